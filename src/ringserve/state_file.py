@@ -35,7 +35,6 @@ class StateFile:
         self._path = state_dir / "assignment.json"
         self._cluster_id = cluster_id
         self._newest: Assignment | None = None
-        self._on_disk: Assignment | None = None
         self._due = asyncio.Event()
         self._mark_path = state_dir / "mark.json"
         self._mark_due = asyncio.Event()
@@ -43,10 +42,6 @@ class StateFile:
         """A file that is missing or damaged is no mark."""
         with suppress(OSError, ValueError, msgspec.DecodeError):
             self.mark = msgspec.json.decode(self._mark_path.read_bytes(), type=Mark)
-
-    def is_behind(self) -> bool:
-        """Whether a restart would forget something."""
-        return self._newest is not self._on_disk
 
     def keep(self, known: Assignment | None) -> None:
         """Have `run` store this, in place of any that is still waiting."""
@@ -82,8 +77,6 @@ class StateFile:
                 stored(known, problem)
                 if problem:
                     asyncio.get_running_loop().call_later(STORE_RETRY_S, self._due.set)
-                else:
-                    self._on_disk = known
 
     def read(self) -> Assignment | None:
         """A missing or damaged file is an empty disk, which the loader fills again."""

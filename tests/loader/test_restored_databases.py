@@ -132,7 +132,7 @@ def ledger_error_after_a_dump_met_its_tables(url):
             database.execute("INSERT INTO usage_ledger TABLE usage_ledger")
         try:
             with database.transaction():
-                tables.upgrade(database)
+                tables.lock(database)
         except Exception as error:
             return error
     return None

@@ -4,21 +4,26 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from ringserve.protocol.usage import Closed, Delivery, Entry, Query, Report, Run
+from ringserve.proof.simulator.books import InMemory
+from ringserve.protocol.usage import RESEND_S, Closed, Delivery, Entry, Query, Report, Run
 from ringserve.usage.booking import Arrival
-from ringserve.usage.ledger import Ledger
+from ringserve.usage.gaps import LOST
+from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.log import LENGTH, pack
 from ringserve.usage.search import Collected, Search
-from ringserve.usage.tables import TABLES
+from ringserve.usage.tables import TABLES, transaction
 from tests.usage.model import RINGS, part, request_id, ring_id
 
 NOW = 1_800_000_000.0  # On the hour.
+GATEWAYS = "g", "g2"
 NODES = (*(f"h{n}" for n in range(1, 7)), "g")
 
 
-def ended(number, result, tenant="acme", began=NOW, tokens=3, cached=0):
+def ended(number, result, tenant="acme", began=NOW, tokens=3, cached=0, born=0):
     counts = (8, cached, tokens) if tokens else (0, 0, 0)
-    return Delivery(request_id(number), 1, tenant, began, result, *counts, f"cmpl-{number}")
+    return Delivery(
+        request_id(number), 1, tenant, began, result, *counts, f"cmpl-{number}", born or began
+    )
 
 
 class Books:
@@ -28,6 +33,7 @@ class Books:
         self.db, self.ledger, self.now = db, Ledger(db), NOW
         self.journal, self.runs, self.silent = {}, {}, set()
         self.positions = Counter()
+        self.generations, self.recovered, self.horizon = {1: ("m", 0)}, 0, 0
         self._logs, self._unsent = defaultdict(list), defaultdict(list)
         for node in nodes:
             self.begin(node)
@@ -35,7 +41,7 @@ class Books:
 
     def begin(self, node):
         self.runs[node] = number = max(self.runs.values(), default=0) + 1
-        self.journal[number] = Run(number, role_of(node), node, self.now)
+        self.journal[number] = Run(number, role_of(node), node, self.now, revised_at=self.now)
         self.share()
 
     def leave(self, node):
@@ -44,10 +50,10 @@ class Books:
         self.share()
 
     def share(self):
-        news, dropped = self.ledger.share_runs(self.journal, self.now)
-        self.journal |= {run.number: run for run in news}
-        for number in dropped:
-            del self.journal[number]
+        journaled = Journaled(self.journal, self.generations, self.recovered)
+        for number in self.ledger.follow_journal(journaled, self.now):
+            if number not in self.runs.values():
+                del self.journal[number]
 
     def arrival(self, node, *parts, skip=0, **fields):
         run = self.runs[node]
@@ -64,11 +70,36 @@ class Books:
         if node not in self.silent:
             self.ledger.book([replace_time(each, self.now) for each in self._unsent.pop(node)])
 
-    def checkpoint(self, later_s=0):
+    def checkpoint(self, later_s=0, running=()):
+        """The gateways have these requests under way, and confirm the horizon but for them."""
         self.now += later_s
-        for node in self.runs.keys() - self.silent:
-            self.report(node, through=self.now)
+        horizon = min([self.horizon, self.now - RESEND_S, *(each.born for each in running)])
+        for node in sorted(self.runs.keys() - self.silent):
+            own = {"deliveries": running, "horizon": horizon} if node in GATEWAYS else {}
+            self.report(node, through=self.now, **own)
         self.share()
+
+    def expire(self, running=()):
+        """Take the horizon through all its steps, as far as the nodes let it."""
+        for _ in range(3):
+            self.horizon = self.ledger.advance(self.now)
+            self.checkpoint(running=running)
+        while self.ledger.expire():
+            pass
+
+    def pass_minutes(self, minutes, *running):
+        """Other requests keep the ledger over its limit."""
+        self.ledger.keep(1)
+        for _ in range(minutes):
+            self.answer(int(self.now), "other")
+            self.checkpoint(60, running)
+            self.expire(running)
+
+    def pass_days(self, days):
+        for _ in range(days):
+            self.answer(int(self.now), "other")
+            self.checkpoint(86_400)
+            self.expire()
 
     def restart(self, node, *, closing=None, left=()):
         """`closing` is whether the old run was whole, or None if its log is gone.
@@ -85,14 +116,16 @@ class Books:
         )
         self.report(node, through=self.now, closed=closed)
 
-    def lose_ledger(self, *, forgetting=False, **journal):
-        """`forgetting`: the journal learns nothing from it first."""
-        if not forgetting:
-            self.share()
-        with self.db.transaction():
-            for table in TABLES:
-                self.db.execute(f"DROP TABLE usage_{table}")
-        self.ledger.open(self.now, has_a_past=True, **journal)
+    def lose_ledger(self, copy=None):
+        """An operator recovers, with no ledger or with this image of an older one."""
+        if copy:
+            self.db = self.ledger._db = InMemory(copy)
+        else:
+            with self.db.transaction():
+                for table in TABLES:
+                    self.db.execute(f"DROP TABLE usage_{table}")
+            self.db.tables_seen.clear()  # As in a new loader.
+        self.recovered += 1
         self.share()
         self.resend()
 
@@ -110,20 +143,34 @@ class Books:
         self.report("h1", part("east", 3, (number, number, 0, 10, self.now), tenant=tenant))
         self.deliver(ended(number, "completed", tenant, began=self.now))
 
-    def ask(self, by="stage", **fields):
-        work = Search(self.db, Query(tuple(by.split()), **fields), Collected(self.now, {1: 0}))
+    def send(self, session, born=0):
+        """One sending of acme's request 1, with 10 rows."""
+        self.report("h6", part("solo", 0, (1, session, 0, 10, self.now)))
+        self.deliver(ended(1, "completed", began=self.now, born=born))
+
+    def ask(self, by="stage", *, is_sure=True, **fields):
+        work = Search(self.db, Query(tuple(by.split()), **fields), Collected(self.now, is_sure))
         return [line for lines in work.steps() for line in lines], work.answer()
 
     def export(self, by, **fields):
-        """The lines and gaps of all pages."""
-        lines, gaps, export, after = [], [], None, None
-        while after or not export:
-            query = Query(tuple(by.split()), after=after, **fields)
-            work = Search(self.db, query, None if after else Collected(self.now, {1: 0}), export)
-            lines += (line for some in work.steps() for line in some)
-            gaps += work.answer().gaps
-            export, after = work.export, work.answer().more
-        return lines, gaps
+        lines, answer = self.ask(by, **fields)
+        return lines, answer.gaps
+
+    def bill(self, **period):
+        lines = self.ask("tenant", tenant="acme", **period)[0]
+        return [(each["rows"], each["completion_tokens"], each["completed"]) for each in lines]
+
+    def accept_all(self):
+        for gap in self.ask(every_gap=True)[1].gaps:
+            self.ledger.accept(gap.id, self.now)
+
+    def accept_loss(self):
+        (gap,) = (gap for gap in self.ask()[1].gaps if gap.cause == LOST and not gap.accepted)
+        self.ledger.accept(gap.id, self.now)
+
+    def head(self):
+        with transaction(self.db) as head:
+            return head
 
     def rows(self, **fields):
         return sum(line["rows"] for line in self.ask(by="generation", **fields)[0])
@@ -146,4 +193,12 @@ def replace_time(arrival, at):
 
 
 def role_of(node):
-    return "gateway" if node in ("g", "g2") else "agent"
+    return "gateway" if node in GATEWAYS else "agent"
+
+
+def restore(db, folder):
+    """Run a dump of a ledger that an earlier release wrote."""
+    script = (folder / "ledger.sql").read_text()
+    with db.transaction():
+        for statement in (script if db.path else script.replace("X'", "'\\x")).split(";\n")[1:-2]:
+            db.execute(statement)

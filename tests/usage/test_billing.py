@@ -4,9 +4,10 @@ import asyncio
 import json
 import shutil
 import signal
+import sqlite3
 import time
 from collections import Counter
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 
 import httpx
 import pytest
@@ -14,6 +15,7 @@ import pytest
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
+from ringserve.usage.gaps import LOST
 
 RING = ring("east", "h1 h2 h3", 12)
 KEY = "key-of-acme-0123456789"
@@ -63,6 +65,23 @@ def serves(cluster):
         return httpx.get(f"{cluster.gateways[0]}/health", trust_env=False).is_success
     except httpx.TransportError:
         return False
+
+
+def recover(cluster):
+    """Recover a halted store, and accept its one gap once every node has reported."""
+
+    def gaps():
+        return cluster.json("usage")["gap_details"]
+
+    wait_for(lambda: "halted" in cluster.run("status", check=False).stdout, "the loader to halt")
+    assert not cluster.json("usage")["complete"]
+    cluster.run("recover", "--yes")
+    wait_for(lambda: [gap["cause"] for gap in gaps()] == [LOST], "the logs to be read")
+    assert not cluster.json("usage", "--since", time.time())["complete"]
+    wait_for(
+        lambda: not cluster.run("usage", "--accept", gaps()[0]["id"], check=False).returncode,
+        "the gap to be accepted",
+    )
 
 
 def test_refused_requests_have_no_tokens(cluster):
@@ -130,10 +149,34 @@ def test_the_ledger_catches_up_on_a_generation_that_its_journal_never_had(cluste
     else:
         shutil.copytree(copied["folder"], state_dir, dirs_exist_ok=True)
     cluster.restart("loader")
+    recover(cluster)
     assert_billed(cluster, got)
     assert cluster.json("usage")["stages"] == before["stages"]
     if store == "backup":
         wait_for(lambda: "backup" in cluster.run("history").stdout, "the history to say so")
+
+
+def test_an_old_copy_of_the_ledger_alone_halts_the_loader_and_keeps_what_it_had_closed(cluster):
+    cluster.up(cluster.plan(RING))
+    got, end = ask(cluster, 20), time.time()
+    first = export(cluster, "--until", end)
+    copy = cluster.json("backup", cluster.root / "last night")["folder"]
+    got += ask(cluster, 20)
+    assert_billed(cluster, got)
+    state_dir = cluster.node("loader").state_dir
+    with closing(sqlite3.connect(f"{copy}/ledger.sqlite")) as file:
+        [(commits,)] = file.execute("SELECT commits FROM usage_ledger")
+    mark = cluster.node("gw1").state_dir / "mark.json"
+    wait_for(lambda: json.loads(mark.read_text())["ledger"] > commits, "a later mark")
+    stop(cluster, "loader")
+    for path in state_dir.glob("ledger.sqlite*"):
+        path.unlink()
+    shutil.copy(f"{copy}/ledger.sqlite", state_dir)
+    cluster.restart("loader")
+    assert export(cluster, "--until", end) == first
+    recover(cluster)
+    assert export(cluster, "--until", end) == first
+    assert_billed(cluster, got)
 
 
 def test_a_month_can_be_closed_after_a_busy_host_is_lost(cluster):
@@ -203,7 +246,9 @@ def test_a_resend_after_an_export_is_billed_in_the_next_period_and_changes_no_by
     cluster.wipe("loader")
     cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
     cluster.restart("loader")
-    assert export(cluster, "--until", end) == first
+    recover(cluster)
+    again = json.loads(export(cluster, "--until", end))
+    assert again["tenants"] == json.loads(first)["tenants"] and again["accepted_gaps"]
 
 
 def test_a_stream_is_billed_what_its_gateway_passed_on(cluster):

@@ -100,6 +100,7 @@ def test_a_lost_last_host_is_counted_from_the_rows_that_came_back(cluster):
     cluster.wipe("h2")
     cluster.wipe("h3")
     cluster.restart("loader")
+    cluster.run("forget", "h2")  # Or half of the nodes would owe the new loader their marks.
     report = cluster.json("usage")
     assert [stage["rows"] for stage in report["stages"]] == [rows] * 3
     assert not report["complete"] and "host h3 did not report" in report["gaps"][-1]

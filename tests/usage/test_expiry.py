@@ -1,126 +1,231 @@
-"""Details that expire take no usage with them, and let none be counted twice."""
+"""Details outlast every resend that a gateway admits, so none is counted twice."""
 
-import itertools
+import random
 
 import pytest
-from msgspec.structs import replace
 
 from ringserve.proof.simulator.books import InMemory
-from ringserve.protocol.usage import Query
-from ringserve.usage import search
+from ringserve.protocol.usage import RESEND_S, Closed, Query
+from ringserve.usage import booking, search, service
+from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.log import DAY_S
-from tests.postgres import postgres  # noqa: F401
 from tests.usage.books import NOW, Books, ended
-from tests.usage.model import part
-from tests.usage.test_ledger import books, db  # noqa: F401
+from tests.usage.model import part, request_id
+from tests.usage.world import until
 
-# ruff: noqa: F811
+LATE = "a node reported requests after their details had expired"
 
 
-def pass_minutes(books, minutes, *running):
-    """Other requests keep the ledger over its limit."""
-    books.ledger.keep(1)
-    for _ in range(minutes):
-        books.answer(int(books.now), "other")
+@pytest.fixture
+def quick():
+    return Books(InMemory())
+
+
+def has_details(books, number=1):
+    return bool(books.ask("request", request=request_id(number))[0])
+
+
+def test_details_level_off_at_the_operators_number_and_totals_stay_exact(books):
+    books.ledger.keep(1000)
+    began, sizes = books.now, []
+    for minute in range(1, 61):
         books.now += 60
-        books.deliver(*running)
+        ranges = [(100 * minute + n, 100 * minute + n, 0, 10, books.now - n) for n in range(50)]
+        books.report("h6", part("solo", 0, (1, 1, 0, minute, began), *ranges))  # One never ends.
+        books.expire()
+        sizes.append(books.size("requests"))
+    assert set(sizes[25:]) <= {1000, 1001}
+    assert (books.rows(), books.gaps()) == (60 * 500 + 60, "")
+    books.ledger.keep(1)
+    books.expire()
+    assert books.size("requests") >= 500, "details went before their reports could be in"
+
+
+def test_details_level_off_and_totals_stay(books):
+    sizes = []
+    for day in range(20):
+        books.now = NOW + day * DAY_S + 60
+        ranges = [(100 * day + n, 100 * day + n, 0, 10, books.now - n / 2) for n in range(50)]
+        books.report("h6", part("solo", 0, *ranges))
+        books.expire()
+        sizes.append(books.size("requests"))
+    assert len(set(sizes[8:])) == 1 and sizes[-1] <= 8 * 50
+    assert (books.rows(), books.gaps()) == (20 * 500, "")
+    lines, answer = books.ask(by="generation", since=NOW + 50, until=NOW + 55)
+    assert (lines[0]["rows"], answer.since, answer.until) == (500, NOW, NOW + 3600)
+    assert "whole hours" in answer.gaps[0].cause and not books.gaps(since=NOW, until=NOW + 3600)
+    assert "expired" in books.gaps(request=request_id(1))
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 59.5)))
+    assert books.rows() == 20 * 500, "a repeat was counted again once its details had gone"
+    books.checkpoint(1)
+    assert "after their details had expired" in books.gaps()
+    assert not books.gaps(until=books.now - 1)
+
+
+def test_a_request_that_keeps_being_resent_stays_small(books):
+    for session in range(1, 61):
+        books.now = NOW + session * DAY_S / 10
+        books.report("h6", part("solo", 0, (1, session, 0, 10, books.now)))
+        books.expire()
+    books.report(
+        "h6", part("solo", 0, *((1, n, 0, 10, NOW + n * DAY_S / 10) for n in range(50, 61)))
+    )
+    (line,) = books.ask(by="generation")[0]
+    assert (line["rows"], line["repeated_rows"]) == (10, 590)
+    assert books.size("repeats") >= 60 - booking.MAX_ATTEMPTS
+    books.checkpoint(8 * DAY_S)
+    books.expire()
+    assert books.size("repeats") == books.size("requests") == 0
+
+
+def test_details_go_only_once_the_horizon_has_passed_their_birth(books):
+    books.send(1)
+    books.pass_minutes(14)
+    assert has_details(books)
+    books.pass_minutes(2)
+    assert not has_details(books) and NOW < books.horizon <= books.now - RESEND_S
+
+
+@pytest.mark.parametrize("end", ["it confirms", "it is written off", "35 days pass"])
+def test_details_wait_for_a_silent_gateway(quick, end):
+    books = quick
+    books.begin("g2")
+    books.silent.add("g2")
+    books.send(1)
+    books.pass_days(9)
+    assert books.horizon > NOW and has_details(books)
+    if end == "it confirms":
+        books.silent.clear()
+    elif end == "it is written off":
+        books.accept_all()
+    books.pass_days(35 if end == "35 days pass" else 1)
+    assert not has_details(books)
+
+
+def test_a_gateway_that_reports_and_has_not_heard_the_horizon_holds_details_back(quick):
+    books = quick
+    books.send(1)
+    books.now += 8 * DAY_S
+    for _ in range(5):
+        books.ledger.advance(books.now)
         books.checkpoint()
-        books.ledger.expire(books.now)
+        books.ledger.expire()
+    books.send(2, born=NOW)
+    books.checkpoint(1)
+    assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "")
 
 
-def bill(books, **period):
-    lines = books.ask("tenant", tenant="acme", **period)[0]
-    return [(each["rows"], each["completion_tokens"], each["completed"]) for each in lines]
+def test_details_wait_for_the_rows_of_a_resend_that_its_gateway_has_reported(quick):
+    books = quick
+    books.send(1)
+    books.checkpoint(8 * DAY_S)
+    books.silent.add("h6")
+    books.now += 1
+    books.report("h6", part("solo", 0, (1, 2, 0, 10, books.now)))  # The gateway was killed.
+    books.expire()
+    books.silent.clear()
+    books.checkpoint(1)
+    assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "")
 
 
 def test_a_long_answer_keeps_the_rows_of_a_later_attempt(books):
     books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW)))
-    pass_minutes(books, 20, ended(1, "unknown"))
+    books.pass_minutes(20, ended(1, "unknown"))
     books.report("h6", part("solo", 0, (1, 2, 10, 30, NOW + 1e-5)))
     books.checkpoint(1)
-    assert (bill(books), books.gaps()) == ([(30, 3, 0)], "")
-
-
-def test_a_request_that_waited_long_for_a_ring_keeps_its_tokens(books):
-    pass_minutes(books, 20)
-    books.deliver(ended(1, "completed", began=NOW))
-    books.checkpoint(1)
-    assert (bill(books), books.gaps()) == ([(0, 3, 1)], "")
+    assert (books.bill(), books.gaps()) == ([(30, 3, 0)], "")
 
 
 def test_a_stream_of_a_gateway_that_stood_still_is_billed_once(books):
     books.deliver(ended(1, "unknown"))
     books.now += 1200
-    pass_minutes(books, 1, ended(1, "unknown"))
-    books.ledger.expire(books.now)
+    books.pass_minutes(1, ended(1, "unknown"))
     books.deliver(ended(1, "completed", tokens=5))
     books.checkpoint(1)
-    assert (bill(books), books.gaps()) == ([(0, 5, 1)], "")
+    assert (books.bill(), books.gaps()) == ([(0, 5, 1)], "")
 
 
-def test_no_details_expire_past_a_silent_run_until_it_reports(books):
+@pytest.mark.parametrize("request_is", ["streaming", "over"])
+def test_a_gateway_confirms_no_horizon_past_a_request_that_is_under_way(
+    story, monkeypatch, request_is
+):
+    monkeypatch.setattr(service, "EXPIRE_AFTER_S", 0)
+    monkeypatch.setattr(service, "EXPIRE_S", 0)
+
+    async def tell(world):
+        heard = []
+        born = world.journal.runs_known_at - RETENTION_S - 1000
+        async with world.gateway() as gateway:
+            gateway.heard_horizon = heard.append
+            if request_is == "streaming":
+                gateway.running = lambda: [ended(1, "unknown", began=born + 2000, born=born)]
+            async with world.loader() as ledger:
+                while not (cleared := (await world.head(ledger)).cleared):
+                    await world.usage()
+                await until(lambda: heard)
+        assert heard == sorted(heard) and born + 1000 <= heard[0]
+        assert cleared >= born + 1000 if request_is == "over" else cleared == born
+
+    story(tell)
+
+
+@pytest.mark.parametrize("h6", ["was silent", "has restarted"])
+def test_no_details_expire_past_a_silent_run_until_it_reports(books, h6):
     books.silent.add("h6")
     books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 1)))
-    pass_minutes(books, 20)
-    books.silent.clear()
-    pass_minutes(books, 1)
-    assert (bill(books), books.gaps()) == ([(10, 0, 0)], "")
-    assert books.size("requests") < 15
-
-
-def send(books, session, first_sent=0, by_key=False):
-    books.report("h6", part("solo", 0, (1, session, 0, 10, books.now)))
-    word = ended(1, "completed", began=books.now)
-    books.deliver(replace(word, first_sent=first_sent, by_key=by_key))
-
-
-@pytest.mark.parametrize("its_rows", ["come first", "come last"])
-@pytest.mark.parametrize("its_gateway", ["says nothing", "could not ask the store"])
-def test_an_interrupted_resend_by_key_is_no_first_sending(books, its_gateway, its_rows):
-    def interrupted():
-        books.report("h6", part("solo", 0, (1, 2, 0, 9, began)))
-        if its_gateway == "could not ask the store":
-            books.deliver(ended(1, "refused", began=began, tokens=0))
-
-    send(books, 1)
-    pass_minutes(books, 20)
-    began = books.now
-    books.now += 10
-    steps = [interrupted, lambda: send(books, 3, first_sent=NOW, by_key=True)]
-    for step in steps if its_rows == "come first" else reversed(steps):
-        step()
-    books.checkpoint(1)
-    assert bill(books) == [(10, 3, 1)] and books.gaps()
-
-
-def test_a_resend_after_its_details_expired_is_a_gap_and_no_second_count(books):
-    send(books, 1)
-    pass_minutes(books, 20)
-    for session in 2, 3:
-        send(books, session, first_sent=NOW)
-        books.checkpoint(1)
-    assert bill(books) == [(10, 3, 1)] and "resent" in books.gaps()
-    assert not books.gaps(since=books.now - 0.5)
-    books.ledger.accept(books.only_gap().id, books.now)
-    assert not books.gaps()
-
-
-@pytest.mark.parametrize("first", ["comes late", "is gone"])
-def test_a_rebuilt_ledger_bills_no_resend_anew(books, first):
-    books.silent |= {"h3", "h1"}
-    books.report("h3", part("east", 3, (1, 1, 0, 10, NOW)))
-    books.deliver(ended(1, "completed"), node="h1")
-    books.checkpoint(100)
-    send(books, 2, first_sent=NOW)
-    books.checkpoint(10)
-    books.lose_ledger()
-    books.checkpoint(1)
-    if first == "comes late":
+    books.pass_minutes(20)
+    if h6 == "has restarted":
+        old = books.runs["h6"]
+        books.begin("h6")
+        books.pass_minutes(1)
         books.silent.clear()
-        books.checkpoint(1)
-    assert bill(books, since=NOW + 50) == ([(0, 0, 0)] if first == "comes late" else [])
-    assert bill(books) == ([(10, 3, 1)] if first == "comes late" else [])
-    assert ("resent" in books.gaps()) == (first == "is gone")
+        books.report("h6", closed=(Closed(old, books.positions[old], whole=True),))
+    books.silent.clear()
+    books.pass_minutes(1)
+    assert (books.bill(), books.gaps()) == ([(10, 0, 0)], "")
+    assert books.size("requests") <= 15
+
+
+def test_runs_that_have_died_hold_no_details_back(quick):
+    books = quick
+    books.send(1)
+    for minute in range(20):
+        books.now += 1
+        books.restart("g", closing=minute % 2 == 0)
+        books.pass_minutes(1)
+    assert not has_details(books)
+
+
+@pytest.mark.parametrize("its_rows", ["come with it", "come first", "come last"])
+def test_a_late_resend_through_a_gateway_that_was_written_off_is_a_gap(books, its_rows):
+    """The operator's word that the gateway is gone stands in for its confirmation."""
+    books.send(1)
+    books.silent.add("g")
+    books.checkpoint(1)
+    books.accept_all()
+    books.pass_minutes(20)
+    rows = books.arrival("h6", part("solo", 0, (1, 2, 0, 10, books.now)))
+    copy = books.arrival("h1", deliveries=(ended(1, "completed", began=books.now, born=NOW),))
+    batches = {"come first": [[rows], [copy]], "come last": [[copy], [rows]]}
+    for batch in batches.get(its_rows, [[rows, copy]]):
+        books.ledger.book(batch)
+    books.checkpoint(1)
+    assert books.bill()[0][1:] == (3, 1) and books.gaps() == LATE
+
+
+def test_a_full_ledger_deletes_details_that_it_cannot_have_confirmed(quick):
+    books = quick
+    books.send(1)
+    books.checkpoint(3600)
+    books.ledger.keep(1)
+    books.answer(2)
+    books.now += 1
+    books.ledger.advance(books.now, is_full=True)
+    books.ledger.expire()
+    assert books.size("requests") == 1
+    books.send(2, born=NOW)
+    books.checkpoint(1)
+    assert books.bill()[0][1:] == (6, 2) and books.gaps() == LATE
 
 
 def test_details_that_expire_while_a_report_reads_them_are_a_gap(books, monkeypatch):
@@ -130,59 +235,41 @@ def test_details_that_expire_while_a_report_reads_them_are_a_gap(books, monkeypa
         books.answer(number)
     books.checkpoint(8 * DAY_S)
     query = Query(("tenant",), since=NOW + 1, until=NOW + 100)
-    work = search.Search(books.db, query, search.Collected(books.now, {}))
+    work = search.Search(books.db, query, search.Collected(books.now))
     for _ in work.steps():
-        books.ledger.expire(books.now)
+        books.expire()
     assert "expired" in str(work.answer().gaps)
-
-
-def test_a_further_resend_reopens_no_period_that_has_the_last_one(books):
-    send(books, 1)
-    pass_minutes(books, 20)
-    exports = []
-    for session in 2, 3:
-        send(books, session, first_sent=NOW)
-        hour = books.now // 3600 * 3600
-        period = {"since": hour, "until": hour + 3600}
-        books.checkpoint(hour + 3600 - books.now)
-        assert "resent" in books.gaps(**period)
-        books.ledger.accept(books.ask(**period)[1].gaps[0].id, books.now)
-        assert not books.gaps(**period)
-        exports.append((period, books.ask("tenant", **period)))
-        books.checkpoint(10)
-        assert all(books.ask("tenant", **period) == first for period, first in exports)
-    assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")
 
 
 def test_details_that_expired_on_a_fast_clock_keep_no_new_request_out_and_let_no_resend_in(books):
     books.checkpoint(6 * 3600)
-    first_sent = books.now
-    send(books, 1)
-    pass_minutes(books, 20)
+    born = books.now
+    books.send(1)
+    books.pass_minutes(20)
     books.now -= 6 * 3600
     _, (gap,) = books.ledger.follow_clock(lambda: books.now)
     books.ledger.accept(gap.id, books.now)
     books.now += 1
     books.answer(2)
+    books.expire()
     books.checkpoint(1)
-    assert (bill(books), books.gaps()) == ([(20, 6, 2)], "")
-    send(books, 2, first_sent)
-    books.checkpoint(1)
-    assert bill(books) == [(20, 6, 2)] and "resent" in books.gaps()
+    assert (books.bill(), books.gaps()) == ([(20, 6, 2)], "")
+    assert has_details(books, 2) and books.horizon > born
 
 
-@pytest.mark.parametrize("order", ["as sent", "at once", "the resend first"])
-def test_a_resend_that_a_slower_clock_dates_before_its_first_sending_is_billed_once(books, order):
-    pass_minutes(books, 20)
-    first = ended(1, "completed", began=books.now + 30)
-    resend = replace(first, began=books.now + 1, first_sent=NOW)
-    books.now += 40
-    batches = {"as sent": [[first], [resend]], "at once": [[first, resend]]}
-    for batch in batches.get(order, [[resend], [first]]):
-        books.deliver(*batch)
+def test_a_horizon_that_a_fast_clock_gave_comes_back_if_it_cost_no_details(quick):
+    quick.ledger.advance(NOW + 365 * DAY_S)
+    assert quick.ledger.advance(NOW) == NOW - RETENTION_S
+
+
+def test_details_outlast_a_birth_that_a_faster_clock_gave(quick):
+    books = quick
+    books.send(1, born=NOW + 1800)
+    books.pass_minutes(35)
+    assert books.horizon < NOW + 1800
+    books.send(2, born=NOW + 1800)
     books.checkpoint(1)
-    assert bill(books) == [(0, 3, 1)]
-    assert not books.gaps() or order == "the resend first"
+    assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "")
 
 
 def test_details_that_a_silent_run_holds_back_are_not_read_in_search_of_old_ones():
@@ -192,8 +279,10 @@ def test_details_that_a_silent_run_holds_back_are_not_read_in_search_of_old_ones
         books.silent.add("h6")
         books.deliver(*(ended(number, "completed") for number in range(1, requests + 1)))
         books.checkpoint(3600)
+        books.ledger.advance(books.now)
         books.db._connection.set_progress_handler(lambda: counted.append(1), 1)
-        books.ledger.expire(books.now)
+        books.ledger.advance(books.now)
+        books.ledger.expire()
         work = len(counted)
         assert books.size("requests") == requests
         return work
@@ -201,119 +290,36 @@ def test_details_that_a_silent_run_holds_back_are_not_read_in_search_of_old_ones
     assert steps(500) == steps(10)
 
 
-def in_each_order(books, *facts):
-    """Yield a copy of the ledger for each order in which it may book them, and for all at once."""
-    image, positions = books.db.image(), books.positions.copy()
-    for order in itertools.permutations(facts):
-        for is_at_once in False, True:
-            books.db = books.ledger._db = InMemory(image)
-            books.positions = positions.copy()
-            arrivals = [books.arrival(node, *parts, deliveries=word) for node, parts, word in order]
-            for batch in [arrivals] if is_at_once else [[each] for each in arrivals]:
-                books.ledger.book(batch)
-            books.checkpoint(1)
-            yield
-
-
-@pytest.mark.parametrize("its_gateway", ["told only the head", "was killed", "told an older head"])
-def test_an_interrupted_resend_does_not_pass_for_a_first_sending_that_expired(its_gateway):
-    books = Books(InMemory())
-    send(books, 1)
-    pass_minutes(books, 20)
-    cut, again = NOW + 3595, NOW + 3605
-    books.now = again
-    label = replace(ended(1, "unknown", began=cut, tokens=0), first_sent=NOW)
-    copy = label if its_gateway == "told only the head" else replace(label, first_sent=0)
-    words = {
-        "told only the head": (),
-        "was killed": (replace(ended(1, "failed", began=cut, tokens=1), first_sent=NOW),),
-        "told an older head": (label,),
-    }
-    for _ in in_each_order(
-        books,
-        ("h6", [part("solo", 0, (1, 2, 0, 9, cut), (1, 3, 0, 10, again))], ()),
-        ("h2", [], (copy,)),
-        ("g", [], words[its_gateway]),
-        ("h1", [], (replace(ended(1, "completed", began=again), first_sent=NOW),)),
-    ):
-        assert bill(books) == bill(books, until=NOW + 3600) == [(10, 3, 1)]
-        assert "resent" in books.only_gap().cause
-
-
-@pytest.mark.parametrize(
-    "first",
-    ["by id, after a token", "by id, cancelled", "by id, with no word", "by key, before any word"],
-)
-def test_a_resend_of_a_recent_request_is_billed_once_and_is_no_gap(first):
-    books = Books(InMemory())
-    pass_minutes(books, 20)
-    began = books.now
-    books.report("g", through=began + 4)
-    books.now += 20
-    is_by_id = "by id" in first
-    words = {
-        "by id, after a token": (ended(1, "failed", began=began, tokens=1),),
-        "by id, cancelled": (ended(1, "cancelled", began=began, tokens=0),),
-    }
-    resend = ended(1, "completed", began=books.now)
-    with books.db.transaction():  # So that the first sending might have expired.
-        books.db.execute("UPDATE usage_ledger SET horizon = ?", (began - 290,))
-    for _ in in_each_order(
-        books,
-        ("h6", [part("solo", 0, (1, 1, 0, 9, began), (1, 2, 0, 10, books.now))], ()),
-        ("g", [], words.get(first, ())),
-        ("h1", [], (replace(resend, first_sent=NOW if is_by_id else began + 0.1),)),
-    ):
-        assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")
-
-
-def test_a_rebuilt_ledger_bills_a_resend_whose_first_gateway_never_reported(books):
-    books.checkpoint(100)
-    books.report("h6", part("solo", 0, (1, 1, 0, 9, books.now)))
-    books.checkpoint(10)
-    send(books, 2, first_sent=NOW)
-    books.now += 1
-    books.lose_ledger()
+@pytest.mark.parametrize("seed", range(20))
+def test_whatever_resends_gateways_admit_each_request_is_billed_once(seed):
+    """Each gateway hears of the horizon late, and each node's log comes late."""
+    choose = random.Random(seed)
+    books = Books(InMemory(), ["g", "g2", "h6"])
+    books.ledger.keep(1)
+    heard, born, most, ran, refused = {"g": 0, "g2": 0}, {}, {}, 0, 0
+    for session in range(1, 301):
+        books.now += choose.choice([1, 20, 200])
+        books.silent = {
+            n for n in books.runs if choose.random() < (0.8 if n in books.silent else 0.03)
+        }
+        gateway, rows = choose.choice(sorted(heard)), choose.randint(1, 20)
+        number = choose.choice([session, *list(born)[-15:][:4]])
+        if born.setdefault(number, books.now) < heard[gateway]:
+            refused += 1
+        else:
+            books.report("h6", part("solo", 0, (number, session, 0, rows, books.now)))
+            word = ended(number, "completed", began=books.now, tokens=rows, born=born[number])
+            books.deliver(word, node=gateway)
+            most[number], ran = max(rows, most.get(number, 0)), ran + rows
+        horizon = books.ledger.advance(books.now)
+        for node in books.runs:
+            if node in heard and node not in books.silent and choose.random() < 0.3:
+                heard[node] = horizon
+            books.report(node, through=books.now, horizon=heard.get(node, 0))
+        books.ledger.expire()
+    books.silent.clear()
     books.checkpoint(1)
-    assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")
-
-
-@pytest.mark.parametrize("sendings", [1, 2])
-def test_a_late_resend_through_an_older_head_is_not_billed_again(sendings):
-    books = Books(InMemory())
-    send(books, 1)
-    pass_minutes(books, 20)
-    copies = [ended(1, "completed", began=books.now + n) for n in range(sendings)]
-    rows = part("solo", 0, (1, 2, 0, 10, books.now))
-    books.now += 10
-    for _ in in_each_order(
-        books,
-        ("h6", [rows], copies[:1]),
-        ("g", [], [replace(copies[0], first_sent=NOW)]),
-        *(("h1", [], [each, replace(each, first_sent=NOW)]) for each in copies[1:]),
-    ):
-        assert bill(books) == [(10, 3, 1)]
-        assert "resent" in books.only_gap().cause
-
-
-def test_a_head_s_copy_of_an_earlier_sending_shows_that_a_resend_is_counted():
-    books = Books(InMemory())
-    pass_minutes(books, 20)
-    began = books.now
-    books.now += 20
-    for _ in in_each_order(
-        books,
-        ("h6", [part("solo", 0, (1, 1, 0, 10, began))], [ended(1, "completed", began=began)]),
-        ("g", [], [replace(ended(1, "completed", began=books.now), first_sent=NOW)]),
-    ):
-        assert (bill(books), books.gaps()) == ([(10, 3, 1)], "")
-
-
-def test_the_rows_of_a_late_resend_that_got_no_token_are_not_counted_anew():
-    books = Books(InMemory())
-    send(books, 1)
-    pass_minutes(books, 20)
-    label = replace(ended(1, "unknown", began=books.now, tokens=0), first_sent=NOW)
-    rows = part("solo", 0, (1, 2, 0, 8, books.now))
-    for _ in in_each_order(books, ("h6", [rows], ()), ("h1", [], (label,))):
-        assert bill(books) == [(10, 3, 1)] and "resent" in books.gaps()
+    total = sum(most.values())
+    assert (books.bill(), books.gaps()) == ([(total, total, len(most))], "")
+    assert books.ask("tenant")[0][0]["repeated_rows"] == ran - total
+    assert refused and books.size("requests") < len(most)

@@ -14,7 +14,7 @@ from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import RANGE
 from ringserve.usage import booking
 from ringserve.usage.accounting import RANKED
-from ringserve.usage.exports import CHANGED
+from ringserve.usage.gaps import LOST
 from tests.usage.books import NOW, Books, ended
 from tests.usage.model import RINGS, part
 
@@ -30,7 +30,8 @@ class Periods(RuleBasedStateMachine):
         self.few_attempts = patch.object(booking, "MAX_ATTEMPTS", 2)
         self.few_attempts.start()
         self.books = Books(InMemory(), ["h1", "h3", "h4", "g"])
-        self.attempts, self.final = {}, {}
+        self.attempts, self.final, self.copy = {}, {}, (None, {})
+        self.reopened = {}
 
     def teardown(self):
         self.few_attempts.stop()
@@ -90,11 +91,21 @@ class Periods(RuleBasedStateMachine):
             self.books.ledger.accept(gap.id, self.books.now)
 
     @rule()
-    def rebuild_the_ledger(self):
-        self.books.now += 1
-        self.books.lose_ledger()
+    def back_up(self):
+        self.copy = self.books.db.image(), dict(self.final)
+
+    @rule(is_restored=st.booleans())
+    def rebuild_the_ledger(self, is_restored):
+        self.lose_ledger(is_restored)
         self.books.silent.clear()
         self.books.checkpoint()
+
+    def lose_ledger(self, is_restored):
+        image, final = self.copy if is_restored else (None, {})
+        self.reopened |= self.final
+        self.final = dict(final)
+        self.books.now += 1
+        self.books.lose_ledger(image)
 
     @rule(later_s=AGES, length=AGES, age=AGES, by=st.sampled_from(GROUPINGS))
     def export(self, later_s, length, age, by):
@@ -102,18 +113,21 @@ class Periods(RuleBasedStateMachine):
         until = self.books.now - age
         lines, answer = self.books.ask(by, since=until - length - 1, until=until)
         if all(gap.accepted for gap in answer.gaps):
-            self.final.setdefault((by, answer.since, until), lines)
+            self.final.setdefault((by, answer.since, until), (lines, answer.gaps))
 
     @invariant()
     def is_final(self):
-        for (by, since, until), lines in self.final.items():
-            assert self.books.ask(by, since=since, until=until)[0] == lines
+        for (by, since, until), report in self.final.items():
+            assert self.books.export(by, since=since, until=until) == report
+        for (by, since, until), (lines, _) in self.reopened.items():
+            again, gaps = self.books.export(by, since=since, until=until)
+            assert again == lines or any(gap.cause == LOST or not gap.accepted for gap in gaps)
 
     def periods_add_up(self):
         def sums(**period):
             counts = Counter()
             for line in self.books.ask("generation", **period)[0]:
-                counts.update(line | {"generation": 0})
+                counts.update(line | {"generation": 0, "model": 0})
             return counts
 
         edges = sorted({NOW - 10**6, self.books.now + 1, *(until for *_, until in self.final)})
@@ -124,7 +138,9 @@ class Periods(RuleBasedStateMachine):
 
 
 TestPeriods = Periods.TestCase
-TestPeriods.settings = settings(max_examples=150, stateful_step_count=40, deadline=None)
+TestPeriods.settings = settings(
+    max_examples=150, stateful_step_count=40, deadline=None, derandomize=True
+)
 
 
 class PeriodsWithLostLogs(Periods):
@@ -132,14 +148,13 @@ class PeriodsWithLostLogs(Periods):
 
     def __init__(self):
         super().__init__()
-        self.is_lacking = self.wrote_off = False
         self.through = Counter()
         self.report, self.books.report = self.books.report, self.report_if_possible
 
     def report_if_possible(self, node, *parts, **fields):
         """A host that has left its rings gets no work, so no report waits for any of its log.
 
-        It may still log what it had done before. If it lost more, the digest would rightly object.
+        It may still log what it had done before.
         """
         run = self.books.journal[self.books.runs[node]]
         began = [each.began for each in fields.get("deliveries", ())]
@@ -161,26 +176,12 @@ class PeriodsWithLostLogs(Periods):
         self.books.checkpoint()
         self.export(1, 1, 0, "stage")
 
-    @rule(node=NODES, entries=st.integers(0, 4))
-    def lose_the_ledger_and_the_end_of_a_log(self, node, entries):
-        self.books.now += 1
-        self.books.lose_ledger()
+    @rule(node=NODES, entries=st.integers(0, 4), is_restored=st.booleans())
+    def lose_the_ledger_and_the_end_of_a_log(self, node, entries, is_restored):
+        self.lose_ledger(is_restored)
         self.books.send_only(node, entries)
         self.books.silent = {node}
         self.books.checkpoint()
-        self.is_lacking = True
-
-    @rule()
-    def accept_every_gap(self):
-        self.wrote_off |= self.is_lacking and bool(self.books.gaps())
-        super().accept_every_gap()
-
-    @invariant()
-    def is_final(self):
-        for (by, since, until), lines in self.final.items():
-            again, answer = self.books.ask(by, since=since, until=until)
-            assert again == lines or not all(gap.accepted for gap in answer.gaps)
-            assert self.wrote_off or CHANGED not in str(answer.gaps), "it lacks nothing"
 
 
 TestPeriodsWithLostLogs = PeriodsWithLostLogs.TestCase

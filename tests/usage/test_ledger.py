@@ -1,43 +1,19 @@
 import itertools
-import json
-import shutil
 from contextlib import closing
-from pathlib import Path
 
-import msgspec
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from ringserve.proof.plans import ring
-from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.usage import Closed
-from ringserve.rows import tenant_id
+from ringserve.protocol.usage import NEVER, Closed
 from ringserve.sql import Database, StoreError
-from ringserve.usage import booking, forgotten, ledger, search, tables
-from ringserve.usage.booking import Arrival
-from ringserve.usage.log import DAY_S, Disk
-from ringserve.usage.record_reader import FIRST, RecordReader
-from ringserve.usage.scribe import Scribe
-from tests.postgres import postgres  # noqa: F401
-from tests.usage.books import NOW, Books, ended
+from ringserve.usage import booking, search
+from ringserve.usage.log import DAY_S
+from tests.usage.books import NOW, Books, ended, replace_time
 from tests.usage.model import RINGS, counted, expected, histories, part, request_id, ring_id
-
-
-@pytest.fixture(params=["sqlite", "postgres"])
-def db(request, tmp_path):
-    place = (
-        tmp_path if request.param == "sqlite" else request.getfixturevalue("postgres").database()
-    )
-    with closing(Database(place, "ledger")) as db:
-        yield db
-
-
-@pytest.fixture
-def books(db):
-    return Books(db)
 
 
 @settings(max_examples=40, deadline=None, suppress_health_check=list(HealthCheck))
@@ -171,7 +147,9 @@ def test_a_run_that_never_reported_is_known_from_the_journal(books):
     assert "h9 did not report" in books.gaps()
 
 
-def test_a_gap_ends_where_its_host_left_the_ring_and_a_late_log_is_dated_when_it_comes(books):
+def test_a_gap_ends_where_its_host_left_the_ring_and_a_late_log_is_dated_after_the_closed_periods(
+    books,
+):
     began = books.now
     books.silent.add("h2")
     books.checkpoint(10)
@@ -184,45 +162,7 @@ def test_a_gap_ends_where_its_host_left_the_ring_and_a_late_log_is_dated_when_it
     books.silent.clear()
     books.report("h2", part("east", 2, (1, 1, 0, 10, began + 1)))
     books.checkpoint(1)
-    for _ in range(2):
-        assert (books.rows(until=books.now - 1), books.rows(), books.gaps()) == (0, 10, "")
-        books.lose_ledger()
-        books.checkpoint(0)
-
-
-def test_a_ledger_that_was_lost_closes_no_period_without_a_log_that_it_once_had(books):
-    began = books.now
-    books.report("h2", part("east", 2, (1, 1, 0, 10, began)))
-    books.checkpoint(10)
-    books.leave("h2")
-    books.silent.add("h2")
-    books.checkpoint(10)
-    books.lose_ledger()
-    books.checkpoint(10)
-    assert books.gaps(since=books.now - 1)
-    books.silent.clear()
-    books.checkpoint(1)
-    assert (books.rows(until=began + 1), books.gaps()) == (10, "")
-
-
-def test_an_old_copy_of_the_ledger_moves_nothing_that_a_later_one_had_shown():
-    books = Books(InMemory())
-    old_copy = books.db.image()
-    books.report("h2", part("east", 2, (1, 1, 0, 10, NOW)))
-    books.checkpoint(10)
-    assert (books.rows(until=NOW + 5), books.gaps()) == (10, "")
-    books.leave("h2")
-    books.silent.add("h2")
-    books.db = InMemory(old_copy)
-    books.ledger = ledger.Ledger(books.db)
-    books.now += 10
-    books.share()
-    books.resend()
-    books.checkpoint(10)
-    assert books.gaps(since=books.now - 1)
-    books.silent.clear()
-    books.checkpoint(1)
-    assert (books.rows(until=NOW + 5), books.gaps()) == (10, "")
+    assert (books.rows(until=began + 110), books.rows(), books.gaps()) == (0, 10, "")
 
 
 def test_a_fact_is_never_dated_before_its_runs_checkpoint(books):
@@ -247,23 +187,6 @@ def test_a_period_that_has_not_ended_is_not_complete(books):
     assert "has not ended" in books.gaps(until=books.now + 1) and not books.gaps(until=books.now)
 
 
-def test_the_journal_drops_ended_runs_and_a_lost_ledger_knows_it(books, monkeypatch):
-    monkeypatch.setattr(forgotten, "MAX_ENDED_RUNS", 2)
-    for _ in range(5):
-        books.now += 10
-        books.restart("g", closing=True)
-        books.checkpoint()
-    assert sum(run.role != "mark" for run in books.journal.values()) == len(books.runs) + 3
-    assert not books.gaps()
-    books.silent.add("g")
-    books.lose_ledger()
-    books.checkpoint(1)
-    assert "stopped long ago" in books.gaps()
-    books.restart("g", closing=True)
-    books.checkpoint(1)
-    assert not books.gaps(), "every log is there"
-
-
 def test_lines_by_several_keys_and_by_day(books):
     midnight = NOW // DAY_S * DAY_S + DAY_S
     for number, (tenant, at) in enumerate([("b", -1), ("a", -2), ("a", 1), ("a", 2)], 1):
@@ -283,24 +206,6 @@ def test_lines_by_several_keys_and_by_day(books):
     ]
 
 
-def test_details_level_off_at_the_operators_number_and_totals_stay_exact(books):
-    books.ledger.keep(1000)
-    began, sizes = books.now, []
-    for minute in range(1, 61):
-        books.now += 60
-        ranges = [(100 * minute + n, 100 * minute + n, 0, 10, books.now - n) for n in range(50)]
-        books.report("h6", part("solo", 0, (1, 1, 0, minute, began), *ranges))  # One never ends.
-        books.checkpoint()
-        while books.ledger.expire(books.now):
-            pass
-        sizes.append(books.size("requests"))
-    assert set(sizes[25:]) <= {1000, 1001}
-    assert (books.rows(), books.gaps()) == (60 * 500 + 60, "")
-    books.ledger.keep(1)
-    books.ledger.expire(books.now)
-    assert books.size("requests") >= 500, "details went before their reports could be in"
-
-
 def test_time_ranges_are_exact_and_paged(books, monkeypatch):
     monkeypatch.setattr(search, "PAGE", 3)
     monkeypatch.setattr(search, "HOURS_AT_ONCE", 2)
@@ -310,50 +215,8 @@ def test_time_ranges_are_exact_and_paged(books, monkeypatch):
     edges = [books.now - age for age in (30_000, 7600, 7200, 7199.5, 1200, 1199, 0, -1)]
     for since, until in itertools.combinations(edges, 2):
         assert books.rows(since=since, until=until) == sum(since <= at < until for at in times)
-    listed, after = [], None
-    while after or not listed:
-        lines, answer = books.ask(by="request", after=after)
-        listed, after = listed + [line["id"] for line in lines], answer.more
+    listed = [line["id"] for line in books.ask(by="request")[0]]
     assert sorted(listed) == sorted(request_id(n).hex() for n in range(80))
-
-
-def test_details_level_off_and_totals_stay(books):
-    sizes = []
-    for day in range(20):
-        books.now = NOW + day * DAY_S + 60
-        ranges = [(100 * day + n, 100 * day + n, 0, 10, books.now - n / 2) for n in range(50)]
-        books.report("h6", part("solo", 0, *ranges))
-        books.checkpoint()
-        books.ledger.expire(books.now)
-        sizes.append(books.size("requests"))
-    assert len(set(sizes[8:])) == 1 and sizes[-1] <= 8 * 50
-    assert (books.rows(), books.gaps()) == (20 * 500, "")
-    lines, answer = books.ask(by="generation", since=NOW + 50, until=NOW + 55)
-    assert (lines[0]["rows"], answer.since, answer.until) == (500, NOW, NOW + 3600)
-    assert "whole hours" in answer.gaps[0].cause and not books.gaps(since=NOW, until=NOW + 3600)
-    assert "expired" in books.gaps(request=request_id(1))
-    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW + 59.5)))
-    assert books.rows() == 20 * 500, "a repeat was counted again once its details had gone"
-    books.checkpoint(1)
-    assert "after their details had expired" in books.gaps()
-    assert not books.gaps(until=books.now - 1)
-
-
-def test_a_request_that_keeps_being_resent_outlives_the_retention_and_stays_small(books):
-    for session in range(1, 61):
-        books.now = NOW + session * DAY_S / 2
-        books.report("h6", part("solo", 0, (1, session, 0, 10, books.now)))
-        books.checkpoint()
-        books.ledger.expire(books.now)
-    books.report(
-        "h6", part("solo", 0, *((1, n, 0, 10, NOW + n * DAY_S / 2) for n in range(50, 61)))
-    )
-    (line,) = books.ask(by="generation")[0]
-    assert (line["rows"], line["repeated_rows"]) == (10, 590)
-    assert books.size("repeats") >= 60 - booking.MAX_ATTEMPTS
-    books.checkpoint(8 * DAY_S)
-    books.ledger.expire(books.now)
-    assert books.size("repeats") == books.size("requests") == 0
 
 
 def test_a_newer_format_is_refused_by_name(books):
@@ -392,176 +255,129 @@ def test_tenants_get_their_names_and_a_resent_request_counts_once(books):
     ]
 
 
-def restore(db, folder):
-    script = (folder / "ledger.sql").read_text()
-    with db.transaction():
-        for statement in (script if db.path else script.replace("X'", "'\\x")).split(";\n")[1:-2]:
-            db.execute(statement)
+def test_a_report_of_no_time_closes_nothing(books):
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW)))
+    books.checkpoint(10)
+    books.silent.add("h6")
+    books.checkpoint(10)
+    books.ask(since=books.now + 3600)
+    books.silent.clear()
+    books.checkpoint(10)
+    assert books.rows(until=NOW + 5) == 10
 
 
-def test_files_of_the_first_format_still_open(db, tmp_path):
-    kept = shutil.copytree(Path(__file__).with_name("format-1"), tmp_path / "kept")
-    restore(db, kept)
-    books = Books(db)
-    books.now += 6000
-    books.report("h6", *RecordReader(kept / "stage.record").unlogged(FIRST).parts)
+@pytest.mark.parametrize("h2_was", ["booked", "behind"])
+def test_a_host_that_is_given_a_ring_again_reopens_no_time_between(books, h2_was):
+    books.checkpoint(10)
+    books.silent.add("h2")
+    books.now += 5 * (h2_was == "behind")
+    books.leave("h2")
+    books.checkpoint(100)
+    run = books.journal[books.runs["h2"]]
+    rest = run.idle_since, books.now
+    books.journal[run.number] = replace(run, idle_since=NEVER, revised_at=books.now, rest=rest)
+    books.checkpoint(10)
+    assert "h2 did not report" in books.gaps() and not books.gaps(since=NOW + 20, until=NOW + 90)
+
+
+@pytest.mark.parametrize("it_had", ["no time", "a time"])
+def test_a_run_that_never_heard_a_loader_leaves_no_gap(books, it_had):
+    books.checkpoint(10)
+    books.report("g", closed=(Closed(books.runs["g"], 0, whole=True),))
+    books.runs["g"] += 1
+    now, books.now = books.now, 0 if it_had == "no time" else books.now
+    arrival = books.arrival("g")
+    books.now = now + 10
+    books.ledger.book([replace_time(arrival, books.now)])
+    books.restart("g", closing=False)
     books.checkpoint(1)
-    (line,) = books.ask(by="tenant")[0]
-    assert "h6 lost" in books.gaps(), "it may have lost records since it last reported"
-    books.report("h6", closed=(Closed(tenant_id("h6"), 1, True),))
-    assert not books.gaps(by="tenant")
-    books.now += 1
-    books.report("h6", replace(part("solo", 0, (9, 9, 0, 5, books.now)), has_outcomes=False))
-    books.checkpoint(1)
-    assert "tokens and results were lost" in books.gaps(by="tenant") and not books.gaps()
-    assert (line["tenant"], line["rows"], line["repeated_rows"]) == ("acme", 20, 12)
-    assert (line["prompt_tokens"], line["completion_tokens"], line["completed"]) == (8, 5, 1)
+    assert bool(books.gaps()) == (it_had == "a time")
 
 
-@pytest.mark.parametrize("ledger_is", ["kept", "lost"])
-def test_a_ledger_and_logs_of_the_second_format_open_whole(db, tmp_path, ledger_is):
-    """Release 0.5.0 made them, and its own reports before and after it read the logs' ends."""
-    kept = shutil.copytree(Path(__file__).with_name("format-2"), tmp_path / "kept")
-    reports = json.loads((kept / "reports.json").read_text())
+def test_a_second_loss_of_one_kind_reopens_no_period_between_the_two(books):
+    for _ in range(2):
+        books.now += 10
+        books.report("h6", skip=5)
+        books.checkpoint(100)
+        assert "no longer has" in books.gaps()
+        assert not books.ask(since=NOW + 20, until=NOW + 90 + books.now % 7)[1].gaps
+        books.accept_all()
 
-    def assert_reports(wanted, *ignored):
-        for by, lines in wanted.items():
-            for line, old in zip(books.ask(by)[0], lines, strict=True):
-                assert line | {key: old[key] for key in ignored if key in old} == old
 
-    books = Books(db, nodes=())
-    books.now = 2e9
-    if ledger_is == "kept":
-        restore(db, kept)
-        assert_reports(reports["before"], "attempts")
-        assert books.gaps(), "the ends of the logs are not booked"
-    for number, node in enumerate(["h1", "h2", "gw1"], 1):
-        role = "gateway" if node == "gw1" else "agent"
-        with closing(Scribe(kept / node, role, node, number, Disk())) as scribe:
-            scribe.checkpoint(books.now, books.now, [])
-            scribe.booked.update(books.ledger.positions([*scribe.log.ends]).positions)
-            while scribe.log.owed(scribe.booked):
-                (booked,) = books.ledger.book([Arrival(role, node, books.now, scribe.report())])
-                scribe.booked.update(booked.positions)
-    assert_reports(reports["after"], "attempts", "began")
+def test_a_damaged_row_is_a_fault_of_the_store_that_names_its_cure(books):
+    with books.db.transaction():
+        books.db.execute("UPDATE usage_accounts SET state = ?", (b"\x93\xc1",))
+    with pytest.raises(StoreError, match=r"damaged row.*restore a backup"):
+        books.share()
+
+
+def test_a_clock_that_went_back_is_noticed_though_every_run_has_ended(db):
+    books = Books(db, ["h6"])
+    books.checkpoint(3600)
+    books.report("h6", closed=(Closed(books.runs["h6"], 0, whole=True),))
     assert not books.gaps()
+    books.now -= 1800
+    for _ in range(2):
+        books.now += 10
+        _, (gap,) = books.ledger.follow_clock(lambda: books.now)
+        assert (gap.since, gap.until) == (NOW + 1810, NOW + 3600)
+    assert "clock went back" in books.gaps(until=books.now) and not books.gaps(until=NOW + 1800)
 
 
-@pytest.mark.parametrize("accepted", [False, True])
-@pytest.mark.parametrize("then", ["the log returns", "it is written off"])
-def test_a_late_log_that_is_lost_with_the_ledger_is_a_gap_where_it_was_booked(
-    books, accepted, then
-):
-    began = books.now
+@pytest.mark.parametrize("column", ["amount", "tenant", "generation"])
+def test_a_damaged_total_is_in_no_report(books, column):
+    books.answer(1)
+    with books.db.transaction():
+        books.db.execute(f"UPDATE usage_totals SET {column} = {column} + 64")
+    books.answer(2)
+    with pytest.raises(StoreError, match="damaged row"):
+        books.ask("tenant")
+
+
+@pytest.mark.parametrize("then", ["it was written off", "it was taken for dead"])
+def test_a_run_that_returns_opens_no_closed_period(books, then):
+    books.checkpoint(10)
+    books.silent.add("h2")
+    if then == "it was taken for dead":
+        books.runs["twin"] = books.runs["h1"]
+        books.report("twin", closed=(Closed(books.runs["h2"], books.positions[2], whole=True),))
+        del books.runs["twin"]
+    books.checkpoint(10)
+    books.accept_all()
+    books.checkpoint(10)
+    period = {"by": "stage", "since": NOW, "until": books.now}
+    first = books.export(**period)
+    assert all(gap.accepted for gap in first[1])
+    books.now += 10
+    books.silent.clear()
+    books.report("h2", part("east", 2, (1, 1, 0, 10, NOW + 11)))
+    books.silent.add("h2")
+    books.checkpoint(10)
+    assert books.export(**period) == first
+    assert books.rows() == 10 and books.gaps(since=period["until"]) == "host h2 did not report"
+
+
+def test_a_run_that_was_written_off_is_awaited_again_once_it_gets_a_ring(books):
     books.silent.add("h2")
     books.checkpoint(10)
     books.leave("h2")
+    books.accept_all()
     books.checkpoint(10)
-    if accepted:
-        books.ledger.accept(books.only_gap().id, books.now)
-    assert not books.gaps(since=began + 11)
-    books.now += 10
-    books.silent.clear()
-    books.report("h2", part("east", 2, (1, 1, 0, 10, began + 1)))
+    run = books.journal[books.runs["h2"]]
+    rest = run.idle_since, books.now
+    books.journal[run.number] = replace(run, idle_since=NEVER, revised_at=books.now, rest=rest)
     books.checkpoint(10)
-    period = {"since": began + 25, "until": began + 35}
-    assert (books.rows(**period), books.gaps(**period)) == (10, "")
-
-    books.silent.add("h2")
-    books.lose_ledger()
-    books.send_only("h2", 1)  # All that had come before the cut.
-    books.checkpoint(10)
-    assert "h2 did not report" in books.gaps(**period)
-    if then == "it is written off":
-        (gap,) = (gap for gap in books.ask()[1].gaps if not gap.accepted)
-        books.ledger.accept(gap.id, books.now)
-        assert (books.rows(**period), books.gaps()) == (0, "")
-    books.now += 10
-    books.silent.clear()
-    for _ in range(2):
-        books.checkpoint(10)
-        expected = 10 if then == "the log returns" else 0
-        assert (books.rows(**period), books.rows(), books.gaps()) == (expected, 10, "")
-        books.lose_ledger()
+    assert books.gaps() == "host h2 did not report"
+    books.accept_all()
+    assert not books.gaps() and len(books.ask()[1].gaps) == 2
 
 
-def test_accepting_the_loss_of_dropped_runs_does_not_cover_those_dropped_later(books, monkeypatch):
-    monkeypatch.setattr(forgotten, "MAX_ENDED_RUNS", 2)
-    for _ in range(2):
-        for _ in range(5):
-            books.now += 10
-            books.restart("g", closing=True)
-            books.checkpoint()
-        assert not books.gaps()
-        books.now += 1
-        books.silent.add("g")
-        books.lose_ledger()
-        books.checkpoint(1)
-        assert "stopped long ago" in books.gaps()
-        for gap in books.ask()[1].gaps:
-            books.ledger.accept(gap.id, books.now)
-        assert not books.gaps()
-
-
-@pytest.mark.parametrize("accepted", ["before", "after"])
-def test_rows_that_a_dead_run_left_keep_their_date_through_every_loss_of_the_ledger(
-    books, accepted
-):
-    books.checkpoint(10)
-    books.silent.add("h2")
-    books.checkpoint(10)
-    if accepted == "before":
-        books.ledger.accept(books.only_gap().id, books.now)
-    books.now += 10
-    left = [part("east", 2, (number, number, 0, 10, NOW + 11)) for number in (1, 2)]
-    books.restart("h2", closing=False, left=left)
-    books.checkpoint(10)
-    if accepted == "after":
-        books.ledger.accept(books.only_gap().id, books.now)
-    first = books.ask(until=books.now)
-    assert (books.rows(), books.gaps(), len(first[1].gaps)) == (20, "", 1)
-    for _ in range(2):
-        books.now += 100
-        books.lose_ledger()
-        books.checkpoint(10)
-        assert books.ask(until=first[1].until) == first and not books.gaps()
-
-
-def test_what_a_dead_run_left_does_not_make_its_gap_longer_after_a_loss_of_the_ledger(books):
-    books.silent.add("h2")
-    books.checkpoint(10)
-    books.leave("h2")
-    books.checkpoint(10)
-    period = {"since": NOW + 15, "until": books.now}
-    assert not books.gaps(**period)
-    books.now += 10
-    books.restart("h2", closing=False, left=[part("east", 2, (1, 1, 0, 10, NOW + 1))])
-    books.now += 10
-    books.lose_ledger()
-    books.checkpoint(10)
-    assert (books.rows(**period), books.gaps(**period), books.rows()) == (0, "", 10)
-
-
-def test_only_a_restart_since_the_upgrade_puts_older_exports_in_doubt(db):
-    restore(db, Path(__file__).with_name("format-3"))
-    with db.transaction():
-        tables.add_gap(db, "", tables.RESTORED, None, NOW, NOW + 1)
-    books = Books(db, nodes=())
-    books.now += 5000
-    assert "cannot show" not in books.gaps(until=NOW + 0.5)
-    with db.transaction():
-        tables.add_gap(db, "", tables.RESTORED, None, NOW, books.now)
-    assert "cannot show" in books.gaps(until=NOW + 0.25)
-
-
-def test_a_ledger_of_the_third_format_gives_the_same_exports_and_books_on(db):
-    kept = Path(__file__).with_name("format-3")
-    restore(db, kept)
-    books = Books(db, nodes=())
-    books.now += 5000
-    for by, until, lines, gaps in json.loads((kept / "reports.json").read_text()):
-        again, answer = books.ask(by, since=NOW, until=until)
-        assert (again, msgspec.to_builtins(answer.gaps)) == (lines, gaps)
-    books.runs["h1"] = 50
-    books.report("h1", part("east", 3, (1, 10, 0, 20, books.now)))
-    assert books.rows() == 30
+def test_the_journal_drops_a_run_once_no_more_of_its_log_is_awaited(books):
+    for closing_it in True, False, True:
+        books.now += 10
+        books.restart("g", closing=closing_it)
+        books.checkpoint()
+    assert len(books.journal) == len(books.runs) + 1
+    books.accept_all()
+    books.share()
+    assert set(books.journal) == set(books.runs.values())

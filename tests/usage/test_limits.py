@@ -7,12 +7,13 @@ from urllib.parse import urlsplit
 import httpx
 
 from ringserve.proof.local import HANG_S, wait_for
+from ringserve.proof.simulator.books import InMemory
 from ringserve.usage import log, witness
 from ringserve.usage.record import HEADER_BYTES
+from tests.usage.books import NOW, Books
+from tests.usage.model import part
 from tests.usage.test_billing import RING
-from tests.usage.test_reporting import run_stage, story  # noqa: F401
-
-# ruff: noqa: F811
+from tests.usage.world import run_stage
 
 
 def test_rows_are_lost_unseen_if_storage_drops_them_in_silence_and_memory_is_emptied(
@@ -55,3 +56,32 @@ def test_tokens_that_a_connection_lost_are_billed_once_and_a_resend_gets_them_fr
     again = httpx.post(url, content=body, headers={"Idempotency-Key": "k"}, timeout=HANG_S)
     assert b"[DONE]" in again.content
     assert cluster.json("usage")["complete"] and billed() == 5
+
+
+def test_a_ledger_that_is_lost_with_no_backup_lacks_what_is_older_than_the_logs_and_says_so(
+    story, monkeypatch
+):
+    """Totals that are older than the logs are only in the ledger and its backups."""
+    monkeypatch.setenv("RINGSERVE_USAGE_LOG_DAYS", "1e-9")
+
+    async def tell(world):
+        world.disk = log.Disk(segment_bytes=1)
+        async with world.agent() as reporter:
+            async with world.loader():
+                for session in range(1, 6):
+                    reporter.close(await run_stage(reporter, [(session, 0, 0, 5)]))
+                    await world.usage()
+            world.lose_ledger()
+            async with world.loader(has_a_past=True):
+                await world.accept_loss()
+                rows, gaps = await world.usage()
+                assert rows < 25 and "no longer has a part of its log" in gaps
+
+    story(tell)
+
+
+def test_a_host_s_credential_can_book_rows_to_any_ring():
+    """A log's facts are not signed, and the ledger does not know who may state which."""
+    books = Books(InMemory())
+    books.report("h6", part("east", 3, (1, 1, 0, 10, NOW)))
+    assert books.rows() == 10

@@ -7,22 +7,16 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from ringserve.migrate import details, runs
+from ringserve.migrate.ledger import GONE_S, OldAccount
+from ringserve.migrate.outcomes import Outcome
+from ringserve.migrate.usage_logs import StoredEntry
 from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import NEVER, Report
-from ringserve.usage import older
 from ringserve.usage.booking import Arrival
 from ringserve.usage.log import LENGTH, pack
-from ringserve.usage.outcomes import Outcome
-from ringserve.usage.runs import Account, all_accounts, write_accounts
-from tests.postgres import postgres  # noqa: F401
-from tests.usage.books import NOW, Books
+from tests.usage.books import NOW, Books, restore
 from tests.usage.model import part, request_id
-from tests.usage.test_expiry import bill
-from tests.usage.test_known_issues import known
-from tests.usage.test_ledger import db, restore  # noqa: F401
-from tests.usage.test_rebuilt import accept_all, back_to_format_4
-
-# ruff: noqa: F811
 
 FIRST = Outcome(request_id(1), 1, "acme", NOW, "unknown", 8, 0, 1, "c", streamed=True, exchange=7)
 HELD = replace(FIRST, held=True)
@@ -36,7 +30,7 @@ def later(outcome, result, tokens, **fields):
 
 def old_arrival(books, node, fact):
     fields = {"outcome": fact} if isinstance(fact, Outcome) else {"parts": (fact,)}
-    packed, run = pack(older._Entry(NOW, **fields)), books.runs[node]
+    packed, run = pack(StoredEntry(NOW, **fields)), books.runs[node]
     start = books.positions[run]
     books.positions[run] = end = start + LENGTH.size + len(packed)
     report = Report(run, start, start, end, [packed])
@@ -45,7 +39,9 @@ def old_arrival(books, node, fact):
 
 def sole_line(books):
     (line,) = books.ask("request")[0]
-    assert bill(books) == [(line["rows"], line["completion_tokens"], line["result"] == "completed")]
+    assert books.bill() == [
+        (line["rows"], line["completion_tokens"], line["result"] == "completed")
+    ]
     return line["result"], line["completion_tokens"]
 
 
@@ -81,9 +77,9 @@ def test_a_log_of_0_5_0_gives_a_request_the_tokens_that_its_ledger_had(of_gatewa
 
 @pytest.mark.parametrize("outcome", [FIRST, later(FIRST, "completed", 5, final=True)])
 def test_a_migration_and_a_rebuild_give_a_stream_the_same_tokens(outcome):
-    attempt = older._Attempt(1, "solo", 0, NOW, [(0, 12)])
-    stored = older._Request(1, NOW, NOW, [attempt], claims=[outcome], last_layer=0)
-    ((*_, migrated),) = older.request(msgspec.msgpack.encode(stored)).claims
+    attempt = details._Attempt(1, "solo", 0, NOW, [(0, 12)])
+    stored = details._Request(1, NOW, NOW, [attempt], claims=[outcome], last_layer=0)
+    ((*_, migrated),) = details.request(msgspec.msgpack.encode(stored)).claims
     books = Books(InMemory())
     books.ledger.book([old_arrival(books, "g", outcome), old_arrival(books, "h6", ROWS)])
     books.checkpoint(10)
@@ -104,7 +100,7 @@ def test_a_late_last_word_of_0_5_0_corrects_a_later_period():
     books.ledger.book([old_arrival(books, "h6", each) for each in (FIRST, ROWS)])
     books.silent.add("g")
     books.checkpoint(10)
-    accept_all(books)
+    books.accept_all()
     period = {"by": "request", "until": books.now}
     lines, _ = books.export(**period)
     books.now += 3600
@@ -119,30 +115,46 @@ def test_a_head_s_log_adds_nothing_to_a_last_word_that_was_migrated():
     word = later(FIRST, "cancelled", 2, final=True)
     books.ledger.book([old_arrival(books, "g", word)])
     with books.db.transaction():  # As 0.5.0 stored it.
-        details = msgspec.msgpack.encode(older._Request(0, NOW, NOW, claims=[word]))
-        books.db.execute("UPDATE usage_requests SET details = ?", (details,))
+        stored = msgspec.msgpack.encode(details._Request(0, NOW, NOW, claims=[word]))
+        books.db.execute("UPDATE usage_requests SET details = ?", (stored,))
     books.ledger.book([old_arrival(books, "h6", each) for each in (FIRST, ROWS)])
     assert [line["completion_tokens"] for line in books.ask("request")[0]] == [2]
     assert [line["completion_tokens"] for line in books.ask("generation")[0]] == [2]
 
 
-def migrated_earlier(db, to_format, *, came_back, away_s=5):
-    """Its gateway gw1 was killed under 0.5.0."""
+@pytest.mark.parametrize("log_is_booked", [False, True])
+def test_a_killed_gateway_of_0_5_0_is_a_gap_unless_its_log_was_booked(log_is_booked):
+    db = InMemory()
     restore(db, Path(__file__).with_name("format-2"))
+    with db.transaction():
+        for (state,) in db.execute("SELECT state FROM usage_runs"):
+            changed = msgspec.msgpack.encode([*msgspec.msgpack.decode(state)[:-1], log_is_booked])
+            db.execute("UPDATE usage_runs SET state = ? WHERE state = ?", (changed, state))
     books = Books(db, nodes=())
     books.now = 2e9
-    books.gaps()
+    assert ("gw1" in books.gaps()) != log_is_booked
+
+
+def migrated_earlier(db, to_format, *, came_back, away_s=5):
+    """Its gateway gw1 was killed under 0.5.0, and an earlier release then migrated the ledger."""
+    restore(db, Path(__file__).with_name("format-6"))
+    through = NOW + 10
+    back_at = through + away_s
+    ended_at = min(back_at + 0.1, through + GONE_S) if came_back else NEVER
+    idle_since = NOW if to_format == 4 else through
+    lost = OldAccount(runs.Run(90, "gateway", "gw1", NOW, idle_since, 0, ended_at), 5, through)
+    following = OldAccount(runs.Run(91, "gateway", "gw1", back_at), whole=True)
     with db.transaction():
-        (lost,) = (each for each in all_accounts(db) if each.run.role == "gateway")
-        back_at = lost.through + away_s
-        idle_since = lost.run.since if to_format == 4 else lost.through
-        ended_at = min(back_at + 0.1, lost.through + older.GONE_S) if came_back else NEVER
-        following = Account(replace(lost.run, number=1, since=back_at), whole=True)
-        lost.run = replace(lost.run, idle_since=idle_since, ended_at=ended_at)
-        write_accounts(db, [lost, following])
-        db.execute("UPDATE usage_ledger SET version = 5")
-    if to_format == 4:
-        back_to_format_4(db)
+        db.execute("DELETE FROM usage_accounts")
+        rows = [(each.run.number, msgspec.msgpack.encode(each)) for each in (lost, following)]
+        db.execute_many("INSERT INTO usage_accounts VALUES (?, 0, ?)", rows)
+        db.execute("UPDATE usage_ledger SET version = ?", (to_format,))
+        if to_format == 4:
+            db.execute("DROP TABLE usage_left_out")
+            db.execute("DROP INDEX usage_orphans_since")
+            db.execute("ALTER TABLE usage_orphans DROP COLUMN resumed_at")
+    books = Books(db, nodes=())
+    books.now = 2e9
     return books
 
 
@@ -151,15 +163,15 @@ def migrated_earlier(db, to_format, *, came_back, away_s=5):
 def test_a_gateway_of_0_5_0_that_never_returns_is_a_gap_in_any_ledger(db, to_format, came_back):
     books = migrated_earlier(db, to_format, came_back=came_back)
     assert ("gw1" in books.gaps()) != came_back
-    accept_all(books)
+    books.accept_all()
     assert not books.gaps()
 
 
-@known("an earlier migration dropped the field that told it from a gateway that was only killed")
-def test_a_gateway_of_0_5_0_that_came_back_with_part_of_its_log_is_a_gap_in_any_ledger():
-    assert "gw1" in migrated_earlier(InMemory(), 4, came_back=True).gaps()
+def test_a_gateway_of_0_5_0_that_came_back_soon_has_no_gap_though_it_lost_its_log_s_end():
+    """An earlier migration dropped the field that told it from a gateway that was only killed."""
+    assert "gw1" not in migrated_earlier(InMemory(), 4, came_back=True).gaps()
 
 
-@known("an earlier migration dropped the time at which its whole log was booked")
-def test_a_gateway_of_0_5_0_that_came_back_late_with_its_whole_log_is_no_gap():
-    assert not migrated_earlier(InMemory(), 4, came_back=True, away_s=720).gaps()
+def test_a_gateway_of_0_5_0_that_came_back_late_has_a_gap_though_its_log_is_whole():
+    """An earlier migration dropped the time at which its whole log was booked."""
+    assert "gw1" in migrated_earlier(InMemory(), 4, came_back=True, away_s=720).gaps()

@@ -7,9 +7,7 @@ import pytest
 
 from ringserve.usage import log, returns
 from ringserve.usage.spares import MIN_SPARES
-from tests.usage.test_reporting import full, run_stage, story, until  # noqa: F401
-
-# ruff: noqa: F811
+from tests.usage.world import full, run_stage, until
 
 
 @pytest.mark.parametrize("then", ["its stages end", "it is killed", "it loses its memory"])

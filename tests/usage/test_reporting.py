@@ -1,163 +1,25 @@
-"""Real records, logs, links and ledger in one process, with made-up batches."""
+"""What nodes log reaches the ledger, whatever is killed, full or lost."""
 
-import asyncio
 import errno
 import gc
 import os
 import shutil
 import threading
 import time
-from contextlib import AsyncExitStack, asynccontextmanager, closing
-from types import SimpleNamespace
+from contextlib import AsyncExitStack, closing
 
 import psutil
 import pytest
 from msgspec.structs import replace
 
-from ringserve import clock, credentials
-from ringserve.cli.backup import _fetch
 from ringserve.cli.usage import ask
-from ringserve.cluster import Cluster, Settings
-from ringserve.loader.state import State
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.link import advertised, bind, serve
-from ringserve.protocol.usage import Accept, Entry, Query, Run
-from ringserve.sql import Database
+from ringserve.protocol.usage import Accept, Entry, Query
 from ringserve.usage import log, record, returns, service, streams
 from ringserve.usage import reporter as reporting
 from ringserve.usage.record import Record
-from ringserve.usage.reporter import Reporter
-from tests.usage.books import ended
-from tests.usage.model import RINGS, assignment, batch, ring_id
-
-
-class Journal:
-    """As much of the loader's core as the ledger uses."""
-
-    def __init__(self):
-        self.state = State()
-        self.fleet = SimpleNamespace(is_current=lambda peer, sequence: True)
-        self._ahead_s = time.time() - clock.now()
-
-    @property
-    def runs_known_at(self):
-        return self.unix_time(clock.now())
-
-    def unix_time(self, now):
-        return now + self._ahead_s
-
-    def has_heard(self, role, name):
-        return True
-
-    def note_runs(self, news, dropped):
-        self.state.runs |= {
-            run.number: run.merge(self.state.runs.get(run.number, run)) for run in news
-        }
-
-
-class World:
-    def __init__(self, folder):
-        self.folder, self.journal, self.disk = folder, Journal(), log.Disk()
-        self.listener = bind("127.0.0.1:0")
-        credentials.issue(folder)
-        Settings("c", (advertised(self.listener, None),)).write(folder)
-        self.cluster = Cluster(folder)
-        (folder / "store").mkdir()
-
-    @asynccontextmanager
-    async def running(self, *jobs):
-        tasks = [asyncio.create_task(job) for job in jobs]
-        try:
-            yield
-        finally:
-            for task in tasks:
-                task.cancel()
-            for ending in await asyncio.gather(*tasks, return_exceptions=True):
-                assert isinstance(ending, asyncio.CancelledError), ending
-
-    @asynccontextmanager
-    async def loader(self, has_a_past=False):
-        self.journal.state.highest_generation = int(has_a_past)
-        ledger = service.LedgerService(Database(self.folder / "store", "ledger"), self.journal)
-        links = serve(Identity(self.cluster, "loader", "l"), self.listener, ledger.converse)
-        async with self.running(ledger.run(), links):
-            yield ledger
-        ledger._worker._thread.join()
-
-    @asynccontextmanager
-    async def agent(self, state="h6", role="agent", name="h6"):
-        """Leaving this is a crash."""
-        identity = Identity(self.cluster, role, name)
-        self.journal.note_runs(
-            [Run(identity.incarnation, role, name, self.journal.runs_known_at)], ()
-        )
-        reporter = Reporter(identity, self.folder / state, self.disk)
-        reporter.assigned(assignment(rings=("solo",)))
-        async with self.running(reporter.run()):
-            yield reporter
-        reporter._writer.close()
-        reporter._writer._thread.join()
-
-    def gateway(self):
-        return self.agent("g", "gateway", "g")
-
-    async def usage(self, column="rows", **fields):
-        lines, answer = await ask(Identity(self.cluster, "operator", "o"), Query(**fields))
-        return sum(each[column] for each in lines), " ".join(gap.cause for gap in answer.gaps)
-
-    def completed(self):
-        return self.usage("completed", by=("tenant",))
-
-    def lose_ledger(self):
-        for path in self.folder.glob("store/*"):
-            path.unlink()
-
-    def records(self):
-        return list(self.folder.glob("h6/usage/*.record"))
-
-
-async def run_stage(reporter, *batches, generation=1):
-    reporter.assigned(assignment(generation, ("solo",)))
-    path = await reporter.new_record(ring_id("solo", generation), RINGS["solo"], 0)
-    record = Record(path)
-    for each in batches:
-        record.add(batch(*each))
-    return path
-
-
-def answered(number):
-    return ended(number, "completed", began=time.time())
-
-
-def full(*_):
-    raise OSError(errno.ENOSPC, "No space left on device")
-
-
-def fill_disk(patch):
-    """Blocks that a file has already can still be written."""
-    pwrite = os.pwrite
-
-    def in_place(file, data, offset):
-        room = os.fstat(file).st_size - offset
-        return pwrite(file, data[:room], offset) if room > 0 else full()
-
-    patch.setattr(os, "posix_fallocate", full)
-    patch.setattr(os, "pwrite", in_place)
-
-
-async def until(condition):
-    async with asyncio.timeout(60):
-        while not condition():
-            await asyncio.sleep(0.01)
-
-
-@pytest.fixture
-def story(tmp_path, monkeypatch):
-    monkeypatch.setattr(service, "COLLECT_S", 60)
-    monkeypatch.setattr(reporting, "FLUSH_S", 60)
-    world = World(tmp_path)
-    yield lambda tell: asyncio.run(tell(world))
-    world.listener.close()
+from tests.usage.model import RINGS, batch, ring_id
+from tests.usage.world import answered, fill_disk, full, run_stage, until
 
 
 def test_a_backlog_outlives_its_agent_and_a_loader_outage(story):
@@ -226,65 +88,6 @@ def test_a_run_is_not_closed_while_one_of_its_stages_lives(story):
                 dying.add(batch((1, 0, 5, 6)))
                 del dying
                 assert await world.usage() == (6, "")
-
-    story(tell)
-
-
-@pytest.mark.parametrize("copy", ["empty", "old", "backup"])
-def test_a_ledger_that_comes_back_with_less_catches_up(story, tmp_path, monkeypatch, copy):
-
-    async def tell(world):
-        world.disk = log.Disk(segment_bytes=1)
-        (tmp_path / "copy").mkdir()
-        async with world.gateway(), world.agent() as reporter, world.loader():
-            await run_stage(reporter, [(1, 0, 0, 5)])
-            assert await world.usage() == (5, "")
-            if copy == "backup":
-                await _fetch(Identity(world.cluster, "operator", "o"), tmp_path / "copy")
-        if copy == "old":
-            shutil.copytree(tmp_path / "store", tmp_path / "copy", dirs_exist_ok=True)
-        async with world.gateway(), world.agent() as reporter, world.loader():
-            await run_stage(reporter, [(2, 0, 0, 7)], generation=2)
-            reporter.add(answered(1))
-            assert await world.usage() == (12, "")
-        world.lose_ledger()
-        shutil.copytree(tmp_path / "copy", tmp_path / "store", dirs_exist_ok=True)
-        async with world.agent(), world.gateway(), world.loader(has_a_past=True):
-            assert await world.usage() == (12, "")
-            assert await world.usage(generation=2) == (7, "")
-            assert await world.completed() == (1, "")
-
-    story(tell)
-
-
-def test_a_restored_backup_is_incomplete_until_a_gateway_has_said_which_runs_there_are(
-    story, tmp_path
-):
-    async def tell(world):
-        (tmp_path / "copy").mkdir()
-        async with world.agent():
-            async with world.loader():
-                await world.usage()
-                await _fetch(Identity(world.cluster, "operator", "o"), tmp_path / "copy")
-            async with world.gateway() as gateway:
-                await gateway.flush()
-            world.lose_ledger()
-            shutil.copytree(tmp_path / "copy", tmp_path / "store", dirs_exist_ok=True)
-            forgotten = dict([world.journal.state.runs.popitem()])
-            async with world.loader():
-                assert "restored backup" in (await world.usage())[1]
-                world.journal.state.runs |= forgotten
-                async with world.gateway():
-                    assert await world.usage() == (0, "")
-
-    story(tell)
-
-
-def test_a_lost_ledger_is_noticed_with_no_older_memory_and_taints_no_later_time(story):
-    async def tell(world):
-        async with world.loader(has_a_past=True), world.agent(), world.gateway():
-            assert "ledger was lost" in (await world.usage())[1]
-            assert await world.usage(since=time.time()) == (0, "")
 
     story(tell)
 
@@ -388,6 +191,7 @@ def test_a_full_disk_is_named_and_a_restored_ledger_has_its_answers_or_a_gap(
                 gateway._scribe.log.close()
         world.lose_ledger()
         async with world.loader(has_a_past=True), world.gateway():
+            await world.accept_loss()
             count, gaps = await world.completed()
         assert (count, gaps) == (240, "") if reserve == "is enough" else "could not write" in gaps
 

@@ -5,9 +5,7 @@ import pytest
 from ringserve.usage import log, witness
 from ringserve.usage.record import HEADER_BYTES, Record
 from tests.usage.model import RINGS, batch, ring_id
-from tests.usage.test_reporting import answered, story, until  # noqa: F401
-
-# ruff: noqa: F811
+from tests.usage.world import answered, until
 
 
 @pytest.mark.parametrize("lost", ["nothing", "the last batch", "its header", "its name"])

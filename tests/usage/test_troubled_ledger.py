@@ -17,14 +17,13 @@ from ringserve.protocol.usage import Query
 from ringserve.sql import Database, StoreError
 from ringserve.usage import backup, service
 from ringserve.usage.ledger import Ledger
-from ringserve.usage.search import Search
+from ringserve.usage.search import Collected, Search
 from tests.loader import world as fleet
-from tests.postgres import postgres  # noqa: F401
 from tests.usage.books import Books
-from tests.usage.test_reporting import run_stage, story, until  # noqa: F401
+from tests.usage.world import run_stage, until
 
 
-def test_a_ledger_that_does_not_answer_is_named_in_status_and_to_the_command(story, monkeypatch):  # noqa: F811
+def test_a_ledger_that_does_not_answer_is_named_in_status_and_to_the_command(story, monkeypatch):
     thawed = threading.Event()
 
     async def tell(world):
@@ -46,14 +45,14 @@ def test_a_ledger_that_does_not_answer_is_named_in_status_and_to_the_command(sto
     story(tell)
 
 
-def test_details_expire_while_nothing_can_be_booked(story, monkeypatch):  # noqa: F811
+def test_details_expire_while_nothing_can_be_booked(story, monkeypatch):
     def full(*_):
         raise StoreError("database or disk is full")
 
     async def tell(world):
         held = world.folder / "store" / "ledger.reserve"
         sizes = []
-        monkeypatch.setattr(Ledger, "share_runs", full)
+        monkeypatch.setattr(Ledger, "follow_journal", full)
         monkeypatch.setattr(Ledger, "expire", lambda *_: sizes.append(held.stat().st_size))
         monkeypatch.setattr(service, "EXPIRE_AFTER_S", 0)
         async with world.loader():
@@ -68,15 +67,13 @@ def test_a_report_may_compute_for_longer_than_a_paused_leader_is_waited_for(requ
     ledger = Leadership(fleet.World().core, 1, url)._ledger
     monkeypatch.setattr(Search, "_lines", lambda _: time.sleep(sql.STALLED_MS / 800) or [{"n": 1}])
     try:
-        assert list(Search(ledger._db, Query(), None).steps())[-1] == [{"n": 1}]
+        assert list(Search(ledger._db, Query(), Collected(0)).steps())[-1] == [{"n": 1}]
     finally:
         ledger._worker.close()
 
 
-def test_a_report_is_sent_no_faster_than_it_is_read(story, monkeypatch):  # noqa: F811
+def test_a_report_is_sent_no_faster_than_it_is_read(story, monkeypatch):
     class SlowLink(SimpleNamespace):
-        __hash__ = object.__hash__
-
         def send(self, message):
             self.unread += len(message.lines)
 
@@ -95,7 +92,7 @@ def test_a_report_is_sent_no_faster_than_it_is_read(story, monkeypatch):  # noqa
     story(tell)
 
 
-def test_a_damaged_total_fails_the_backup_and_stays_in_status_once_a_report_has_met_it(story):  # noqa: F811
+def test_a_damaged_total_fails_the_backup_and_stays_in_status_once_a_report_has_met_it(story):
     async def tell(world):
         path = world.folder / "store" / "ledger.sqlite"
         async with world.agent() as reporter, world.loader():
@@ -128,11 +125,11 @@ def test_a_damaged_name_of_a_tenant_is_in_no_backup_and_no_report(tmp_path, name
             books.ask("tenant")
 
 
-@pytest.mark.parametrize("damage", ["x'0393c1'", "x''"])
+@pytest.mark.parametrize("damage", ["x'0493c1'", "x''"])
 @pytest.mark.parametrize(
     "column", ["requests SET details", "accounts SET state", "rings SET stages"]
 )
-def test_a_row_that_a_report_could_not_read_fails_the_backup(story, column, damage):  # noqa: F811
+def test_a_row_that_a_report_could_not_read_fails_the_backup(story, column, damage):
     async def tell(world):
         path = world.folder / "store" / "ledger.sqlite"
         async with world.agent() as reporter, world.loader():

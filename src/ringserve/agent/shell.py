@@ -73,7 +73,6 @@ async def run(
     state = StateFile(state_dir, identity.cluster.id)
     core = AgentCore(identity.name, identity.incarnation, state.read())
     reporter = Reporter(identity, state_dir)
-    reporter.may_forget = state.is_behind
     async with asyncio.TaskGroup() as tasks:
         shell = Shell(
             identity, address, core, state, tasks, children, reporter, model_root, inherited

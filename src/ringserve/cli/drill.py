@@ -31,7 +31,7 @@ from ringserve.proof.processes import stages_on_this_machine
 from ringserve.proof.schedule import KINDS, Strike
 from ringserve.proof.traffic import Traffic
 from ringserve.proof.watch import Watch
-from ringserve.usage.ledger import MIN_RETENTION_S, RETENTION_S
+from ringserve.usage.expiry import MIN_RETENTION_S, RETENTION_S
 
 MERGED_SKEW_S = 0.25
 DRILL_S = 120

@@ -34,8 +34,7 @@ from ringserve.protocol.usage import (
     Unanswerable,
 )
 from ringserve.usage.accounting import REPEATED, RESULTS, ROWS, TOKENS
-from ringserve.usage.exports import CHANGED
-from ringserve.usage.search import utc
+from ringserve.usage.search import CHANGED, utc
 
 UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 LATEST_TIME = 1e11
@@ -52,11 +51,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         nargs="+",
         action="extend",
         metavar="KEY",
-        help="what a line is: request, or any of day (UTC), tenant, generation and stage, as in "
-        "--by day,tenant (default: stage)",
+        help="what a line is: request, or any of day (UTC), tenant, model, generation and stage, "
+        "as in --by tenant,model (default: stage)",
     )
     parser.add_argument("--request", metavar="ID", help="only this completion")
     parser.add_argument("--generation", type=int, metavar="N", help="only this generation")
+    parser.add_argument("--model", metavar="NAME", help="only this model")
     parser.add_argument("--tenant", metavar="NAME", help="only this tenant")
     parser.add_argument(
         "--since",
@@ -141,6 +141,8 @@ def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: A
         show_result(True, {**result, "since": answer.since, "until": answer.until})
         return
     columns = _columns(query.by)
+    if answer.names_models and "generation" in columns and "model" not in columns:
+        columns += ("model",)
     cells = [[line[column] for column in columns] for line in lines]
     if args.csv:
         writer = csv.writer(sys.stdout)
@@ -179,7 +181,7 @@ def _keys(words: list[str]) -> tuple[Grouping, ...]:
     if not keys or not set(keys) <= set(known):
         raise OptionError(f"--by takes {', '.join(known)}, not {' '.join(words)!r}")
     if "request" in keys and keys[1:]:
-        raise OptionError("--by request goes alone: its lines have a tenant, generation and time")
+        raise OptionError("--by request goes alone: its lines have a tenant, model and time")
     return cast(tuple[Grouping, ...], keys)
 
 
@@ -201,7 +203,8 @@ def _query(args: argparse.Namespace) -> Query:
     since, until = (None if t is None else _moment(t, now) for t in (args.since, args.until))
     if since is not None and until is not None and since >= until:
         raise OptionError("--since must be earlier than --until")
-    return Query(_keys(args.by or ["stage"]), generation, args.tenant, request, since, until)
+    by = _keys(args.by or ["stage"])
+    return Query(by, generation, args.tenant, request, since, until, model=args.model)
 
 
 def _moment(text: str, now: float) -> float:
@@ -231,7 +234,6 @@ async def ask(identity: Identity, query: Query | Keep | Accept) -> tuple[list[Li
     for _ in range(MAX_TRIES):
         link = await dial_ledger(identity)
         lines: list[Line] = []
-        gaps: dict[str, Gap] = {}
         try:
             link.send(query)
             while True:
@@ -242,10 +244,7 @@ async def ask(identity: Identity, query: Query | Keep | Accept) -> tuple[list[Li
                     lines += reply.lines
                     continue
                 assert isinstance(reply, Answer)
-                gaps.update((gap.id, gap) for gap in reply.gaps)
-                if reply.more is None:
-                    return lines, msgspec.structs.replace(reply, gaps=list(gaps.values()))
-                link.send(msgspec.structs.replace(query, after=reply.more))
+                return lines, reply
         except LinkError as error:
             cause = error
         finally:

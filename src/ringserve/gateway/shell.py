@@ -129,7 +129,6 @@ class Shell:
         if connections < MAX_CONNECTIONS:
             log.warning("the file limit of %d allows only %d connections", files, connections)
         self._reporter = Reporter(identity, settings.state_dir)
-        self._reporter.may_forget = settings.state.is_behind
         self._bills = Bills(self._book, self._reporter.streams.count)
         self._reporter.running = lambda: self._bills.running(self._core.answers.running())
         self._reporter.heard_horizon = self._core.heard_horizon

@@ -27,13 +27,13 @@ class Assignments:
             if generation not in state.live or name not in state.live[generation].rings
         )
         self._staging = staging.by_host(state)
-        self._runs = runs.remembered_by(state)
-        self._for_gateways = replace(self._gateway(), runs=tuple(state.runs.values()))
+        self._runs = runs.by_host(state)
+        self._for_gateways = self._gateway()
 
     def of(self, role: NodeRole, name: str) -> Assignment:
         if role == "gateway":
             return self._for_gateways
-        return replace(self._agent(name), runs=self._runs.get(name, self._runs[None]))
+        return replace(self._agent(name), runs=self._runs.get(name, ()))
 
     def _gateway(self) -> Assignment:
         state = self._state

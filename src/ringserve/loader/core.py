@@ -44,7 +44,6 @@ from ringserve.protocol.handshake import Hello
 from ringserve.protocol.marks import Mark, Part
 from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
 from ringserve.protocol.signing import Signer
-from ringserve.protocol.usage import Run
 
 TICK_S = 0.02
 """How often to call `tick` when there is no news."""
@@ -269,13 +268,9 @@ class Loader:
         self.marks.counted(part, commits)
         self._news |= bool(self._journal.unsaved)
 
-    def has_heard(self, role: str, name: str) -> bool:
-        """Whether that node has joined in this term."""
-        return (role, name) in self.fleet.heard
-
-    def note_runs(self, news: Iterable[Run], dropped: Iterable[int]) -> None:
-        """Keep what the ledger has decided, so that it outlives the ledger."""
-        runs.note(self._journal, news, dropped)
+    def drop_runs(self, numbers: Iterable[int]) -> None:
+        """The ledger awaits no more of their logs."""
+        runs.drop(self._journal, self.fleet, numbers)
         self._news |= bool(self._journal.unsaved)
 
     def status(self) -> operator.Status:
@@ -345,7 +340,7 @@ class Loader:
         if moved or was_away or source != node.source:
             stranger = join.known is None and (moved or source not in ("", node.source))
             journal.write(records.NodeJoined(*key, join.address, stranger, node.source))
-        runs.begin(journal, node.hello.incarnation, *key, came_blank=not known)
+        runs.begin(journal, node.hello.incarnation, *key)
         return None
 
     def _has_unsigned_news(

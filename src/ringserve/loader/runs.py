@@ -3,8 +3,7 @@
 - A run is journaled when it joins, so before its first assignment.
 - An agent's run is idle while no ring can give it rows. Nothing is missing from such a time. One
   that is out of touch gets no assignment, and so stays idle.
-- Gateways remember every run, and agents the gateways' and their own, for a journal that is lost.
-  A few agents also remember the digests of exports, in case the gateways are lost with it.
+- A run leaves the journal once the ledger awaits no more of its log.
 """
 
 from collections.abc import Iterable
@@ -18,24 +17,26 @@ from ringserve.loader.live import LiveRing
 from ringserve.loader.state import State
 from ringserve.protocol.usage import NEVER, Run
 
-DIGEST_KEEPERS = 8
-"""Not every host, since the digests add up to 90 KB to each of its assignments."""
 
-
-def note(journal: Journal, runs: Iterable[Run], dropped: Iterable[int] = ()) -> None:
-    held = journal.state.runs
-    merged = (run.merge(held.get(run.number, run)) for run in runs)
-    news = tuple(run for run in merged if run != held.get(run.number))
-    gone = tuple(number for number in dropped if number in held)
-    if news or gone:
-        journal.write(records.RunsNoted(news, gone))
-
-
-def begin(journal: Journal, number: int, role: str, name: str, *, came_blank: bool) -> None:
+def begin(journal: Journal, number: int, role: str, name: str) -> None:
     if number not in journal.state.runs:
         now = journal.unix_time
         idle_since = now if role == "agent" else NEVER
-        note(journal, [Run(number, role, name, now, idle_since, came_blank=came_blank)])
+        journal.write(records.RunsNoted((Run(number, role, name, now, idle_since, now),), ()))
+
+
+def drop(journal: Journal, fleet: Fleet, numbers: Iterable[int]) -> None:
+    """One that is still in touch stays, though it was written off, since it may get more work."""
+    joined = {node.hello.incarnation for node in fleet.joined()}
+    if gone := tuple(n for n in numbers if n in journal.state.runs and n not in joined):
+        journal.write(records.RunsNoted((), gone))
+
+
+def generations(state: State) -> dict[int, tuple[str, float]]:
+    """The name of each one's model, and when it was saved."""
+    known = {n: (past.row.name, past.row.saved_at) for n, past in state.past.items()}
+    known |= {n: (live.load.plan.name, live.load.saved_at) for n, live in state.live.items()}
+    return {number: facts for number, facts in known.items() if facts[0]}
 
 
 def follow_rings(journal: Journal, fleet: Fleet) -> None:
@@ -62,7 +63,8 @@ def follow_rings(journal: Journal, fleet: Fleet) -> None:
             revised_at = max(now, run.revised_at + 0.001)
             idle_since, rest = (NEVER, (run.idle_since, now)) if is_busy else (now, run.rest)
             changed.append(replace(run, idle_since=idle_since, revised_at=revised_at, rest=rest))
-    note(journal, changed)
+    if changed:
+        journal.write(records.RunsNoted(tuple(changed), ()))
 
 
 def _all_caught_up(state: State, fleet: Fleet, rings: list[LiveRing]) -> bool:
@@ -72,16 +74,10 @@ def _all_caught_up(state: State, fleet: Fleet, rings: list[LiveRing]) -> bool:
     return all(node and node.has(state.sequence) for node in nodes)
 
 
-def remembered_by(state: State) -> dict[str | None, tuple[Run, ...]]:
-    """What each host's agent remembers. Under None is what any other agent does."""
-    common = tuple(run for run in state.runs.values() if run.role not in ("agent", "mark"))
-    shares: dict[str | None, tuple[Run, ...]] = {None: common}
+def by_host(state: State) -> dict[str, tuple[Run, ...]]:
+    """An agent is told when it had no ring, so that its log puts nothing in that time."""
+    shares: dict[str, tuple[Run, ...]] = {}
     for run in state.runs.values():
         if run.role == "agent":
-            shares[run.name] = (*shares.get(run.name, common), run)
-    digests = tuple(run for run in state.runs.values() if run.role == "mark")
-    agents = (run for run in state.runs.values() if run.role == "agent")
-    in_order = sorted(agents, key=lambda run: (-min(run.idle_since, run.ended_at), run.name))
-    for host in list(dict.fromkeys(run.name for run in in_order))[:DIGEST_KEEPERS]:
-        shares[host] += digests
+            shares[run.name] = (*shares.get(run.name, ()), run)
     return shares

@@ -38,8 +38,6 @@ _INFO = struct.Struct("16xI48xI76xI")
 """`tcpi_snd_mss`, `tcpi_rtt` and `tcpi_min_rtt` of `struct tcp_info`."""
 MAX_JITTER = 4
 """A usual round trip of more than this many times the least one was a passing queue."""
-_UNUSABLE = {errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT}
-"""Of an IPv6 address, on a machine with no IPv6."""
 _CAUSES = {
     errno.ECONNREFUSED: "refused the connection",
     errno.EHOSTUNREACH: "has no route from here",
@@ -93,14 +91,13 @@ async def connect(address: str, within_s: float) -> socket.socket:
     causes = {host: "could not be looked up in time"}
     tries: list[asyncio.Task[None]] = []
     connected: list[socket.socket] = []
-    errors: dict[str, int] = {}
 
     async def attempt(family: int, target: tuple[str, int]) -> None:
         causes[target[0]] = "gave no answer"
         try:
             connected.append(await open_socket(family, target))
         except OSError as error:
-            errors[target[0]] = number = error.errno or 0
+            number = error.errno or 0
             causes[target[0]] = _CAUSES.get(number, f"failed ({os.strerror(number)})")
 
     try:
@@ -128,9 +125,7 @@ async def connect(address: str, within_s: float) -> socket.socket:
             each.cancel()
         for spare in connected:
             spare.close()
-    is_refused = {errors.get(ip) for ip in causes} - _UNUSABLE == {errno.ECONNREFUSED}
-    kind = RefusedError if is_refused else UnreachableError
-    raise kind(address, "; ".join(f"{ip} {cause}" for ip, cause in causes.items()))
+    raise UnreachableError(address, "; ".join(f"{ip} {cause}" for ip, cause in causes.items()))
 
 
 async def open_socket(
@@ -153,7 +148,3 @@ class UnreachableError(LinkError):
     def __init__(self, address: str, cause: str) -> None:
         super().__init__(f"cannot reach {address}: {cause}")
         self.cause = cause
-
-
-class RefusedError(UnreachableError):
-    """Nothing listens at any of the name's addresses."""

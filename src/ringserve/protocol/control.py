@@ -123,7 +123,7 @@ class Assignment(Struct, frozen=True, tag=True):
     """The proof of each tombstone."""
     seal: Seal | None = None
     runs: tuple[Run, ...] = ()
-    """Only to be remembered for a loader with an old journal."""
+    """An agent's own, which say when it had no ring."""
     staging: tuple[Staging, ...] = ()
     models: tuple[str, ...] = ()
     """The name of each live model, oldest first. A request that names none gets the oldest."""

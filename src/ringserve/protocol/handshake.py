@@ -5,7 +5,6 @@ role by mutual TLS. The dialler sends `Hello`, and the listener answers with its
 A message is a 32-bit little-endian length and then MessagePack.
 """
 
-import re
 import secrets
 import struct
 from dataclasses import dataclass, field
@@ -60,11 +59,6 @@ class NameTakenError(RejectedError):
 def name_in_use(role: str, name: str) -> str:
     """A loader's reason for that. Nodes know it by these words."""
     return f"another {role} named {name} is running"
-
-
-def says_none_leads(reason: str) -> bool:
-    """Whether a loader that gave this reason knows of no leader."""
-    return bool(re.match(r"loader \S+ is (waiting|reading|stopping)", reason))
 
 
 class Hello(msgspec.Struct, frozen=True, tag=True):

@@ -46,7 +46,6 @@ from ringserve.protocol.handshake import (
     Rejected,
     RejectedError,
     frame,
-    says_none_leads,
     split_address,
 )
 from ringserve.protocol.health import Pulse
@@ -360,24 +359,18 @@ async def dial_loader(
     purpose: Purpose,
     waiting: Callable[[str], None] = lambda why: None,
     name_taken: Callable[[], None] = lambda: None,
-    refused: Callable[[str], None] = lambda address: None,
 ) -> Link:
-    """Try every loader until the leading one answers.
-
-    `waiting` hears of each failed try, and `refused` of each address that shows no leader.
-    """
+    """Try every loader until the leading one answers. `waiting` hears of each failed try."""
     began = clock.now()
 
-    def failed(address: str, error: RingserveError) -> None:
+    def failed(error: RingserveError) -> None:
         waiting(str(error))
         if isinstance(error, NameTakenError):
             name_taken()
-        elif isinstance(error, tcp.RefusedError) or says_none_leads(str(error)):
-            refused(address)
 
     async def keep_trying(address: str) -> Link:
         dialling = partial(dial, identity, address, purpose)
-        return await keep_dialling(dialling, partial(failed, address), began)
+        return await keep_dialling(dialling, failed, began)
 
     while True:
         # All at once, because a paused loader accepts the connection and then says nothing.
@@ -399,7 +392,6 @@ async def stay_with_loader(
     purpose: Purpose,
     converse: Callable[[Link], Awaitable[None]],
     name_taken: Callable[[], None] = lambda: None,
-    refused: Callable[[str], None] = lambda address: None,
 ) -> NoReturn:
     """Run `converse` on a link to the leading loader, and again whenever that link ends."""
     reasons: set[str] = set()
@@ -411,7 +403,7 @@ async def stay_with_loader(
 
     async def linking() -> Link:
         reasons.clear()
-        return await dial_loader(identity, purpose, waiting, name_taken, refused)
+        return await dial_loader(identity, purpose, waiting, name_taken)
 
     await stay_linked(linking, converse)
 

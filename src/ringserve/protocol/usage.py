@@ -10,7 +10,6 @@ from typing import Annotated, Literal
 
 import numpy as np
 from msgspec import Meta, Struct
-from msgspec.structs import replace
 
 from ringserve.plan.schema import Ring
 from ringserve.protocol.fence import RingId
@@ -27,6 +26,8 @@ RANGE = np.dtype(
 )
 FEWEST_KEPT = 1000
 """The least that an operator may ask the ledger to `Keep`."""
+RESEND_S = 600
+"""The horizon stays this far behind the loader's clock, so a request can always be resent soon."""
 SKEW_S = 5.0
 """A checkpoint that is further ahead of the loader's clock than this was made on another clock."""
 
@@ -53,22 +54,8 @@ class Gap(Struct, frozen=True):
     accepted: bool = False
 
 
-class Cut(Struct, frozen=True, array_like=True):
-    """A period was closed while the ledger had a run's log only up to this position."""
-
-    position: Number
-    resumed_at: Time = NEVER
-    """When more of the log came. None of that is booked any earlier."""
-    accepted: Gap | None = None
-    """An operator has written the rest off."""
-    number: Number = 0
-    """Among the cuts at this place. A ledger that forgot may come to a stop there again."""
-    left: Number = 0
-    """How many of the entries that later runs logged for this one the ledger had."""
-
-
 class Run(Struct, frozen=True, array_like=True):
-    """One process of an agent or gateway. The journal, the ledger and nodes each keep a copy."""
+    """One process of an agent or gateway. It is in the journal until the ledger has its log."""
 
     number: Number
     """Its incarnation."""
@@ -79,31 +66,9 @@ class Run(Struct, frozen=True, array_like=True):
     idle_since: Time = NEVER
     """When its host left the last of its rings, unless it has been given one again."""
     revised_at: Time = 0
-    """When `idle_since` last changed."""
-    ended_at: Time = NEVER
-    """When it is known to have been dead."""
-    cuts: tuple[Cut, ...] = ()
+    """When the journal last changed it."""
     rest: tuple[Time, Time] = (0, 0)
     """Its last time with no ring, before it was given one again."""
-    digest: Number = 0
-    """Of the runs that a made-up one stands for."""
-    came_blank: bool = False
-    """It joined with no assignment, so its node has forgotten what its earlier runs knew."""
-
-    def merge(self, other: "Run") -> "Run":
-        """Copies merge in any order, any number of times."""
-        cuts: dict[tuple[int, ...], Cut] = {}
-        for cut in *self.cuts, *other.cuts:
-            known = cuts.get(key := (cut.position, cut.left, cut.number), cut)
-            resumed_at = min(cut.resumed_at, known.resumed_at)
-            cuts[key] = replace(cut, resumed_at=resumed_at, accepted=cut.accepted or known.accepted)
-        return replace(
-            max(self, other, key=lambda run: (run.revised_at, run.idle_since)),
-            since=min(self.since, other.since),
-            ended_at=min(self.ended_at, other.ended_at),
-            cuts=tuple(cuts[key] for key in sorted(cuts)),
-            came_blank=self.came_blank or other.came_blank,
-        )
 
 
 class Delivery(Struct, frozen=True, array_like=True):
@@ -119,12 +84,8 @@ class Delivery(Struct, frozen=True, array_like=True):
     cached_tokens: Count = 0
     completion_tokens: Count = 0
     completion_id: str = ""
-    first_sent: Time = 0
-    """Only in a resend: its request was first answered at this time, or later."""
-    by_key: bool = False
-    """That time is when its key was bound, so its first sending had also begun by then."""
     born: Time = 0
-    """The same in every sending of the request. An earlier release's log may not have it."""
+    """The same in every sending of the request. Earlier releases gave it only in a resend."""
 
 
 class Delivered(Struct, frozen=True, tag=True):
@@ -184,8 +145,10 @@ class Entry(Struct, frozen=True, omit_defaults=True):
     """The node has had no room for some deliveries."""
     rewinds: bool = False
     """The loader's clock has gone back, and this checkpoint replaces the later ones."""
-    away: tuple[Time, Time] | None = None
-    """The node could not tell whether a loader led. The end is `NEVER` until it is back."""
+    horizon: Time = 0
+    """A gateway's log has, by this entry, all that it ever will of requests born before this."""
+    models: tuple[tuple[Number, Name], ...] = ()
+    """The name of the model of each generation in `rings`."""
 
 
 class Offer(Struct, frozen=True, tag=True):
@@ -226,10 +189,6 @@ class Collect(Struct, frozen=True, tag=True):
     """An earlier loader's clock was ahead of it."""
     horizon: float | None = None
     """A gateway admits no resend that was born before this. None until the ledger is open."""
-    is_outdated: bool = False
-    """The node has not confirmed its latest assignment, so it may not know every run."""
-    is_stalled: bool = False
-    """The loader has admitted no run since the node was current, as when its store hangs."""
 
 
 class Trouble(Struct, frozen=True, tag=True):
@@ -239,9 +198,8 @@ class Trouble(Struct, frozen=True, tag=True):
     text: str = ""
 
 
-Grouping = Literal["day", "tenant", "generation", "stage", "request"]
+Grouping = Literal["day", "tenant", "model", "generation", "stage", "request"]
 Line = dict[str, int | str]
-Cursor = tuple[Time, bytes, Number]
 
 
 class Query(Struct, frozen=True, tag=True):
@@ -252,10 +210,9 @@ class Query(Struct, frozen=True, tag=True):
     since: Time | None = None
     until: Time | None = None
     """Unix times, on the loader's clock."""
-    after: Cursor | None = None
-    """`Answer.more` of the page before."""
     every_gap: bool = False
     """Also list the gaps that only some periods have, for an operator to accept."""
+    model: str | None = None
 
 
 class Keep(Struct, frozen=True, tag=True):
@@ -290,7 +247,8 @@ class Answer(Struct, frozen=True, tag=True):
     since: float | None = None
     until: float | None = None
     """The range that was counted. It is widened to whole hours where details have expired."""
-    more: Cursor | None = None
+    names_models: bool = True
+    """False for a period that an earlier release may have exported, which keeps its columns."""
 
 
 class Unanswerable(Struct, frozen=True, tag=True):

@@ -9,9 +9,6 @@ a tie to the one that began first. Every other run of it is a repeat.
 Of all the sendings of a request, it is billed the most tokens that a client was sent, the least
 cached count and the best result.
 
-A resend whose first sending is no longer known may repeat what was counted. It counts for nothing
-until an earlier sending turns up.
-
 A request's count at any time is a function of the facts dated before then, whatever their order and
 however often they came. A period has the count at its end less the count at its start. So only a
 fact that is dated before a period's end can change it.
@@ -20,13 +17,11 @@ fact that is dated before a period's end can change it.
 import math
 from collections import defaultdict
 from collections.abc import Iterable
-from itertools import starmap
-from typing import get_args
+from typing import ClassVar, get_args
 
 from msgspec import Struct
 
-from ringserve.protocol.usage import NEVER, Delivery, Result
-from ringserve.usage.outcomes import Outcomes
+from ringserve.protocol.usage import Delivery, Result
 
 ROWS = "rows"
 REPEATED = "repeated_rows"
@@ -46,6 +41,8 @@ _RESULTS = [("", 0, name) for name in RANKED]
 
 
 class Attempt(Struct, array_like=True, gc=False):
+    FORMAT: ClassVar[bytes] = b"\3"
+    """It is stored after this byte."""
     session: int
     ring: str
     start: int
@@ -74,37 +71,19 @@ class Attempt(Struct, array_like=True, gc=False):
         return stretches
 
 
-class Orphan(Struct, array_like=True, gc=False):
-    began: float
-    """Only an attempt that began before this time can be of the first sending."""
-    since: float
-    until: float = NEVER
-    """The dates of its first fact, and of the first of an earlier sending."""
-    resent_at: float = 0
-    """The date at which a gateway first called it a resend."""
-    arrived: float = NEVER
-    """When the earliest known resend did."""
-
-
 class Request(Struct, array_like=True, gc=False):
     """What is known of one request in one generation."""
 
+    FORMAT: ClassVar[bytes] = b"\4"
     tenant: int
     first: float
     latest: float
-    """The dates of its first and last facts."""
+    """The dates of its first and last facts. The last is no earlier than its birth."""
     attempts: list[Attempt] = []
     claims: list[Claim] = []
     """None follows from another."""
     completion_id: str = ""
     has_shed: bool = False
-    orphan: Orphan | None = None
-    delays: tuple[tuple[float, float], ...] = ()
-    """What is dated between two of these times counts at the second. The latest come first."""
-    presumed_at: float = 0
-    """When its earliest work began, until a gateway calls that a resend or a first sending."""
-    outcomes: Outcomes | None = None
-    """Only from the logs of 0.5.0. A later one may take back what another claims."""
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:
@@ -133,19 +112,12 @@ class Request(Struct, array_like=True, gc=False):
 
     def claims_by(self, before: float) -> list[Claim]:
         """Some may be dated later."""
-        if not self.outcomes:
-            return self.claims
-        return [*self.claims, *starmap(claim_of, self.outcomes.unfinished(before))]
-
-    def delay(self, delays: Iterable[tuple[float, float]]) -> None:
-        """Take those that move nothing which it has counted."""
-        if new := [each for each in delays if each[0] > self.latest]:
-            self.delays = tuple(sorted([*self.delays, *new], reverse=True))
+        return self.claims
 
     @property
     def counts_until(self) -> float:
         """The last time at which its count changes."""
-        return max(self.latest, *(end for _, end in self.delays)) if self.delays else self.latest
+        return self.latest
 
     def result(self, before: float) -> Result | None:
         ranks = [claim[1] for claim in self.claims_by(before) if claim[0] < before]
@@ -160,11 +132,6 @@ class Request(Struct, array_like=True, gc=False):
 
     def count_into(self, counts: Counts, before: float, sign: int) -> None:
         """Add what it had counted for by then, or with a `sign` of -1, take that back."""
-        if self.orphan and self.orphan.since < before <= self.orphan.until:
-            return
-        for since, until in self.delays:
-            if since < before <= until:
-                before = since
         if len(self.attempts) == 1:  # Nearly all do, and a report waits for each running one.
             only = self.attempts[0]
             start = only.start

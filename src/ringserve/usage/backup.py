@@ -20,10 +20,11 @@ from ringserve.loader import checksums
 from ringserve.protocol.link import Link
 from ringserve.protocol.usage import Backup, Piece
 from ringserve.sql import StoreError
-from ringserve.usage.runs import Account
+from ringserve.usage.runs import decode_account
 from ringserve.usage.tables import (
     STAMP,
     UNREADABLE,
+    VERSION,
     decode_repeat,
     decode_request,
     decode_ring,
@@ -94,18 +95,17 @@ def _check(copy: sqlite3.Connection) -> None:
     if copy.execute("PRAGMA table_info(journal)").fetchall():
         for (entry,) in copy.execute("SELECT CAST(entry AS BLOB) FROM journal"):
             checksums.checked_entry(entry)
-    has_stamps = any(row[1] == "stamp" for row in copy.execute("PRAGMA table_info(usage_totals)"))
-    damaged = f"SELECT 1 FROM usage_totals AS t WHERE stamp != {STAMP}"
-    if has_stamps and copy.execute(damaged).fetchone():
-        raise sqlite3.DatabaseError("a total does not match its stamp")
-    if has_stamps:  # An earlier format's accounts are laid out otherwise.
+    is_ledger = copy.execute("PRAGMA table_info(usage_ledger)").fetchall()
+    if is_ledger and copy.execute("SELECT version FROM usage_ledger").fetchone() == (VERSION,):
+        if copy.execute(f"SELECT 1 FROM usage_totals AS t WHERE stamp != {STAMP}").fetchone():
+            raise sqlite3.DatabaseError("a total does not match its stamp")
         _read_rows(copy)
 
 
 def _read_rows(ledger: sqlite3.Connection) -> None:
     """These have no stamp, so only damage that would stop a report shows."""
     readers: tuple[tuple[str, str, Callable[..., object]], ...] = (
-        ("accounts", "state", msgspec.msgpack.Decoder(Account).decode),
+        ("accounts", "state", decode_account),
         ("rings", "stages", decode_ring),
         ("tenants", "tenant, name", decode_tenant),
         ("requests", "details", decode_request),

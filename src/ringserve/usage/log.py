@@ -32,7 +32,6 @@ import msgspec
 
 from ringserve.errors import RingserveError
 from ringserve.protocol.usage import Closed, Entry, Report
-from ringserve.rows import tenant_id
 from ringserve.usage import in_place
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
@@ -51,8 +50,6 @@ SEGMENT_NAME = "[0-9]" * 20 + ".segment"
 HARMLESS = {"reserve", "room", "inherit", "leftovers", "map", "read"}
 """What may fail, and be tried again, with nothing lost."""
 LENGTH = struct.Struct("<I")
-FORMAT_1_STATE = struct.Struct("<40x?36s")
-"""Whether the agent synced its records as it stopped, and its `page_cache_id`."""
 
 
 def page_cache_id(folder: Path) -> bytes:
@@ -152,11 +149,11 @@ class Log:
                 if any(_is_alive(path) for path in others if path.suffix):
                     return  # Its records cannot be told from theirs, and it reports their logs.
                 self._identify()
-                with suppress(FileNotFoundError, struct.error):  # See `older`.
-                    state = self._folder.with_name("state")
-                    synced, page_cache = FORMAT_1_STATE.unpack(state.read_bytes())
-                    whole = synced or page_cache == self._disk.page_cache_id(self._folder)
-                    self.unclosed[state] = Closed(tenant_id(self._host), 1, whole, dead=True)
+                if (state := self._folder.with_name("state")).exists():
+                    from ringserve.migrate.usage_logs import run_before_logs
+
+                    page_cache = self._disk.page_cache_id(self._folder)
+                    self.unclosed |= run_before_logs(state, self._host, page_cache)
                 self._unread = others
             errors = []
             for path in list(self._unread):

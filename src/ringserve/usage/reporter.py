@@ -7,7 +7,6 @@
 
 import asyncio
 import logging
-import math
 from collections import deque
 from collections.abc import Callable, Iterable
 from contextlib import suppress
@@ -23,13 +22,12 @@ from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, stay_with_loader
-from ringserve.protocol.usage import Collect, Delivery, LedgerToNode, Offer, Trouble
+from ringserve.protocol.usage import RESEND_S, Collect, Delivery, LedgerToNode, Offer, Trouble
 from ringserve.usage.log import Disk
 from ringserve.usage.record import Label
 from ringserve.usage.returns import Returns
 from ringserve.usage.scribe import Scribe
 from ringserve.usage.streams import Streams, path_of
-from ringserve.usage.touch import Touch
 from ringserve.worker import Worker
 
 ROUND_S = 2.0
@@ -51,11 +49,7 @@ class Reporter:
         self.running: Callable[[], list[Delivery]] = list
         """Gives what a gateway has passed on so far, for each request that is under way."""
         self.heard_horizon: Callable[[float], None] = lambda horizon: None
-        """From this call on, a gateway admits no resend that was born before that time."""
-        self.oldest_birth: Callable[[], float] = lambda: math.inf
-        """Of the requests that a gateway has admitted, and that have not ended."""
-        self.may_forget: Callable[[], bool] = bool
-        """Whether the node has yet to store its assignment. Its log then vouches for no memory."""
+        """From this call on, a gateway opens no session for a resend born before that time."""
         self._identity = identity
         self._scribe = Scribe(state_dir, identity.role, identity.name, identity.incarnation, disk)
         self.streams = Streams(path_of(disk.memory, identity.incarnation))
@@ -71,7 +65,7 @@ class Reporter:
         self._ahead_s: float | None = None
         """By how much the loader's Unix time is ahead of `clock.now`."""
         self._asked = 0.0
-        self._touch = Touch()
+        self._horizon = 0.0
         self._in_round = asyncio.Lock()
         self._round_began: float | None = None
         self._hurry = asyncio.Event()
@@ -82,18 +76,6 @@ class Reporter:
 
     def _now(self) -> float:
         return 0 if self._ahead_s is None else clock.now() + self._ahead_s
-
-    def _note_away(self, away: tuple[float, float] | None) -> None:
-        if away:
-            self._writer.begin(partial(self._scribe.note_away, away))
-
-    def _check_touch(self) -> None:
-        self._note_away(self._touch.check(self._now(), self._identity.cluster.settings.loaders))
-
-    def _refused(self, address: str) -> None:
-        self._check_touch()
-        if not self.may_forget():
-            self._touch.vacant(self._now(), address)
 
     def assigned(self, assignment: Assignment) -> None:
         """Take an agent's assignment, before any row of it runs."""
@@ -164,9 +146,7 @@ class Reporter:
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(
-                stay_with_loader(self._identity, "usage", self._converse, refused=self._refused)
-            )
+            tasks.create_task(stay_with_loader(self._identity, "usage", self._converse))
             tasks.create_task(self._watch_disk())
             while True:
                 await self._round()
@@ -189,8 +169,10 @@ class Reporter:
         scribe = self._scribe
         async with self._in_round:
             self._round_began = clock.now()
-            self._check_touch()
-            facts = self._now(), self._asked, self.running()
+            running = self.running()
+            # Safeguard: a request that is under way holds its details back
+            horizon = min([self._horizon, *(each.born for each in running)])
+            facts = self._now(), self._asked, running, horizon
             await self._writer.call(partial(scribe.checkpoint, *facts, last=last))
             self._is_all_booked = False
             self._news.set()
@@ -225,18 +207,10 @@ class Reporter:
                 if not isinstance(message, Collect):
                     replies.put_nowait(message.positions)
                     continue
-                self._check_touch()
                 self._ahead_s = message.now - clock.now()
-                loaders = self._identity.cluster.settings.loaders
-                away = self._touch.heard(
-                    message.now,
-                    loaders,
-                    is_outdated=message.is_outdated or self.may_forget(),
-                    is_stalled=message.is_stalled and not self.may_forget(),
-                )
-                self._note_away(away)
-                if message.horizon is not None:
-                    self.heard_horizon(message.horizon)
+                if message.horizon is not None:  # It falls only with the loader's clock.
+                    self._horizon = min(max(self._horizon, message.horizon), message.now - RESEND_S)
+                    self.heard_horizon(self._horizon)
                 self._scribe.clock_went_back = message.went_back
                 if message.through > self._asked:
                     self._asked = message.through

@@ -9,42 +9,34 @@ import math
 
 from msgspec.structs import replace
 
-from ringserve.protocol.usage import NEVER, SKEW_S
+from ringserve.protocol.usage import SKEW_S
 from ringserve.sql import Database
 from ringserve.usage import gaps
-from ringserve.usage.runs import read_accounts, write_accounts
-from ringserve.usage.tables import add_gap
+from ringserve.usage.runs import awaited, write_accounts
+from ringserve.usage.tables import Head, update
 
 
-def follow(db: Database, now: float) -> float:
+def follow(db: Database, head: Head, now: float) -> float:
     """Return the latest time that any run is still booked through, began at or rested until."""
-    accounts = [each for each in read_accounts(db).values() if each.run.since < NEVER]
-    ((closed, latest),) = db.execute("SELECT closed, gateways_through FROM usage_ledger")
-    if not db.execute(
-        "SELECT 1 FROM usage_gaps WHERE cause = ? AND until >= ?", (gaps.CLOCK, closed)
-    ):
-        latest = max(latest, closed)
-    latest = max([latest, *(max(each.booked_through, each.run.rest[1]) for each in accounts)])
-    if latest <= now + SKEW_S:
+    accounts = awaited(db)
+    latest = max((max(a.booked_through, a.sealed, a.run.rest[1]) for a in accounts), default=0)
+    if not any(gap.until >= head.closed for gap in gaps.rewinds(db)):
+        latest = max(latest, head.closed)
+    if (latest := max(latest, head.lost_at)) <= now + SKEW_S:
         return latest
     for account in accounts:
         run = account.run
         if run.rest[1] > now:
-            # This outranks the run's other copies, but no change that the journal makes meanwhile.
+            # This outranks the journal's copy, but no change that the journal makes meanwhile.
             revised_at = math.nextafter(run.revised_at, math.inf)
             run = replace(run, rest=(min(run.rest[0], now), now), revised_at=revised_at)
-        cuts = (
-            replace(cut, resumed_at=now) if now < cut.resumed_at < NEVER else cut
-            for cut in run.cuts
-        )
-        account.run = replace(run, since=min(run.since, now), cuts=tuple(cuts))
-        account.through = min(account.through, now)
+        account.run = replace(run, since=min(run.since, now))
+        account.through, account.sealed = min(account.through, now), min(account.sealed, now)
     write_accounts(db, accounts)
-    db.execute(
-        "UPDATE usage_ledger SET gateways_through = ? WHERE gateways_through > ?", (now, now)
-    )
-    for column in "since", "until":
-        sql = f"UPDATE usage_gaps SET {column} = ? WHERE {column} > ? AND cause != ?"
-        db.execute(sql, (now, now, gaps.CLOCK))
-    add_gap(db, "", gaps.CLOCK, None, now, latest)
+    update(db, lost_at=min(head.lost_at, now))
+    for table in "gaps", "losses":
+        for column in "since", "until":
+            sql = f"UPDATE usage_{table} SET {column} = ? WHERE {column} > ? AND cause != ?"
+            db.execute(sql, (now, now, gaps.CLOCK))
+    gaps.add_gap(db, "", gaps.CLOCK, None, now, latest)
     return now

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Report, Run, Trouble
+from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Report, Rings, Run, Trouble
 from ringserve.usage import record, returns, streams, witness
 from ringserve.usage.log import Disk, Log
 from ringserve.usage.record import Label
@@ -71,6 +71,7 @@ class Scribe:
         self._closing: list[Closed] = []
         self._closing_end = math.inf
         self._rings: dict[RingId, Ring] = {}
+        self._models: dict[int, str] = {}
         self._unconfirmed: list[Ranges] = []
         self._unconfirmed_from = self._unconfirmed_end = 0
         self._ended: list[RecordReader] = []
@@ -160,6 +161,7 @@ class Scribe:
         """Describe each placement that may have rows here, for the ledger to name their hosts."""
         rings = {}
         for each in assignment.loads:
+            self._models[each.load.generation] = each.load.plan.name
             for ring in each.load.plan.rings:
                 ring_id = each.load.ring_id(ring.name)
                 if each.states[ring.name].has_stages:
@@ -167,13 +169,17 @@ class Scribe:
                 if outgoing := each.outgoing.get(ring.name):
                     rings[replace(ring_id, placement=ring_id.placement - 1)] = outgoing
         if news := tuple(each for each in rings.items() if each[0] not in self._rings):
-            self._append(Entry(0, rings=news))
+            self._describe(0, news)
         in_use = {reader.label.ring for reader in self._records.values()}
         self._rings = {k: v for k, v in self._rings.items() if k.unplaced in in_use} | rings
         self._journaled = next((run for run in assignment.runs if run.number == self._run), None)
         if (through := self._past_rest(self._through)) > self._through:
             self._through = through
             self._append(Entry(0, through=through))
+
+    def _describe(self, now: float, rings: Rings) -> None:
+        models = {ring_id.generation: self._models[ring_id.generation] for ring_id, _ in rings}
+        self._append(Entry(now, rings=rings, models=tuple(models.items())))
 
     def _past_rest(self, through: float) -> float:
         """Periods close without a host that has no ring, so its log must put nothing in them."""
@@ -249,23 +255,30 @@ class Scribe:
             some = tuple(deliveries[at : at + AT_ONCE])
             self._append(Entry(now, some, left_by=left_by, follows_a_loss=lost))
 
-    def note_away(self, away: tuple[float, float]) -> None:
-        self._append(Entry(0, away=away))
-
     def _append(self, entry: Entry) -> None:
         if not self._has_stopped:
             self.log.append(entry)
 
     def checkpoint(
-        self, now: float, asked: float, running: Sequence[Delivery], *, last: bool = False
+        self,
+        now: float,
+        asked: float,
+        running: Sequence[Delivery],
+        horizon: float = 0,
+        *,
+        last: bool = False,
     ) -> None:
-        """`now` is 0 until a loader has told the time. `running` is a gateway's, as of now."""
+        """`now` is 0 until a loader has told the time.
+
+        `running` is a gateway's, as of now. So is `horizon`: it has no request under way that was
+        born before that time, and admits none.
+        """
         if self._has_stopped:  # Nothing more is logged, so the records are the next run's to read.
             self.collected = asked
             return
         self._look_back()
         if self.log.rotate(self.booked, now) and self._rings:
-            self._append(Entry(now, rings=tuple(self._rings.items())))
+            self._describe(now, tuple(self._rings.items()))
         if self.clock_went_back and self._through > now + SKEW_S:
             self._through, self.collected = now - 2 * STEP_S, 0
             self._append(Entry(now, through=self._through, rewinds=True))
@@ -300,7 +313,7 @@ class Scribe:
             closed.append(Closed(self._run, self.log.end, whole=True))
         if closed or everything or through > self._through:
             self._through = max(self._through, through)
-            self._append(Entry(now, through=self._through, closed=tuple(closed)))
+            self._append(Entry(now, through=self._through, closed=tuple(closed), horizon=horizon))
         if self._has_inherited and not self._closing:
             self._closing_end = min(self._closing_end, self.log.end)
         self._unconfirmed_end = self.log.end

@@ -7,11 +7,12 @@ single requests, come from the details.
 
 import math
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
-from ringserve.protocol.usage import Answer, Cursor, Gap, Line, Query
+from ringserve.protocol.fence import written_name
+from ringserve.protocol.usage import Answer, Gap, Line, Query
 from ringserve.rows import tenant_id
 from ringserve.sql import Database
 from ringserve.usage import gaps
@@ -25,46 +26,45 @@ from ringserve.usage.accounting import (
     Request,
     by_stage,
 )
-from ringserve.usage.exports import Export
 from ringserve.usage.runs import make_gap
 from ringserve.usage.tables import (
     DAY_S,
     HOUR_S,
     LONG_S,
     STAMP,
+    Head,
     decode_request,
     decode_ring,
     decode_tenant,
     read_repeats,
     transaction,
+    update,
 )
 
 PAGE = 2000
-"""Requests read in one transaction, and the most in one answer."""
+"""Requests read in one transaction."""
 HOURS_AT_ONCE = 24 * 7
 FOR_EVER = 3600.0 * 2**29
 
-_Group = tuple[int, int, int]
-"""Day, tenant and generation. Each is 0 unless the query is by it."""
+UNSURE = "the loader cannot tell whether its store has lost anything; see `ringserve status`"
+CHANGED = "this was once reported complete with other counts, which the ledger no longer has"
+"""Only of a period that a release before 0.8.0 exported, and then rebuilt."""
+
+_Group = tuple[int, int, str, int]
+"""Day, tenant, model and generation. Each is 0 or empty unless the query is by it."""
+_Cursor = tuple[float, bytes, int]
 
 
 @dataclass(frozen=True)
 class Collected:
-    """What the journal knew once the nodes had been asked to report."""
+    """What the loader knew once the nodes had been asked to report."""
 
     through: float
-    saved_at: Mapping[int, float]
-    """Of each generation."""
+    is_sure: bool = True
 
 
 class Search:
-    def __init__(
-        self, db: Database, query: Query, collected: Collected | None, export: Export | None = None
-    ) -> None:
-        """A later page of requests has the first one's `export`, and looks for no gaps."""
-        if collected and query.until is not None:
-            export = Export(query, query.until, collected.through)
-        self.export = export
+    def __init__(self, db: Database, query: Query, collected: Collected) -> None:
         self._db = db
         self._query = query
         self._collected = collected
@@ -75,108 +75,148 @@ class Search:
         self._requests: list[tuple[bytes, int, Request, Counts]] = []
         self._names: dict[int, bytes] = {}
         self._gaps: list[Gap] = []
-        self._more: Cursor | None = None
+        self._models: dict[int, str] = {}
+        self._names_models = True
+        self._details_since = FOR_EVER
+        """The earliest time that is counted from details, and not from totals."""
 
     def steps(self) -> Iterator[list[Line]]:
         """Do the work, one transaction a step."""
-        query = self._query
+        db, query = self._db, self._query
         is_by_request = query.request is not None or "request" in query.by
-        with transaction(self._db) as horizon:
-            if horizon and not is_by_request:
-                self._widen(horizon)
-            if self._collected:
-                self._judge(self._collected)
-        if query.request is not None:
-            details_since = FOR_EVER if self._read_one(query.request) else 0
-        elif is_by_request:
-            self._more = self._read_page(query.after, self._since, self._until)
-            details_since = self._since
-        else:
-            yield from self._read_range()
-            ragged = [self._since] * (self._since % HOUR_S > 0)
-            ragged += [_hour(self._until)] * (self._until % HOUR_S > 0)
-            details_since = min(ragged, default=FOR_EVER)
-        with transaction(self._db) as horizon:  # Details may have expired while they were read.
-            if horizon and details_since <= horizon:
+        with transaction(db) as head:
+            if head.expired and not is_by_request:
+                self._widen(head.expired)
+            self._judge(head)
+            sql = "SELECT generation, model FROM usage_generations WHERE since < ?"
+            self._models = {n: model.decode() for n, model in db.execute(sql, (self._until,))}
+        # Safeguard: an earlier release's export keeps its columns
+        self._names_models = query.until is None or query.until > head.upgraded
+        older = None
+        if head.upgraded and (query.every_gap or not self._names_models):
+            from ringserve.migrate.exports import OldExport
+
+            older = OldExport(query)
+        for is_page in self._read(is_by_request=is_by_request):
+            lines = []
+            if is_page:
+                with transaction(db):
+                    sql = "SELECT tenant, name FROM usage_tenants WHERE since < ?"
+                    self._names = dict(db.execute(sql, (self._until,)))
+                    lines = self._lines()
+                if older:
+                    older.add(lines, self.answer())
+            yield lines
+        with transaction(db) as head:  # Details may have expired while they were read.
+            if head.expired and self._details_since <= head.expired:
                 cause = "the requests' details have expired"
-                self._gaps.append(make_gap("expired", cause, 0, horizon))
-            sql = "SELECT tenant, name FROM usage_tenants WHERE since < ?"
-            self._names = dict(self._db.execute(sql, (self._until,)))
-            lines = self._lines()
-        if self.export:
-            self.export.add(lines, self.answer())
-            if not query.every_gap:
-                self._gaps = []  # The last page has them all, unless a digest shows them needless.
-        if not self._more:
-            self._conclude()
-        for at in range(0, len(lines), PAGE):
-            yield lines[at : at + PAGE]
+                self._gaps.append(make_gap("expired", cause, 0, head.expired))
+            if query.every_gap:
+                self._gaps += gaps.rewinds(db)
+            else:
+                self._gaps += gaps.rewinds_about(db, query.since, query.until)
+            if older:
+                self._gaps = older.conclude(db, self._gaps)
 
     def answer(self) -> Answer:
         since = None if self._query.since is None else self._since
         until = None if self._query.until is None else self._until
-        return Answer(self._gaps, since, until, self._more)
+        return Answer(self._gaps, since, until, self._names_models)
 
-    def _conclude(self) -> None:
-        db, query = self._db, self._query
-        with transaction(db):
-            if query.every_gap:
-                self._gaps += gaps.doubts(db)
-            elif self.export:
-                self._gaps = self.export.conclude(
-                    db, gaps.doubts_about(db, query.since, query.until)
-                )
-            else:
-                self._gaps += gaps.doubts_about(db, query.since, query.until)
+    def _read(self, *, is_by_request: bool) -> Iterator[bool]:
+        """Say after each transaction whether there are lines to give."""
+        query = self._query
+        if query.request is not None:
+            self._details_since = FOR_EVER if self._read_one(query.request) else 0
+        elif is_by_request:
+            self._details_since = self._since
+            cursor = None
+            while cursor := self._read_page(cursor, self._since, self._until):
+                yield True
+        else:
+            ragged = [self._since] * (self._since % HOUR_S > 0)
+            ragged += [_hour(self._until)] * (self._until % HOUR_S > 0)
+            self._details_since = min(ragged, default=FOR_EVER)
+            yield from self._read_range()
+        yield True
 
-    def _widen(self, horizon: float) -> None:
-        if _hour(self._until) <= horizon:
+    def _widen(self, expired: float) -> None:
+        if _hour(self._until) <= expired:
             self._until = -_hour(-self._until)
-        if self._since <= horizon or _hour(self._until) <= horizon:
+        if self._since <= expired or _hour(self._until) <= expired:
             self._since = _hour(self._since)
 
-    def _judge(self, collected: Collected) -> None:
-        query = self._query
+    def _judge(self, head: Head) -> None:
+        db, query, through = self._db, self._query, self._collected.through
         number = query.generation
-        since = max(self._since, collected.saved_at.get(number or 0, 0))
-        until = min(self._until, collected.through)
-        self._gaps = gaps.touching(self._db, number, since, until)
+        sql = "SELECT saved_at FROM usage_generations WHERE generation = ?"
+        saved = db.execute(sql, (number,)) if number else []
+        since = max(self._since, saved[0][0] if saved else 0)
+        until = min(self._until, through)
+        is_closed = self._until <= head.closed
+        self._gaps = gaps.touching(db, head, number, since, until, is_closed=is_closed)
         if "stage" in query.by:  # Its lines have only rows.
             self._gaps = [gap for gap in self._gaps if gap.cause != gaps.NO_OUTCOMES]
+        # Safeguard: no period closes unless the loader is sure of its store
+        if not (is_closed or self._collected.is_sure):
+            self._gaps.append(make_gap("unsure", UNSURE, min(head.closed, until), until))
         # Safeguard: a period that has not ended is not complete
         if query.until is not None and self._until > until:
             self._gaps.append(make_gap("future", "the period has not ended", until, self._until))
-        elif self._since > collected.through:
+        elif self._since > through:
             self._gaps.append(make_gap("future", "the period has not ended", until, self._since))
         asked = -FOR_EVER if query.since is None else query.since, query.until
         if query.until is not None and (self._since, self._until) != asked:
             cause = "the period's details have expired, so only whole hours can be reported exactly"
             self._gaps.append(make_gap("widened", cause, self._since, self._until))
         known = "SELECT 1 FROM usage_rings WHERE generation = ? LIMIT 1"
-        if number and number not in collected.saved_at and not self._db.execute(known, (number,)):
+        if number and not saved and not db.execute(known, (number,)):
             cause = f"neither the journal nor the ledger knows generation {number}"
             self._gaps.append(make_gap(cause, cause, 0, until))
+        known = "SELECT 1 FROM usage_generations WHERE model = ? LIMIT 1"
+        if query.model is not None and not db.execute(known, (query.model.encode(),)):
+            cause = f"no generation has had a model named {query.model!r}"
+            self._gaps.append(make_gap(cause, cause, 0, until))
         # No gap touches an empty period, so that shows nothing about the time before it.
-        if since < until and all(gap.accepted for gap in self._gaps):
+        if max(since, head.closed) < until and all(gap.accepted for gap in self._gaps):
             # Safeguard: a complete report closes its period
-            gaps.close(self._db, until)
+            update(db, closed=until)
 
-    def _read_range(self) -> Iterator[list[Line]]:
+    def _read_range(self) -> Iterator[bool]:
         low = min(-_hour(-self._since), self._until)
         high = max(_hour(self._until), low)
         for since, until in (self._since, low), (high, self._until):
             cursor = None
             while since < until and (cursor := self._read_page(cursor, since, until)):
-                yield []
+                yield False
         hour: int | None = math.ceil(low / HOUR_S)
         while hour is not None:
             hour = self._read_totals(hour, math.floor(high / HOUR_S))
-            yield []
+            yield False
 
     def _group(self, day: int, tenant: int, generation: int) -> _Group:
         by = self._query.by
         by_generation = "generation" in by or "stage" in by
-        return day * ("day" in by), tenant * ("tenant" in by), generation * by_generation
+        model = self._model(generation) * ("model" in by)
+        return day * ("day" in by), tenant * ("tenant" in by), model, generation * by_generation
+
+    def _model(self, generation: int) -> str:
+        return self._models.get(generation, f"#{generation}")
+
+    def _is_of_model(self, generation: int) -> bool:
+        if self._query.model is None:
+            return True
+        if generation not in self._models:
+            cause = f"the model of generation {generation} is not known, so report by model instead"
+            if (gap := make_gap(cause, cause, 0, self._collected.through)) not in self._gaps:
+                self._gaps.append(gap)
+        return self._models.get(generation) == self._query.model
+
+    def _with_model(self, line: Line) -> Line:
+        """A line that has a generation also names its model."""
+        if self._names_models and "generation" in line:
+            line.setdefault("model", self._model(int(line["generation"])))
+        return line
 
     def _read_totals(self, hour: int, end: int) -> int | None:
         """Add some of the hours before `end`, and return the next that has anything."""
@@ -196,13 +236,14 @@ class Search:
             ):
                 if damaged or measure not in (ROWS, REPEATED, *TOKENS, *RANKED):
                     raise ValueError(f"a total of {measure} does not match its stamp")
-                self._sums[self._group(*group)][ring, layer, measure] += int(amount)
+                if self._is_of_model(group[-1]):
+                    self._sums[self._group(*group)][ring, layer, measure] += int(amount)
             following = self._db.execute(
                 "SELECT MIN(hour) FROM usage_totals WHERE hour >= ? AND hour < ?", (stop, end)
             )
         return following[0][0] and int(following[0][0])
 
-    def _read_page(self, after: Cursor | None, since: float, until: float) -> Cursor | None:
+    def _read_page(self, after: _Cursor | None, since: float, until: float) -> _Cursor | None:
         select = "SELECT began, request, generation, details FROM usage_requests WHERE "
         order = " ORDER BY began, request, generation"
         with transaction(self._db):
@@ -237,6 +278,8 @@ class Search:
         )
         if not is_wanted or request.first >= until or request.counts_until < since:
             return
+        if not self._is_of_model(generation):
+            return
         if request.has_shed:
             read_repeats(self._db, (key, generation), request)
         if "request" in query.by:
@@ -257,7 +300,8 @@ class Search:
     def _lines(self) -> list[Line]:
         by = self._query.by
         if "request" in by:
-            return [self._request_line(*each) for each in self._requests]
+            requests, self._requests = self._requests, []
+            return [self._with_model(self._request_line(*each)) for each in requests]
         rings: defaultdict[int, dict[str, bytes]] = defaultdict(dict)
         if "stage" in by:
             stored = self._db.execute("SELECT generation, ring, stages FROM usage_rings")
@@ -267,13 +311,16 @@ class Search:
         shown = ROWS, REPEATED, *TOKENS, *RESULTS
         groups = set(self._sums)
         if idle_too:
-            groups.update((0, 0, each) for each in rings if self._query.generation in (None, each))
+            groups.update(
+                (0, 0, "", each) for each in rings if self._query.generation in (None, each)
+            )
         lines: list[Line] = []
-        for day, tenant, generation in groups:
-            sums = self._sums[day, tenant, generation]
+        for day, tenant, model, generation in groups:
+            sums = self._sums[day, tenant, model, generation]
             labels: Line = {
                 "day": utc(day * DAY_S)[:10],
                 "tenant": self._named(tenant),
+                "model": model,
                 "generation": generation,
             }
             line: Line = {key: labels[key] for key in by if key != "stage"}
@@ -283,7 +330,7 @@ class Search:
             elif any((counts := _summary(sums, *shown)).values()):
                 lines.append({**line, **counts})
         order = [key.replace("stage", "generation") for key in by]
-        return sorted(lines, key=lambda line: [line[key] for key in order])
+        return sorted(map(self._with_model, lines), key=lambda line: [line[key] for key in order])
 
     def _request_line(self, key: bytes, generation: int, request: Request, counts: Counts) -> Line:
         result = request.result(self._until)
@@ -306,7 +353,7 @@ def _stage_lines(rings: dict[str, bytes], sums: Counts, *, idle_too: bool) -> li
     totals: defaultdict[tuple[str, int, str, str], Counter[str]] = defaultdict(Counter)
     for name, stored in rings.items():
         ring = decode_ring(stored)
-        shown = ring.name + "".join(name.partition("#")[1:])
+        shown = written_name(ring.name) + "".join(name.partition("#")[1:])
         for measure in ROWS, REPEATED:
             counts = by_stage((each.last_layer for each in ring.stages), ended[name, measure])
             if idle_too or any(counts):

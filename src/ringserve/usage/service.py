@@ -1,7 +1,7 @@
 """The ledger's place in the loader: its links, and the one thread that uses its store.
 
-- A node is heard only once its memory is merged into the journal and its run is there, so the
-  ledger always knows which runs it lacks.
+- A node is heard only once its run is in the journal, so the ledger knows which runs it lacks.
+- The loader hears the ledger's count of commits before anyone hears what was committed.
 - A node's link is not read while its report waits to be booked, so each has one waiting at most.
 - A store that fails may come back as an older copy, so every node is then made to ask again where
   the ledger stands.
@@ -16,13 +16,12 @@ from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeVar
-from weakref import WeakKeyDictionary
 
 import msgspec
 
 from ringserve import clock
 from ringserve.errors import RingserveError
-from ringserve.loader import reserve
+from ringserve.loader import reserve, runs
 from ringserve.loader.core import Loader
 from ringserve.protocol import usage as wire
 from ringserve.protocol.handshake import LinkError
@@ -30,12 +29,12 @@ from ringserve.protocol.link import Link
 from ringserve.protocol.operator import Problem
 from ringserve.sql import Database, StoreError
 from ringserve.sql_worker import SharedWorker
+from ringserve.usage import gaps, tables
 from ringserve.usage.backup import send_backup
 from ringserve.usage.booking import Arrival
-from ringserve.usage.exports import Export
-from ringserve.usage.ledger import Ledger
-from ringserve.usage.search import Collected, Search
-from ringserve.usage.tables import LONG_S, DamageError
+from ringserve.usage.ledger import Journaled, Ledger
+from ringserve.usage.search import UNSURE, Collected, Search
+from ringserve.usage.tables import DamageError
 
 GATHER_S = 0.25
 """Reports wait this long to share a commit, unless a backlog waits or all of them have come."""
@@ -53,7 +52,7 @@ JOURNAL_S = 8.0
 CATCH_UP_S = 60.0
 """How long a query waits for a node that is working through a backlog."""
 EXPIRE_AFTER_S = 600.0
-"""After a start or a backlog, nothing expires until the other hosts have had time to report."""
+"""Nothing expires for this long after a start, so a wrong clock can be set before it costs any."""
 EXPIRE_S = 30.0
 RELIEF_AT_ONCE = 250
 """The details that go in one transaction on a full disk, whose log must fit in the reserve."""
@@ -73,14 +72,10 @@ class _Node:
     link: Link
     asked: float = 0
     collected: float = 0
-    has_caught_up: bool = False
+    has_backlog: bool = True
     busy_until: float = 0
     """Until then, a query waits for the node's reports to be booked."""
     trouble: wire.Trouble | None = None
-    reviewed_at: float = 0
-    """The loader's `runs_known_at` at the last `Collect`."""
-    missed: float = math.inf
-    """Since it was last current, how many of those found that the loader had acted."""
 
     @property
     def name(self) -> tuple[str, str]:
@@ -91,32 +86,29 @@ class LedgerService:
     def __init__(self, database: Database, loader: Loader) -> None:
         self._db = database
         self._loader = loader
-        self._has_a_past = bool(loader.state.halted) or loader.state.highest_generation > 0
-        times = (max(run.since, run.revised_at) for run in loader.state.runs.values())
-        self._journal_at = 0 if loader.state.halted else max(times, default=wire.NEVER)
-        restores = (event.at for event in loader.state.events if event.action == "restore")
-        self._restored_at = max(restores, default=0)
+        self._has_a_past = loader.state.highest_generation > 0
         self._ledger = Ledger(database)
         self._worker = SharedWorker(database)
         self._reserve = database.path and database.path.with_suffix(".reserve")
-        self._opened = self._stopped = False
+        self._is_open = self._stopped = False
         self._began_at = clock.now()
         self._expire_at = self._began_at + EXPIRE_AFTER_S
         self._nodes: dict[int, _Node] = {}
         """By run."""
-        self._caught_up_at: dict[tuple[str, str], float] = {}
-        """When each node, under any of its runs, last had no backlog."""
         self._waiting: list[tuple[Arrival, asyncio.Future[wire.Booked]]] = []
-        self._exports: WeakKeyDictionary[Link, Export] = WeakKeyDictionary()
-        """Of the reports that have further pages."""
         self._work = asyncio.Event()
         self._hurry = asyncio.Event()
         self._share_at = 0.0
-        self._shared: dict[int, wire.Run] = {}
+        self._shared: Journaled | None = None
+        self._horizon: float | None = None
         self._latest = 0.0
         """No run is booked through a later time."""
         self._rewinds: list[wire.Gap] = []
         """The times that come twice, since a loader's clock went back."""
+        self._losses: list[wire.Gap] = []
+        """Of the store, until they are accepted."""
+        self._has_relieved = False
+        """Since booking last worked, a small transaction has."""
         self._damage = ""
         """What a report has met. Booking may never read that row."""
         self.problem = ""
@@ -140,6 +132,12 @@ class LedgerService:
                     f"--accept {gap.id}`, and otherwise set it and restart the loader"
                 )
                 problems.append(Problem("clock_stepped", text))
+        for gap in self._losses:
+            text = (
+                "no period of usage can close since the store was lost or restored; once every "
+                f"node is back, run `ringserve usage --accept {gap.id}`"
+            )
+            problems.append(Problem("usage_gap", text))
         for node in self._nodes.values():
             if node.trouble and node.trouble.kind:
                 role, name = node.name
@@ -157,12 +155,7 @@ class LedgerService:
     def _send_collect(self, node: _Node) -> None:
         now = self._now()
         went_back = any(now < gap.until for gap in self._rewinds)
-        is_current = self._loader.fleet.is_current(node.link.peer, self._loader.state.sequence)
-        has_acted = self._loader.runs_known_at > node.reviewed_at
-        node.reviewed_at = max(node.reviewed_at, self._loader.runs_known_at)
-        node.missed = 0 if is_current else node.missed + has_acted
-        is_stalled = not has_acted and node.missed <= 1
-        node.link.send(wire.Collect(node.asked, now, went_back, 0, not is_current, is_stalled))
+        node.link.send(wire.Collect(node.asked, now, went_back, self._horizon))
 
     async def run(self) -> None:
         beating = asyncio.create_task(self._show_life())
@@ -172,9 +165,7 @@ class LedgerService:
                 await _until(self._hurry, GATHER_S if self._waiting else 0)
                 try:
                     await self._book()
-                    if clock.now() >= self._expire_at:
-                        more = await self._call(partial(self._ledger.expire, self._now()))
-                        self._expire_at = clock.now() + (0 if more else EXPIRE_S)
+                    await self._expire()
                 except StoreError as error:
                     if not self.problem:
                         log.warning("the ledger cannot book usage: %s", error)
@@ -185,24 +176,38 @@ class LedgerService:
                 else:
                     if self.problem:
                         self._hang_up()
-                    self.problem = ""
+                    self.problem, self._has_relieved = "", False
         finally:
             self._stopped = True
             beating.cancel()
             self._worker.close()
             self._hang_up()
 
+    @property
+    def _may_expire(self) -> bool:
+        return clock.now() >= self._expire_at and self._loader.sure
+
+    async def _expire(self) -> None:
+        if self._may_expire and not await self._call(self._ledger.expire):
+            await self._share()  # So that every gateway which has heard a horizon is awaited.
+            self._horizon = await self._call(partial(self._ledger.advance, self._now()))
+            self._expire_at = clock.now() + EXPIRE_S
+
     async def _relieve(self) -> None:
-        """A full ledger can book again only once details have gone."""
-        expire = partial(self._ledger.expire, self._now(), RELIEF_AT_ONCE)
+        """A ledger is full if booking fails after its reserve has let a small change through."""
+        advance = partial(self._ledger.advance, self._now(), is_full=self._has_relieved)
         with suppress(StoreError):
-            for _ in range(RELIEF_ROUNDS if clock.now() >= self._expire_at else 0):
-                if not await self._call(expire, lend=True):
-                    self._expire_at = clock.now() + EXPIRE_S
-                    break
+            if self._may_expire:
+                self._horizon = await self._call(advance, lend=True)
+                was_full, self._has_relieved = self._has_relieved, True
+                for _ in range(RELIEF_ROUNDS):
+                    if not await self._call(
+                        partial(self._ledger.expire, RELIEF_AT_ONCE), lend=True
+                    ):
+                        self._expire_at = clock.now() + EXPIRE_S * was_full
+                        break
 
     def _hang_up(self) -> None:
-        self._caught_up_at.clear()
         for node in self._nodes.values():
             node.link.abort()
         for _, booked in self._waiting:
@@ -222,12 +227,7 @@ class LedgerService:
                 await self._answer(link, await link.receive(FROM_OPERATOR, QUIET_S, 4096))
         node = _Node(link)
         run = link.peer.incarnation
-        loader = self._loader
-        is_known = await _wait_for(
-            lambda: (
-                loader.runs_known_at and loader.has_heard(*node.name) and run in loader.state.runs
-            )
-        )
+        is_known = await _wait_for(lambda: run in self._loader.state.runs)
         if not is_known or self._stopped or "\0" in link.peer.name:
             return
         if earlier := self._nodes.pop(run, None):
@@ -250,58 +250,65 @@ class LedgerService:
         node.busy_until = math.inf
         if isinstance(message, wire.Offer):
             booked = await self._call(partial(self._ledger.positions, message.runs))
+            self._send_collect(node)  # The ledger is open now, so this one has the horizon.
         elif self._stopped:
             raise LinkError("this loader no longer leads")
         else:
             future: asyncio.Future[wire.Booked] = asyncio.get_running_loop().create_future()
             self._waiting.append((Arrival(*node.name, self._now(), message), future))
             self._work.set()
-            node.has_caught_up |= not message.more
-            # What a quick restart brings is too young for any of its details to expire.
-            is_young = clock.now() < self._caught_up_at.get(node.name, -math.inf) + LONG_S
-            if not (node.has_caught_up or is_young):
-                self._expire_at = clock.now() + EXPIRE_AFTER_S
             behind = message.collected < node.asked
             if message.more or behind or len(self._waiting) >= len(self._nodes):
                 self._hurry.set()
             booked = await future
             if booked.positions[message.run] >= message.end:
                 node.collected = max(node.collected, min(message.collected, node.asked))
-                if not message.more:
-                    self._caught_up_at[node.name] = clock.now()
+                node.has_backlog = message.more
         node.link.send(booked)
         node.busy_until = clock.now() + COLLECT_S
 
     async def _call(self, work: Callable[[], T], *, lend: bool = False) -> T:
         if self._stopped:
             raise LinkError("this loader no longer leads")
-        return await self._worker.call(partial(self._with_room if lend else self._open_and, work))
+        loop = asyncio.get_running_loop()
 
-    def _with_room(self, work: Callable[[], T]) -> T:
-        room = self._reserve and reserve.lending(self._reserve, reserve.RESERVE_BYTES)
-        with room or nullcontext():
-            return self._open_and(work)
+        def count() -> None:
+            loop.call_soon_threadsafe(self._loader.counted, "ledger", tables.commits(self._db))
 
-    def _open_and(self, work: Callable[[], T]) -> T:
-        if not self._opened:
-            began_at = self._loader.unix_time(self._began_at)
-            self._ledger.open(
-                began_at,
-                has_a_past=self._has_a_past,
-                journal_at=self._journal_at,
-                restored_at=self._restored_at,
-            )
-            self._opened = True
+        def job() -> T:
+            room = lend and self._reserve and reserve.lending(self._reserve, reserve.RESERVE_BYTES)
+            with room or nullcontext():
+                return self._open_and(work, count)
+
+        return await self._worker.call(job)
+
+    def _open_and(self, work: Callable[[], T], count: Callable[[], object]) -> T:
+        """After an error the store may be another copy, so it is opened again."""
+        is_open, self._is_open = self._is_open, False
+        if not is_open:
+            # Safeguard: the ledger is counted before it is written
+            count()
+        if self._horizon is None:
+            self._horizon = self._ledger.open(self._now(), has_a_past=self._has_a_past)
             if self._reserve:
                 reserve.refill(self._reserve)
-        return work()
+        result = work()
+        count()
+        self._is_open = True
+        return result
 
-    async def _share_runs(self) -> None:
-        journaled = dict(self._loader.state.runs)
-        share = partial(self._ledger.share_runs, journaled, self._now())
-        self._loader.note_runs(*await self._call(share))
-        follow = partial(self._ledger.follow_clock, self._now)
-        self._latest, self._rewinds = await self._call(follow)
+    def _journaled(self) -> Journaled:
+        state = self._loader.state
+        recovered = state.recoveries[-1].at if state.recoveries else 0
+        return Journaled(dict(state.runs), runs.generations(state), recovered)
+
+    async def _share(self) -> None:
+        journaled = self._journaled()
+        follow = partial(self._ledger.follow_journal, journaled, self._now())
+        self._loader.drop_runs(await self._call(follow))
+        self._latest, found = await self._call(partial(self._ledger.follow_clock, self._now))
+        self._rewinds = [gap for gap in found if gap.cause == gaps.CLOCK]
+        self._losses = [gap for gap in found if gap.cause != gaps.CLOCK]
         self._shared = journaled
         self._share_at = clock.now() + TICK_S
 
@@ -313,8 +320,8 @@ class LedgerService:
             if (size := size + sum(map(len, arrival.report.entries))) >= MAX_BOOKED_BYTES:
                 self._hurry.set()
                 break
-        if self._shared != self._loader.state.runs or clock.now() >= self._share_at:
-            await self._share_runs()
+        if self._shared != self._journaled() or clock.now() >= self._share_at:
+            await self._share()
         replies = await self._call(partial(self._ledger.book, arrivals)) if arrivals else []
         for (_, booked), reply in zip(self._waiting, replies, strict=False):
             if not booked.done():
@@ -328,11 +335,7 @@ class LedgerService:
         try:
             while not (await asyncio.wait([work], timeout=TICK_S))[0]:
                 link.send(wire.Lines([]))
-            answer = work.result()
-            if isinstance(message, wire.Query | wire.Accept):
-                await self._share_runs()  # So that cuts and digests outlive the ledger.
-                await self._await_journal(self._now())
-            link.send(answer or wire.Answer())
+            link.send(work.result() or wire.Answer())
         except LinkError:
             raise
         except RingserveError as error:
@@ -349,15 +352,26 @@ class LedgerService:
             case wire.Keep(requests):
                 return self._call(partial(self._ledger.keep, requests), lend=bool(self.problem))
             case wire.Accept(gap):
-                return self._call(partial(self._ledger.accept, gap, self._now()))
+                return self._accept(gap)
             case wire.Backup():
                 return send_backup(link, self._db.path)
             case _:
                 return self._search(link, message)
 
+    async def _accept(self, gap: str) -> None:
+        if not await _wait_for(lambda: self._loader.sure):
+            raise StoreError(UNSURE)
+        await self._share()
+        # What is read after a period has closed is dated too late.
+        if any(gap == each.id for each in self._losses) and not await _wait_for(
+            lambda: not any(node.has_backlog for node in self._nodes.values())
+        ):
+            raise StoreError("it is still reading the nodes' logs; accept this gap afterwards")
+        await self._call(partial(self._ledger.accept, gap, self._now()))
+        await self._share()
+
     async def _search(self, link: Link, query: wire.Query) -> wire.Answer:
-        collected = None if query.after else await self._collect(query.until)
-        search = Search(self._db, query, collected, self._exports.pop(link, None))
+        search = Search(self._db, query, await self._collect(query.until))
         steps = search.steps()
         while (lines := await self._call(lambda: next(steps, None))) is not None:
             for at in range(0, len(lines), LINES_AT_ONCE):
@@ -366,21 +380,22 @@ class LedgerService:
                     await asyncio.wait_for(link.drain(), QUIET_S)
                 except TimeoutError:
                     raise LinkError("the command has stopped reading") from None
-        if search.export and search.answer().more:
-            self._exports[link] = search.export
         return search.answer()
 
-    async def _await_journal(self, through: float) -> None:
-        if not await _wait_for(lambda: self._loader.runs_known_at >= through):
-            raise StoreError("the loader is waiting for the nodes, or for its journal")
+    async def _is_sure(self, through: float) -> bool:
+        """Whether the journal has every run that began before that time, and has lost nothing."""
+        loader = self._loader
+        await _wait_for(lambda: loader.state.halted or loader.runs_known_at >= through)
+        return loader.sure and loader.runs_known_at >= through
 
     async def _collect(self, until: float | None) -> Collected:
         """Have every node report all that it has, unless the period is booked already."""
-        loader = self._loader
         if until is not None and 0 < until - self._now() < COLLECT_S:  # The operator's clock.
             await asyncio.sleep(until - self._now() + 0.001)
-        await self._await_journal(1)
-        await self._share_runs()
+        is_sure = await self._is_sure(1)
+        await self._share()
+        if not is_sure:
+            return Collected(self._now(), is_sure=False)
         # After a loader with a slightly faster clock, a silent run would seem to have answered.
         await asyncio.sleep(self._latest - self._now() + 0.001)
         through = self._now()
@@ -389,15 +404,12 @@ class LedgerService:
         is_fresh = clock.now() < self._began_at + JOURNAL_S  # Some nodes have yet to dial.
         if behind or is_fresh or end == through:
             expected = (a for a, gap in behind if gap.until == end and gap.since > through - GONE_S)
-            runs = (each.run for each in ([a for a, _ in behind] if is_fresh else expected))
-            await self._ask_all(through, {(run.role, run.name) for run in runs if run.name})
+            missing = [a for a, _ in behind] if is_fresh else expected
+            await self._ask_all(through, {(each.run.role, each.run.name) for each in missing})
         # A loader that has been replaced commits nothing, and so cannot miss a newer run.
-        await self._await_journal(through)
-        await self._share_runs()
-        state = loader.state
-        saved_at = {number: each.row.saved_at for number, each in state.past.items()}
-        saved_at |= {number: each.load.saved_at for number, each in state.live.items()}
-        return Collected(through, saved_at)
+        is_sure = await self._is_sure(through)
+        await self._share()
+        return Collected(through, is_sure and self._loader.sure)
 
     async def _ask_all(self, through: float, missing: set[tuple[str, str]]) -> None:
         began = clock.now()

@@ -1,21 +1,18 @@
 """The ledger's tables, and the transaction in which they are used."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
+from typing import NamedTuple
 
 import msgspec
 
 from ringserve.plan.schema import Ring
 from ringserve.protocol.fence import RingId, admits
-from ringserve.protocol.usage import NEVER
 from ringserve.rows import tenant_id
 from ringserve.sql import Database, StoreError
-from ringserve.usage import older
 from ringserve.usage.accounting import Attempt, Request
-from ringserve.usage.runs import all_accounts
 
-VERSION = 6
-DETAILS_VERSION = 3
+VERSION = 7
 HOUR_S = 3600
 DAY_S = 24 * HOUR_S
 LONG_S = 300
@@ -25,28 +22,54 @@ LARGEST = 2**63 - 1
 TIME = "DOUBLE PRECISION"
 STAMP = "t.amount + t.hour + t.generation % 999983 + t.tenant % 999983 + t.layer"
 """A total's `stamp`, which shows a flipped bit. One that an older release wrote last has none."""
-DAYS = 10**6
-"""A gap's `day` has this added for each earlier gap of its kind on that day."""
-NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
-RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
 UNREADABLE = msgspec.DecodeError, ArithmeticError, LookupError, TypeError, ValueError
 """What the use of a damaged row may raise."""
 
+
+class Head(NamedTuple):
+    """The one row of `usage_ledger`. Every transaction locks it."""
+
+    version: int = VERSION
+    commits: int = 0
+    """Counts the transactions that changed anything, for the loader's marks."""
+    requests: int = 0
+    """How many have details."""
+    closed: float = 0
+    """The end of the latest period that was reported complete."""
+    upgraded: float = 0
+    """A release before 0.8.0 may have exported any period that ends by this time."""
+    recovered: float = 0
+    """Names the last of the journal's recoveries that has been given its gap."""
+    lost_at: float = 0
+    """The end of the latest loss of the store."""
+    horizon: float = 0
+    confirmed: float = 0
+    confirmed_at: float = 0
+    cleared: float = 0
+    """See `expiry` for these four."""
+    expired: float = 0
+    """Details of requests that were dated up to this time may be gone."""
+
+
+_HEAD = (f"{n} {TIME if kind is float else 'BIGINT'}" for n, kind in Head.__annotations__.items())
 TABLES = {
-    # One row. Details of requests that were dated up to `horizon` may be gone.
-    "ledger": f"version BIGINT, requests BIGINT, horizon {TIME}",
+    "ledger": ", ".join(_HEAD),
     # Kept for ever. `ring` is as `find_ring` names it.
     "rings": "generation BIGINT, ring TEXT, load_id BIGINT, stages BYTEA, "
     "PRIMARY KEY (generation, ring)",
     "totals": """hour BIGINT, generation BIGINT, tenant BIGINT, ring TEXT, layer BIGINT,
-        measure TEXT, amount BIGINT,
+        measure TEXT, amount BIGINT, stamp BIGINT,
         PRIMARY KEY (hour, generation, tenant, ring, layer, measure)""",
-    "tenants": "tenant BIGINT PRIMARY KEY, name BYTEA",
+    # In these two, a period that ended by `since` goes on without the name.
+    "tenants": f"tenant BIGINT PRIMARY KEY, name BYTEA, since {TIME}",
+    "generations": f"generation BIGINT PRIMARY KEY, model BYTEA, since {TIME}, saved_at {TIME}",
     "accounts": "run BIGINT PRIMARY KEY, settled BIGINT, state BYTEA",
-    # Losses that no later report can mend, by the generations and times that they touch.
+    # What the logs say is missing, by the generations and times that it touches.
     "gaps": f"""host TEXT, cause TEXT, day BIGINT, oldest BIGINT, newest BIGINT, since {TIME},
         until {TIME}, PRIMARY KEY (host, cause, day, oldest)""",
     "accepted": f"gap TEXT PRIMARY KEY, at {TIME}",
+    # Losses of the store, and the gaps of runs that were written off.
+    "losses": f"gap TEXT PRIMARY KEY, cause TEXT, since {TIME}, until {TIME}, accepted BIGINT",
     # Details, kept for the retention. Only a long request has a `latest`.
     "requests": f"""request BYTEA, generation BIGINT, began {TIME}, details BYTEA, latest {TIME},
         PRIMARY KEY (request, generation)""",
@@ -54,27 +77,8 @@ TABLES = {
         PRIMARY KEY (request, generation, session)""",
     # The operator's limit, if there is one.
     "limits": "requests BIGINT",
-    # See `exports`. `at` is when it was made.
-    "exports": f"digest BIGINT PRIMARY KEY, query TEXT, until {TIME}, at {TIME}",
-    # Resends whose first sending the ledger lacks, with the dates that count nothing of them.
-    "orphans": f"""request BYTEA, generation BIGINT, day BIGINT, since {TIME}, until {TIME},
-        PRIMARY KEY (request, generation, since)""",
-    # The same, of earlier ledgers. See `left_out`.
-    "left_out": f"""number BIGINT PRIMARY KEY, request BYTEA, generation BIGINT, since {TIME},
-        until {TIME}, resumed_at {TIME}, day BIGINT""",
 }
-ADDED_COLUMNS = (
-    # The end of the latest period that was reported complete.
-    f"usage_ledger ADD COLUMN closed {TIME} DEFAULT 0",
-    # When the earliest known gateway began, and the latest time through which any is booked.
-    f"usage_ledger ADD COLUMN first_gateway {TIME} DEFAULT {NEVER}",
-    f"usage_ledger ADD COLUMN gateways_through {TIME} DEFAULT 0",
-    # A period that ended before its name was known goes on without the name.
-    f"usage_tenants ADD COLUMN since {TIME} DEFAULT 0",
-)
 
-_MARK = bytes([DETAILS_VERSION])
-"""Details of older formats begin otherwise. There are too many to convert all at once."""
 _encode = msgspec.msgpack.Encoder().encode
 _decode_request = msgspec.msgpack.Decoder(Request).decode
 decode_ring = msgspec.msgpack.Decoder(Ring).decode
@@ -89,17 +93,24 @@ def stamp(hour: int, generation: int, tenant: int, _: str, layer: int, __: str, 
 
 
 def encode(details: Request | Attempt) -> bytes:
-    return _MARK + _encode(details)
+    return details.FORMAT + _encode(details)
 
 
 def decode_request(data: bytes) -> Request:
-    return _decode_request(data[1:]) if data[0] == DETAILS_VERSION else older.request(data)
+    """Earlier formats are converted as they are read. There are too many to convert at once."""
+    if data.startswith(Request.FORMAT):
+        return _decode_request(data[1:])
+    from ringserve.migrate import details
+
+    return details.request(data)
 
 
 def decode_repeat(data: bytes, first: float) -> Attempt:
-    if data[0] == DETAILS_VERSION:
+    if data.startswith(Attempt.FORMAT):
         return msgspec.msgpack.decode(data[1:], type=Attempt)
-    return older.repeat(data, first)
+    from ringserve.migrate import details
+
+    return details.repeat(data, first)
 
 
 def decode_tenant(tenant: int, name: bytes) -> str:
@@ -125,16 +136,51 @@ def read_repeats(
 
 
 @contextmanager
-def transaction(db: Database) -> Iterator[float]:
-    """A transaction that excludes any other loader's. Gives the horizon."""
-    with _naming_damage(), db.transaction():
-        if not db.has_table("usage_ledger"):
-            if not db.path and "usage_ledger" in db.tables_seen:
-                _await_restore(db)
-            create(db)
-        if db.path:
-            db.execute(f"PRAGMA cache_size = -{CACHE_KIB}")
-        yield upgrade(db)
+def transaction(db: Database) -> Iterator[Head]:
+    """A transaction that excludes any other loader's. One that changes anything calls `update`."""
+    with naming_damage(), db.transaction():
+        yield lock(db)
+
+
+def lock(db: Database) -> Head:
+    """Make the ledger or bring it to the present format, if need be."""
+    if not db.has_table("usage_ledger"):
+        if not db.path and "usage_ledger" in db.tables_seen:
+            _await_restore(db)
+        create(db, Head())
+        db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
+        db.execute(
+            "CREATE INDEX usage_requests_long ON usage_requests (latest) WHERE latest IS NOT NULL"
+        )
+    if db.path:
+        db.execute(f"PRAGMA cache_size = -{CACHE_KIB}")
+    rows = db.execute("SELECT * FROM usage_ledger" + ("" if db.path else " FOR UPDATE"))
+    if len(rows) != 1:
+        raise DamageError(
+            f"usage_ledger has {len(rows)} rows, as when a dump is restored under a running "
+            "loader; stop the loaders, and restore it again"
+        )
+    if (version := rows[0][0]) > VERSION:
+        raise StoreError(f"the ledger has format {version}, which needs a newer ringserve")
+    if version < VERSION:
+        from ringserve.migrate import ledger
+
+        return ledger.upgrade(db, version)
+    return Head(*rows[0])
+
+
+def update(db: Database, **changes: float) -> None:
+    """Count a commit, and change these fields of the `Head`."""
+    fields = "".join(f", {name} = ?" for name in changes)
+    # Safeguard: the ledger counts its commits
+    db.execute(f"UPDATE usage_ledger SET commits = commits + 1{fields}", [*changes.values()])
+
+
+def commits(db: Database) -> int:
+    """It changes nothing, so a ledger that is missing or of an earlier format has none."""
+    with db.transaction():
+        rows = db.execute("SELECT * FROM usage_ledger") if db.has_table("usage_ledger") else []
+    return max((row[1] for row in rows if row[0] >= VERSION), default=0)
 
 
 def _await_restore(db: Database) -> None:
@@ -143,75 +189,22 @@ def _await_restore(db: Database) -> None:
         raise StoreError("the ledger's tables have gone; let the restore finish")
 
 
-def upgrade(db: Database) -> float:
-    """Lock the ledger, bring it to the present format, and return its horizon."""
-    lock = "" if db.path else " FOR UPDATE"
-    rows = db.execute("SELECT version, horizon FROM usage_ledger" + lock)
-    if len(rows) != 1:
-        raise DamageError(
-            f"usage_ledger has {len(rows)} rows, as when a dump is restored under a running "
-            "loader; stop the loaders, and restore it again"
-        )
-    ((version, horizon),) = rows
-    if version > VERSION:
-        raise StoreError(f"the ledger has format {version}, which needs a newer ringserve")
-    if version < VERSION:
-        create(db, version)
-    return float(horizon)
-
-
 @contextmanager
-def _naming_damage() -> Iterator[None]:
+def naming_damage() -> Iterator[None]:
     try:
         yield
     except UNREADABLE as error:
         raise DamageError(
             f"the ledger has a damaged row ({error!r}); restore a backup of it, or remove it, "
-            "and it catches up from the nodes' logs"
+            "and after `ringserve recover` it catches up from the nodes' logs"
         ) from error
 
 
-def create(db: Database, found_version: int = 0) -> None:
+def create(db: Database, head: Head) -> None:
     for name, columns in TABLES.items():
         if not db.has_table(f"usage_{name}"):
             db.execute(f"CREATE TABLE usage_{name} ({columns})")
-    if found_version < 4:
-        _reach_format_4(db, found_version)
-    if found_version < 5:
-        # When a resend began to count after all, or `NEVER`. An older release did not note it.
-        db.execute(f"ALTER TABLE usage_orphans ADD COLUMN resumed_at {TIME}")
-        db.execute("CREATE INDEX usage_orphans_since ON usage_orphans (since)")
-        older.recall_runs(db)
-    if found_version > 2:
-        older.await_gateways(db)
-    db.execute("UPDATE usage_ledger SET version = ?", (VERSION,))
-
-
-def _reach_format_4(db: Database, found_version: int) -> None:
-    for column in ADDED_COLUMNS if found_version < 3 else ():
-        db.execute(f"ALTER TABLE {column}")
-    # A period that ends by this time may have been exported, though no digest of it is kept.
-    db.execute(f"ALTER TABLE usage_ledger ADD COLUMN unproven {TIME} DEFAULT 0")
-    # The last restart that puts no such period in doubt, as one under an older release.
-    db.execute(f"ALTER TABLE usage_ledger ADD COLUMN old_restart {TIME} DEFAULT 0")
-    db.execute("ALTER TABLE usage_totals ADD COLUMN stamp BIGINT")
-    if found_version:
-        if found_version < 3:  # It closed no period, and may have exported any that it had.
-            older.migrate(db, found_version)
-            unproven = max((each.through for each in all_accounts(db)), default=0)
-        else:
-            ((unproven,),) = db.execute("SELECT closed FROM usage_ledger")
-        sql = "UPDATE usage_ledger SET unproven = ?, old_restart = ?"
-        db.execute(sql, (unproven, last_restart(db)))
-    else:
-        db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
-        db.execute(
-            f"INSERT INTO usage_ledger (version, requests, horizon) VALUES ({VERSION}, 0, 0)"
-        )
-    if found_version < 2:
-        db.execute(
-            "CREATE INDEX usage_requests_long ON usage_requests (latest) WHERE latest IS NOT NULL"
-        )
+    db.execute(f"INSERT INTO usage_ledger VALUES ({', '.join('?' * len(head))})", head)
 
 
 def find_ring(db: Database, ring_id: RingId) -> str:
@@ -236,28 +229,10 @@ def put_ring(db: Database, ring_id: RingId, ring: Ring) -> None:
     )
 
 
-def last_restart(db: Database) -> float:
-    """When the ledger last began empty or as a backup, or 0."""
-    sql = "SELECT MAX(until) FROM usage_gaps WHERE cause IN (?, ?)"
-    return db.execute(sql, (NEW_LEDGER, RESTORED))[0][0] or 0
-
-
-def add_gap(
-    db: Database, host: str, cause: str, generation: int | None, since: float, until: float
-) -> None:
-    """Widen the day's gap of this kind, but not over a time that has been closed since."""
-    generations = (0, LARGEST) if generation is None else (generation, generation)
-    day = int(until // (24 * HOUR_S))
-    for last, is_passed in db.execute(
-        "SELECT day, until < closed FROM usage_gaps, usage_ledger WHERE host = ? AND cause = ? "
-        f"AND oldest = ? AND day % {DAYS} = ? ORDER BY day DESC LIMIT 1",
-        (host, cause, generations[0], day),
-    ):
-        day = last + DAYS * is_passed
-    db.execute(
-        """INSERT INTO usage_gaps AS g VALUES (?, ?, ?, ?, ?, ?, ?)
-        ON CONFLICT (host, cause, day, oldest) DO UPDATE SET
-        since = CASE WHEN g.since < excluded.since THEN g.since ELSE excluded.since END,
-        until = CASE WHEN g.until > excluded.until THEN g.until ELSE excluded.until END""",
-        (host, cause, day, *generations, since, until),
+def put_generations(db: Database, head: Head, rows: Iterable[tuple[int, str, float]]) -> None:
+    """Each is a number, its model's name, and when it was saved or else 0. The first word holds."""
+    since = head.closed if head.closed > head.upgraded else 0  # Older exports name no model.
+    db.execute_many(
+        "INSERT INTO usage_generations VALUES (?, ?, ?, ?) ON CONFLICT (generation) DO NOTHING",
+        [(number, model.encode(), since, saved_at) for number, model, saved_at in rows],
     )

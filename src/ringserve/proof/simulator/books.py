@@ -2,7 +2,8 @@
 
 The ledger is lost, or put back from an old copy, at random, and asked at random times. A report
 that calls itself complete must have exactly the rows that have run and the tokens that were sent.
-A period that was complete once must read the same ever after, or be refused because of a loss.
+A period that was complete once must read the same ever after, unless it was not closed in the copy
+that came back. Then it must list that loss.
 """
 
 import shutil
@@ -19,6 +20,7 @@ from msgspec.structs import replace
 
 from ringserve.api.ids import parse_completion_id
 from ringserve.gateway.instructions import Passed, Text
+from ringserve.loader import runs
 from ringserve.loader.core import Loader as Core
 from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.history import StageUsage, UsageReport
@@ -28,12 +30,12 @@ from ringserve.proof.simulator.loader import Loader, Store
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import Assignment
-from ringserve.protocol.usage import NEVER, Delivery, Gap, Grouping, Line, Query
+from ringserve.protocol.usage import Delivery, Gap, Grouping, Line, Query
 from ringserve.rows import Table
 from ringserve.sql import Database
 from ringserve.usage.booking import Arrival
-from ringserve.usage.exports import CHANGED
-from ringserve.usage.ledger import Ledger
+from ringserve.usage.gaps import LOST
+from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.log import Disk
 from ringserve.usage.record import Label, Record
 from ringserve.usage.scribe import Scribe
@@ -90,16 +92,22 @@ class Books:
     _runs: dict[Process, _Run] = field(default_factory=dict)
     _agents: dict[str, Agent] = field(default_factory=dict)
     _boots: dict[str, int] = field(default_factory=dict)
-    _final: dict[Query, list[Line]] = field(default_factory=dict)
+    _final: dict[Query, tuple[list[Line], list[Gap]]] = field(default_factory=dict)
     _workers: set[int] = field(default_factory=set)
     """The runs that have had a client's work."""
     _now: float = EPOCH_S
     """On the leading loader's clock."""
     _copy: bytes = b""
     _has_booked: bool = False
-    _forgot: bool = False
+    _lost_at: float = 0
+    """When the ledger was last lost. That stands for the recovery which marks would ask for."""
+    _final_in_copy: dict[Query, tuple[list[Line], list[Gap]]] = field(default_factory=dict)
+    _reopened: dict[Query, list[Line]] = field(default_factory=dict)
+    """Exports that a lost ledger made."""
+    _machines: set[str] = field(default_factory=set)
+    """Those that have a usage log."""
     _may_lack: bool = False
-    """A gap was accepted for a log that an earlier ledger may have read."""
+    """A log is gone that no run is left to speak for."""
     _sent: dict[tuple[int, int], Delivery] = field(default_factory=dict)
     """By gateway's run and client."""
 
@@ -125,6 +133,7 @@ class Books:
             )
             folder = Path(self._scratch.name, node.machine)
             folder.mkdir(exist_ok=True)
+            self._machines.add(node.machine)
             boot = b"%8d" % self._boots.get(node.machine, 0)
             disk = Disk(lambda folder: boot, lambda descriptor: None, SEGMENT_BYTES, folder)
             scribe = Scribe(folder, role, name, node.incarnation, disk)
@@ -151,6 +160,7 @@ class Books:
             path.unlink()
         if self._random.random() < 0.5:
             shutil.rmtree(folder, ignore_errors=True)
+            self._may_lack = True
 
     def _deliver(self, node: Process, delivery: Delivery) -> None:
         assert isinstance(node, Agent | Gateway)
@@ -207,12 +217,16 @@ class Books:
     def _tick(self) -> None:
         if self._has_booked and self._random.random() < LEDGER_LOSS_CHANCE:
             self._world.reached["ledger lost"] += 1
-            self._db = InMemory(self._random.choice([b"", self._copy]))
-            self._has_booked, self._forgot = False, True
+            copy = self._random.choice([b"", self._copy])
+            self._db = InMemory(copy)
+            self._has_booked, self._lost_at = False, self._now
+            kept = self._final_in_copy if copy else {}
+            self._reopened |= {q: each[0] for q, each in self._final.items() if q not in kept}
+            self._final = dict(kept)
             for run in self._runs.values():
                 run.is_stale = True
         elif self._has_booked and self._random.random() < LEDGER_LOSS_CHANCE * 5:
-            self._copy = self._db.image()
+            self._copy, self._final_in_copy = self._db.image(), dict(self._final)
         self.tick(ask=self._random.random() < 0.2)
 
     def tick(self, *, ask: bool) -> None:
@@ -233,27 +247,26 @@ class Books:
         for node in awake:
             self._round(node, self._now if ask and node in linked else 0)
         if core and linked:
-            if self._forgot and not self._has_booked:
-                journal_at = 0 if core.state.recoveries else NEVER
-                Ledger(self._db).open(self._now, has_a_past=True, journal_at=journal_at)
             self._share(core)
             for node in linked:
                 self._report(self._runs[node])
             self._has_booked = True
             # A real report waits for a commit, which shows that this loader still leads.
-            if ask and core.state.sequence >= self.store.journal.sequence:
-                self._ask(core)
+            if ask and core.sure and core.state.sequence >= self.store.journal.sequence:
+                self._ask(core, {node.machine for node in linked} >= self._machines)
             self._share(core)
 
     def _is_heard(self, node: Process, loader: Loader, core: Core) -> bool:
         run = self._runs[node]
         cuts = self.site.network.cuts
         ends = node.machine, loader.machine
-        is_known = core.has_heard(run.role, run.name) and run.number in core.state.runs
-        return is_known and not (cuts.get(ends) or cuts.get(ends[::-1]))
+        return run.number in core.state.runs and not (cuts.get(ends) or cuts.get(ends[::-1]))
 
     def _share(self, core: Core) -> None:
-        core.note_runs(*Ledger(self._db).share_runs(dict(core.state.runs), self._now))
+        state = core.state
+        recovered = self._lost_at + sum(each.at for each in state.recoveries[-1:])
+        journaled = Journaled(dict(state.runs), runs.generations(state), recovered)
+        core.drop_runs(Ledger(self._db).follow_journal(journaled, self._now))
 
     def _report(self, run: _Run) -> None:
         ledger = Ledger(self._db)
@@ -266,39 +279,43 @@ class Books:
             scribe.booked.update(booked.positions)
 
     def _search(self, query: Query) -> tuple[list[Line], list[Gap]]:
-        search = Search(self._db, query, Collected(self._now, {}))
+        search = Search(self._db, query, Collected(self._now))
         return [line for lines in search.steps() for line in lines], search.answer().gaps
 
-    def _ask(self, core: Core) -> None:
+    def _ask(self, core: Core, are_all_back: bool) -> None:
         world = self._world
         self._share(core)
+        lines, gaps = self._search(Query())
         with self._db.transaction():
             known = {number for (number,) in self._db.execute("SELECT run FROM usage_accounts")}
-        is_journaled = self._workers <= known or self.site.limits.journal_forgot
+        is_journaled = self._workers <= known or any(gap.cause == LOST for gap in gaps)
         world.require(is_journaled, "a run had work and is not journaled")
-        lines, gaps = self._search(Query())
         world.reached["usage incomplete" if gaps else "usage complete"] += 1
-        if not gaps:
+        # Once every log has been read again, a loss of the store has cost nothing.
+        is_rebuilt = are_all_back and not self._may_lack and all(g.cause == LOST for g in gaps)
+        world.reached["usage rebuilt from the logs"] += bool(gaps and is_rebuilt)
+        if not gaps or is_rebuilt:
             self._check_rows(lines)
             self._check_tokens()
         for gap in gaps:
             if not gap.accepted and self._random.random() < ACCEPT_CHANCE:
                 world.reached["usage gap accepted"] += 1
                 Ledger(self._db).accept(gap.id, self._now)
-                self._may_lack |= self._forgot
         since = self._now - self._random.choice([1, 3, 10, 1000])
         until = self._random.uniform(since, self._now)
         fresh = Query(self._random.choice(GROUPINGS), since=since, until=until)
-        for query in fresh, *self._random.sample(list(self._final), min(2, len(self._final))):
-            lines, gaps = self._search(query)
-            if any(gap.cause == CHANGED for gap in gaps):
-                world.reached["closed period refused, since it changed"] += 1
-                has_lost = self._may_lack or self.site.limits.journal_forgot
-                world.require(has_lost, f"{query} changed, though every log is there")
-            if all(gap.accepted for gap in gaps):
-                world.reached["closed period read again"] += query in self._final
-                earlier = self._final.setdefault(query, lines)
-                world.require(lines == earlier, f"{query} was {earlier}, and is now {lines}")
+        earlier = list(self._final | self._reopened)
+        for query in fresh, *self._random.sample(earlier, min(2, len(earlier))):
+            lines, gaps = report = self._search(query)
+            if query in self._final:
+                world.reached["closed period read again"] += 1
+                was = self._final[query]
+                world.require(report == was, f"{query} was {was}, and is now {report}")
+            elif all(gap.accepted for gap in gaps):
+                self._final[query] = report
+                if self._reopened.get(query, lines) != lines:
+                    world.reached["export changed by a loss"] += 1
+                    world.require(bool(gaps), f"{query} has changed, and lists no gap")
 
     def _check_rows(self, lines: list[Line]) -> None:
         report = UsageReport(0, 0, True, msgspec.convert(lines, tuple[StageUsage, ...]))

@@ -1,0 +1,83 @@
+"""Deletes old details, but none that a resend could still need. Use it inside a `transaction`.
+
+A time passes through three steps before the details of earlier requests go.
+
+1. `horizon`: it is published, and a gateway that has heard it admits no resend born before it.
+2. `confirmed`: every gateway has logged that it has no such request under way, and will have none.
+3. `cleared`: every run is booked through the time of that, so the hosts' rows are in as well.
+"""
+
+from ringserve.protocol.usage import RESEND_S, SKEW_S
+from ringserve.sql import Database
+from ringserve.usage import gaps
+from ringserve.usage.runs import awaited
+from ringserve.usage.tables import DAY_S, LONG_S, Head, update
+
+RETENTION_S = 7 * DAY_S
+MAX_REQUESTS = 30_000_000
+"""Past this many, or the operator's own number, the horizon moves up before its time."""
+MIN_RETENTION_S = RESEND_S + LONG_S
+"""No details go sooner."""
+AWAITED_S = 35 * DAY_S
+"""A silent run holds details back for as long as its log is kept."""
+MAX_STEP = 5_000_000
+"""The most requests that the horizon passes at once, since the store has to count them."""
+AT_ONCE = 2000
+
+
+def advance(db: Database, head: Head, now: float, *, is_full: bool = False) -> float:
+    """Take each step that can be taken, and return the horizon.
+
+    A full store can book no confirmation until details have gone. It goes without, and a resend
+    that comes too late for its details then makes a gap.
+    """
+    was = head
+    if head.confirmed_at > now + SKEW_S or head.horizon > max(now, head.expired):
+        head = head._replace(horizon=0, confirmed=0, confirmed_at=0, cleared=0)  # A faster clock's.
+    # A dead run's whole log is booked: the next run on its disk sends it before it says so.
+    accounts = [a for a in awaited(db) if not a.is_dead and a.booked_through > now - AWAITED_S]
+    silences = [gap for each in accounts if (gap := each.gap(now))]
+    # Safeguard: no details go while logs are read again
+    silences += (gap for gap in gaps.open_losses(db) if gap.until > now - AWAITED_S)
+    heard = min((gap.since for gap in silences), default=now)
+    # Safeguard: details wait for the hosts' rows
+    if heard >= head.confirmed_at:
+        # Safeguard: details wait for every gateway to confirm the horizon
+        confirmed = [each.horizon for each in accounts if each.run.role == "gateway"]
+        head = head._replace(
+            cleared=max(head.cleared, head.confirmed),
+            confirmed=min(head.horizon, now - RESEND_S, *confirmed),
+            confirmed_at=now,
+        )
+    horizon = max(head.horizon, head.expired, now - RETENTION_S)
+    if (latest := heard - RESEND_S) > horizon:
+        horizon = max(horizon, min(latest, _past_the_excess(db, head)))
+    cleared = max(head.cleared, min(horizon, latest)) if is_full else head.cleared
+    head = head._replace(horizon=horizon, cleared=cleared)
+    update(db, **{name: new for name, new in head._asdict().items() if new != getattr(was, name)})
+    return horizon
+
+
+def _past_the_excess(db: Database, head: Head) -> float:
+    limits = db.execute("SELECT requests FROM usage_limits") or [(MAX_REQUESTS,)]
+    if (excess := head.requests - limits[0][0]) <= 0:
+        return 0
+    sql = "SELECT began FROM usage_requests ORDER BY began LIMIT 1 OFFSET ?"
+    rows = db.execute(sql, (min(excess, MAX_STEP) - 1,))
+    return max((began + LONG_S + 0.001 for (began,) in rows), default=0)
+
+
+def delete(db: Database, head: Head, most: int) -> bool:
+    """Delete some of the details that are cleared. Return whether more are."""
+    oldest = db.execute(
+        f"SELECT request, generation, COALESCE(latest, began + {LONG_S}) FROM usage_requests "
+        "WHERE began < ? AND (latest IS NULL OR latest < ?) ORDER BY began LIMIT ?",
+        (head.cleared - LONG_S, head.cleared, most),
+    )
+    if oldest:
+        for table in "requests", "repeats":
+            sql = f"DELETE FROM usage_{table} WHERE request = ? AND generation = ?"
+            db.execute_many(sql, [row[:2] for row in oldest])
+        expired = max(head.expired, *(row[2] for row in oldest))
+        update(db, requests=head.requests - len(oldest), expired=expired)
+    return len(oldest) == most

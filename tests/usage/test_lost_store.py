@@ -1,0 +1,245 @@
+"""A loss of the store is one gap, from the last closed period, which only an operator ends."""
+
+import shutil
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.cli.backup import _fetch
+from ringserve.cli.usage import ask
+from ringserve.errors import RingserveError
+from ringserve.proof.simulator.books import InMemory
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.usage import Accept, Query
+from ringserve.usage import log, service, tables
+from ringserve.usage.gaps import LOST
+from ringserve.usage.search import UNSURE
+from tests.usage.books import NOW, Books
+from tests.usage.model import part
+from tests.usage.world import answered, run_stage, until
+
+
+@pytest.fixture
+def quick():
+    return Books(InMemory())
+
+
+def test_a_restored_ledger_keeps_its_closed_periods_and_has_one_gap_for_the_rest(quick):
+    books = quick
+    books.answer(1)
+    books.checkpoint(10)
+    closed = books.export("tenant", until=NOW + 10)
+    copy = books.db.image()
+    books.answer(2)
+    books.checkpoint(10)
+    lines, _ = books.export("tenant", since=NOW + 10, until=NOW + 20)
+    books.now += 5
+    books.lose_ledger(copy)
+    books.checkpoint(5)
+    assert books.export("tenant", until=NOW + 10) == closed
+    gap = books.only_gap()
+    assert (gap.cause, gap.since, gap.until, gap.accepted) == (LOST, NOW + 10, NOW + 25, False)
+    books.accept_loss()
+    again, (listed,) = books.export("tenant", since=NOW + 10, until=NOW + 20)
+    assert again == lines and listed.accepted
+    assert not books.export("tenant", since=NOW + 26)[1]
+
+
+def test_no_later_period_closes_before_the_gap_is_accepted(books):
+    books.answer(1)
+    books.checkpoint(10)
+    books.silent |= set(books.runs)
+    books.runs, away = {}, books.runs
+    books.journal = {}
+    books.now += 10
+    books.lose_ledger()
+    books.now += 10
+    assert books.gaps(since=books.now - 1, until=books.now) == LOST
+    books.runs = away
+    books.silent.clear()
+    books.checkpoint(10)
+    books.accept_loss()
+    assert (books.rows(until=NOW + 10), books.gaps(until=NOW + 10)) == (10, "")
+
+
+def test_a_run_that_the_ledger_knows_of_holds_later_periods_too(books):
+    books.report("h2", part("east", 2, (1, 1, 0, 10, NOW)))
+    books.checkpoint(10)
+    books.leave("h2")
+    books.silent.add("h2")
+    books.checkpoint(10)
+    books.lose_ledger()
+    books.checkpoint(10)
+    books.accept_loss()
+    assert books.gaps(since=books.now - 1) == "host h2 did not report"
+    books.silent.clear()
+    books.checkpoint(1)
+    assert (books.rows(until=NOW + 1), books.gaps()) == (10, "")
+
+
+def test_a_run_that_a_new_journal_meets_again_keeps_the_dates_of_its_log(quick):
+    books = quick
+    books.send(1)
+    books.checkpoint(100)
+    books.journal = {n: replace(run, since=books.now) for n, run in books.journal.items()}
+    books.lose_ledger()
+    books.checkpoint(1)
+    assert books.bill(until=NOW + 1) == [(10, 3, 1)]
+
+
+@pytest.mark.parametrize("node", ["h6", "g"])
+def test_a_node_that_returns_after_the_gap_was_accepted_opens_no_period(quick, node):
+    books = quick
+    books.send(1)
+    books.checkpoint(10)
+    books.silent.add(node)
+    del books.journal[books.runs[node]]
+    books.lose_ledger()
+    books.checkpoint(10)
+    books.accept_loss()
+    period = {"by": "tenant", "until": books.now}
+    first = books.export(**period)
+    assert [(gap.cause, gap.accepted) for gap in first[1]] == [(LOST, True)]
+    books.send_only(node, 2)
+    assert books.export(**period) == first
+    books.silent.clear()
+    books.checkpoint(10)
+    assert books.export(**period) == first
+    assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "")
+
+
+@pytest.mark.parametrize("first_was", ["accepted", "open"])
+def test_a_second_recovery_needs_its_own_acceptance(books, first_was):
+    for _ in range(2):
+        books.checkpoint(10)
+        books.recovered += 1
+        books.checkpoint(10)
+        assert books.gaps() == LOST
+        if first_was == "accepted":
+            books.accept_loss()
+    books.accept_all()
+    books.checkpoint(10)
+    assert not books.gaps() and len(books.ask()[1].gaps) == 1 + (first_was == "accepted")
+
+
+@pytest.mark.parametrize("fast_s", [-6 * 3600, 6 * 3600])
+def test_the_gap_stays_whatever_the_recovering_loader_s_clock_said(quick, fast_s):
+    books = quick
+    books.send(1)
+    books.checkpoint(10)
+    books.silent.add("h6")
+    del books.journal[books.runs["h6"]]
+    books.now += fast_s
+    books.lose_ledger()
+    books.now -= fast_s - 10
+    books.ledger.follow_clock(lambda: books.now)
+    books.checkpoint(10)
+    for period in {}, {"since": NOW, "until": NOW + 5}, {"since": books.now - 1}:
+        assert LOST in books.gaps(**period)
+
+
+def test_no_details_go_while_logs_may_yet_be_read_again(quick):
+    books = quick
+    books.send(1)
+    books.pass_days(6)
+    books.silent.add("h6")
+    del books.journal[books.runs["h6"]]
+    books.lose_ledger()
+    books.pass_days(3)
+    books.silent.clear()
+    books.checkpoint(1)
+    assert (books.bill(), books.gaps()) == ([(10, 3, 1)], LOST)
+    books.accept_loss()
+    books.pass_days(1)
+    assert books.size("requests") <= 8
+
+
+def test_the_wait_for_logs_ends_with_their_retention(quick):
+    quick.lose_ledger()
+    quick.pass_days(36)
+    assert quick.size("requests") <= 8 and quick.gaps() == LOST
+
+
+def test_a_loader_that_is_not_sure_closes_nothing(books):
+    books.answer(1)
+    books.checkpoint(10)
+    closed = books.export("tenant", until=NOW + 5)
+    assert books.export("tenant", until=NOW + 5, is_sure=False) == closed
+    assert books.gaps(until=NOW + 6, is_sure=False) == books.gaps(is_sure=False) == UNSURE
+    assert books.head().closed == NOW + 5
+
+
+def test_every_change_raises_the_count_of_commits_and_nothing_else_does(books):
+    def rise(step):
+        before = tables.commits(books.db)
+        step()
+        return tables.commits(books.db) > before
+
+    books.silent.add("h6")
+    assert rise(lambda: books.checkpoint(10)) and rise(lambda: books.begin("h7"))
+    assert not rise(books.ask) and not rise(books.share)
+    assert rise(books.accept_all) and rise(books.ask) and rise(lambda: books.ledger.keep(5))
+
+
+@pytest.mark.parametrize("copy", ["empty", "old", "backup"])
+def test_a_ledger_that_comes_back_with_less_says_so_and_catches_up(story, tmp_path, copy):
+    async def tell(world):
+        world.disk = log.Disk(segment_bytes=1)
+        (tmp_path / "copy").mkdir()
+        async with world.gateway(), world.agent() as reporter, world.loader():
+            await run_stage(reporter, [(1, 0, 0, 5)])
+            assert await world.usage() == (5, "")
+            if copy == "backup":
+                await _fetch(Identity(world.cluster, "operator", "o"), tmp_path / "copy")
+        if copy == "old":
+            shutil.copytree(tmp_path / "store", tmp_path / "copy", dirs_exist_ok=True)
+        async with world.gateway(), world.agent() as reporter, world.loader():
+            await run_stage(reporter, [(2, 0, 0, 7)], generation=2)
+            reporter.add(answered(1))
+            assert await world.usage() == (12, "")
+        counts, world.journal.counts = world.journal.counts, []
+        assert counts == sorted(counts)
+        world.lose_ledger()
+        shutil.copytree(tmp_path / "copy", tmp_path / "store", dirs_exist_ok=True)
+        world.journal.state.halted = "the ledger has gone back"
+        async with world.agent(), world.gateway(), world.loader(has_a_past=True) as ledger:
+            assert UNSURE in (await world.usage())[1]
+            assert world.journal.counts[0] < counts[-1] and (copy == "empty") == (
+                not world.journal.counts[0]
+            )
+            world.journal.recover()
+            assert await world.usage() == (12, LOST)
+            assert [each.kind for each in ledger.problems()] == ["usage_gap"]
+            await world.accept_loss()
+            assert await world.usage(generation=2) == (7, "")
+            assert await world.completed() == (1, "") and not ledger.problems()
+
+    story(tell)
+
+
+def test_a_ledger_that_is_missing_is_a_gap_though_no_mark_shows_it(story):
+    async def tell(world):
+        async with world.loader(has_a_past=True), world.agent(), world.gateway():
+            assert await world.usage() == (0, LOST)
+            await world.accept_loss()
+            assert await world.usage() == (0, "")
+
+    story(tell)
+
+
+@pytest.mark.parametrize("why", ["halted", "still reading"])
+def test_the_gap_is_not_accepted_too_soon(story, monkeypatch, why):
+    async def tell(world):
+        operator = Identity(world.cluster, "operator", "o")
+        async with world.loader(has_a_past=True) as ledger, world.agent() as reporter:
+            (gap,) = (await ask(operator, Query()))[1].gaps
+            async with reporter._in_round:
+                await until(lambda: reporter._is_all_booked)
+                monkeypatch.setattr(service, "JOURNAL_S", 0)
+                world.journal.state.halted = "yes" * (why == "halted")
+                for node in ledger._nodes.values():
+                    node.has_backlog = why == "still reading"
+                with pytest.raises(RingserveError, match=r"cannot tell|still reading"):
+                    await ask(operator, Accept(gap.id))
+
+    story(tell)

@@ -1,0 +1,164 @@
+"""Real records, logs, links and ledger in one process, with made-up batches."""
+
+import asyncio
+import errno
+import os
+import time
+from contextlib import asynccontextmanager
+from types import SimpleNamespace
+
+from ringserve import clock, credentials
+from ringserve.cli.usage import ask
+from ringserve.cluster import Cluster, Settings
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import advertised, bind, serve
+from ringserve.protocol.usage import Accept, Query, Run
+from ringserve.sql import Database
+from ringserve.usage import log, service
+from ringserve.usage.gaps import LOST
+from ringserve.usage.record import Record
+from ringserve.usage.reporter import Reporter
+from ringserve.usage.tables import transaction
+from tests.usage.books import ended
+from tests.usage.model import RINGS, assignment, batch, ring_id
+
+
+class Journal:
+    """As much of the loader's core as the ledger uses."""
+
+    def __init__(self):
+        self.state = SimpleNamespace(
+            runs={}, live={}, past={}, recoveries=(), halted="", highest_generation=0
+        )
+        self.counts = []
+        self._ahead_s = time.time() - clock.now()
+
+    @property
+    def runs_known_at(self):
+        return self.unix_time(clock.now())
+
+    def unix_time(self, now):
+        return now + self._ahead_s
+
+    @property
+    def sure(self):
+        return not self.state.halted
+
+    def counted(self, part, commits):
+        self.counts.append(commits)
+
+    def drop_runs(self, numbers):
+        pass
+
+    def recover(self):
+        self.state.halted = ""
+        self.state.recoveries += (SimpleNamespace(at=self.runs_known_at),)
+
+
+class World:
+    def __init__(self, folder):
+        self.folder, self.journal, self.disk = folder, Journal(), log.Disk()
+        self.listener = bind("127.0.0.1:0")
+        credentials.issue(folder)
+        Settings("c", (advertised(self.listener, None),)).write(folder)
+        self.cluster = Cluster(folder)
+        (folder / "store").mkdir()
+
+    @asynccontextmanager
+    async def running(self, *jobs):
+        tasks = [asyncio.create_task(job) for job in jobs]
+        try:
+            yield
+        finally:
+            for task in tasks:
+                task.cancel()
+            for ending in await asyncio.gather(*tasks, return_exceptions=True):
+                assert isinstance(ending, asyncio.CancelledError), ending
+
+    @asynccontextmanager
+    async def loader(self, has_a_past=False):
+        self.journal.state.highest_generation = int(has_a_past)
+        ledger = service.LedgerService(Database(self.folder / "store", "ledger"), self.journal)
+        links = serve(Identity(self.cluster, "loader", "l"), self.listener, ledger.converse)
+        async with self.running(ledger.run(), links):
+            yield ledger
+        ledger._worker._thread.join()
+
+    @asynccontextmanager
+    async def agent(self, state="h6", role="agent", name="h6"):
+        """Leaving this is a crash."""
+        identity = Identity(self.cluster, role, name)
+        run = Run(identity.incarnation, role, name, self.journal.runs_known_at)
+        self.journal.state.runs[run.number] = run
+        reporter = Reporter(identity, self.folder / state, self.disk)
+        reporter.assigned(assignment(rings=("solo",)))
+        async with self.running(reporter.run()):
+            yield reporter
+        reporter._writer.close()
+        reporter._writer._thread.join()
+
+    def gateway(self):
+        return self.agent("g", "gateway", "g")
+
+    async def usage(self, column="rows", **fields):
+        lines, answer = await ask(Identity(self.cluster, "operator", "o"), Query(**fields))
+        return sum(each[column] for each in lines), " ".join(
+            g.cause for g in answer.gaps if not g.accepted
+        )
+
+    async def accept_loss(self):
+        operator = Identity(self.cluster, "operator", "o")
+        (gap,) = (gap for gap in (await ask(operator, Query()))[1].gaps if gap.cause == LOST)
+        await ask(operator, Accept(gap.id))
+
+    def head(self, ledger):
+        def read():
+            with transaction(ledger._db) as head:
+                return head
+
+        return ledger._call(read)
+
+    def completed(self):
+        return self.usage("completed", by=("tenant",))
+
+    def lose_ledger(self):
+        for path in self.folder.glob("store/*"):
+            path.unlink()
+
+    def records(self):
+        return list(self.folder.glob("h6/usage/*.record"))
+
+
+async def run_stage(reporter, *batches, generation=1):
+    reporter.assigned(assignment(generation, ("solo",)))
+    path = await reporter.new_record(ring_id("solo", generation), RINGS["solo"], 0)
+    record = Record(path)
+    for each in batches:
+        record.add(batch(*each))
+    return path
+
+
+def answered(number):
+    return ended(number, "completed", began=time.time())
+
+
+def full(*_):
+    raise OSError(errno.ENOSPC, "No space left on device")
+
+
+def fill_disk(patch):
+    """Blocks that a file has already can still be written."""
+    pwrite = os.pwrite
+
+    def in_place(file, data, offset):
+        room = os.fstat(file).st_size - offset
+        return pwrite(file, data[:room], offset) if room > 0 else full()
+
+    patch.setattr(os, "posix_fallocate", full)
+    patch.setattr(os, "pwrite", in_place)
+
+
+async def until(condition):
+    async with asyncio.timeout(60):
+        while not condition():
+            await asyncio.sleep(0.01)
