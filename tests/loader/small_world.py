@@ -5,7 +5,9 @@ passes, a host fails or returns, a standby takes over, an operator gives a comma
 event the reconciler runs until it has no step, as in one commit. So a loader's crash between any
 two commits is covered too.
 
-Run it for more than the tests do: python -m tests.loader.small_world STRATEGY COMMANDS FAULTS
+To go further than the tests do:
+
+    python -m tests.loader.small_world STRATEGY COMMANDS FAULTS [DEAD_RINGS RINGS_AT_A_TIME]
 """
 
 import sys
@@ -59,6 +61,7 @@ class World(NamedTuple):
     unreadable: frozenset[int] = frozenset()
     barred: frozenset[int] = frozenset()
     """Releases that the operator has rolled back or unloaded."""
+    stands_in_for: str = ""
 
     def is_up(self, ring):
         return self.down.isdisjoint(ring.hosts)
@@ -173,7 +176,7 @@ def check_step(before, after, step, rings):
 
 
 def check_stop(before, after, stopped):
-    """Rings in service stop only for a successor that answers, or for one that has a fair chance."""
+    """A ring in service stops only for a successor that answers, or has a fair chance to."""
     want = before.intent.want
     assert want, "a ring stops with nothing to follow it"
     own = [r for r in before.rings if r.generation == want.generation and r.state < DRAINING]
@@ -239,11 +242,12 @@ def check_room(before, after, swaps):
 def check_rest(world):
     """Nothing more happens unless a person or a machine does something."""
     want, good = world.intent.want, world.intent.good
-    if good and world.can_start(good.release) and not any(map(world.answers, world.rings)):
+    if world.intent.pending:
+        # Its command has failed, and has said that the load waits for `undrain`.
+        assert all(map(world.is_drained, want.plan.rings)), "a change neither settles nor fails"
+    elif good and world.can_start(good.release) and not any(map(world.answers, world.rings)):
         could = [r for r in good.plan.rings if world.is_up(r) and not world.is_drained(r)]
         assert not could, "nothing answers, though a good ring could"
-    if world.intent.pending:
-        assert all(map(world.is_drained, want.plan.rings)), "a change neither settles nor fails"
     if want and not (world.down or world.drained) and world.can_start(want.release):
         names = {(want.generation, name) for name in want.ring_names}
         unheld = {ring for ring in world.rings if not ring.held}
@@ -272,8 +276,12 @@ def takeovers(world):
         if len(lost) != 1 or STANDBY in ring.hosts or ring.held:
             continue
         [old] = lost
-        if Room(world.intent, rings).fits_moved(seen, old, STANDBY):
-            yield f"{ring} leaves {old}", move(world, ring, {old: STANDBY})
+        is_free = world.stands_in_for in ("", old)
+        if is_free and Room(world.intent, rings).fits_moved(seen, old, STANDBY):
+            yield (
+                f"{ring} leaves {old}",
+                move(world._replace(stands_in_for=old), ring, {old: STANDBY}),
+            )
 
 
 def move(world, ring, left):
@@ -324,7 +332,8 @@ def commands(world, reload, previous):
         *(t.generation for t in intent.targets()),
     }:
         after = intents.unload(intent, generation)
-        gone = {t.release for t in intent.targets()} - {t.release for t in after.targets()}
+        gone = {t.release for t in intent.targets() if t.generation == generation}
+        gone -= {t.release for t in intent.targets() if t.generation != generation}
         unloaded = world.put(ring for ring in world.rings if ring.generation == generation)
         yield f"unload {generation}", unloaded._replace(intent=after, barred=world.barred | gone)
     yield "drain or undrain 1", world._replace(drained=world.drained ^ {"1"})
@@ -370,8 +379,8 @@ def events(world, reload, previous):
         yield "the good weights spoil", hurt._replace(crashing=world.crashing | {good.release})
 
 
-def explore(reload, commands, faults, first=""):
-    """Check every state. With `first`, the first command must have that in its name."""
+def explore(reload, commands, faults):
+    """Check every state. Return how many there are, and how many each kind of event led to."""
     layout = plan(0, reload)
     previous, now = Target(1, 1, layout, layout), Target(2, 2, layout, layout)
     rings = frozenset(Ring(2, r.name, SERVING, r.stage_hosts, 2, False, True) for r in layout.rings)
@@ -387,8 +396,6 @@ def explore(reload, commands, faults, first=""):
                 check_rest(world)
             others = []
             for name, after in events(world, reload, previous):
-                if world.commands == commands > after.commands and first not in name:
-                    continue
                 others.append((name, reconciled(after)))
             for name, after in own + others:
                 check_room(world, after, reload.strategy == "swap")

@@ -268,18 +268,15 @@ class _Rollout:
 
     def _may_displace(self, ring: Seen, going: list[Seen], turns: int) -> bool:
         """A ring that answers gives way only to one that is undrained and verified, and only while
-        fewer than `rings_at_a_time` wanted rings are out. Only a swap may stop the last one."""
+        fewer than `rings_at_a_time` wanted rings are out.
+
+        Only a swap can stop the last one. Overlap has room for two, so the better of two stays.
+        """
         # Safeguard: a drained ring displaces none in service
         if ring.drained and any(each.in_service for each in going):
             return False
-        if any(each.answers for each in going):
-            # Safeguard: only so many rings are out
-            if turns <= 0:
-                return False
-            is_last = all(each in going for each in self.rings if each.answers)
-            # Safeguard: only a swap stops the last ring
-            if is_last and not self.target.swaps:
-                self.checks.stuck(ring, f"it has no room, and {going[0].id} is the last to answer")
-                return False
+        # Safeguard: only so many rings are out
+        if turns <= 0 and any(each.answers for each in going):
+            return False
         # Safeguard: a swap verifies weights first
         return self.checks.verified(ring)

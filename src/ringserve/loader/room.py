@@ -104,7 +104,7 @@ class Room:
     def _limit(self, ring: Seen) -> int:
         intent = self._intent
         # Safeguard: a swap has room for one generation
-        if intent.newest and intent.newest.swaps:
+        if intent.newest is None or intent.newest.swaps:
             return 1
         # A rollback cannot wait for a drain to end, so it may be the third.
         return 3 if intent.rollback == ring.generation > intent.floor else 2
