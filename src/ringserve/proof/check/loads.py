@@ -138,8 +138,8 @@ def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
         if (command := facts.retirement(number)) and settled.at > facts.retired_at(number):
             why = f"generation {number} is live after it retired"
             verdict.convict(3, "generation revived", why, command, settled)
-    wholes = [_must_be_whole(facts, settled, name) for name in sorted(facts.names) or [""]]
-    for whole in wholes:
+    for name in sorted(facts.names) or [""]:
+        whole = _must_be_whole(facts, settled, name)
         if whole and whole.generation not in settled.serving:
             why = f"generation {whole.generation} was complete, and nothing replaced it"
             verdict.convict(3, "load lost", why, whole, settled)
@@ -159,10 +159,7 @@ def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
             found = {
                 _as_planned(facts, load, s, settled.at) for s in stages if s.generation == number
             }
-            # A rollout that stopped part of the way leaves some rings, but no part of a ring.
-            rings = {ring for ring, _, _ in found}
-            wanted = {p for p in _places(load) if load in wholes or p[0] in rings or not rings}
-            if missing := sorted(wanted - found):
+            if missing := sorted(_places(load) - found):
                 why = f"generation {number} lacks {missing}"
                 verdict.convict(3, "missing stage", why, load, listing, settled)
             if load.amends and (removed := sorted(found - _places(load))):

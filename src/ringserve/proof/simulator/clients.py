@@ -9,36 +9,40 @@ from ringserve.proof.oracle import Body
 from ringserve.proof.simulator.gateway import Call, Gateway
 from ringserve.proof.simulator.world import World
 
-MODEL = "simulated"
 MAX_MESSAGES = 6
 Messages = list[dict[str, str]]
 
 
 class Clients:
-    def __init__(self, world: World, gateways: dict[str, Gateway], mix: Mix) -> None:
+    def __init__(
+        self, world: World, gateways: dict[str, Gateway], names: list[str], mix: Mix
+    ) -> None:
         self.stopped = False
         self.on_call: Callable[[str], object] = lambda gateway: None
         self._world = world
         self._gateways = gateways
+        self._names = names
         self._mix = mix
 
     def start(self, per_s: float) -> None:
         random = self._world.random
         if not self.stopped:
             for _ in range(random.choice([1] * 15 + [8])):
-                self._ask(random.choice("ab"), self._mix.opening(random))
+                self._ask(
+                    random.choice("ab"), random.choice(self._names), self._mix.opening(random)
+                )
             self._world.after(random.expovariate(per_s), partial(self.start, per_s))
 
-    def ask_once(self, then: Callable[[Exchange], None]) -> None:
+    def ask_once(self, model: str, then: Callable[[Exchange], None]) -> None:
         """Send each gateway one plain request."""
         for gateway in self._gateways.values():
-            body = self._mix.body(self._world.random, MODEL, self._mix.opening(self._world.random))
+            body = self._mix.body(self._world.random, model, self._mix.opening(self._world.random))
             gateway.call(Call(self._world.now, body, "a", None, then), None)
 
-    def _ask(self, tenant: str, messages: Messages) -> None:
+    def _ask(self, tenant: str, model: str, messages: Messages) -> None:
         world = self._world
         key = f"key-{world.random.getrandbits(64):x}" if world.chance(self._mix.keyed) else None
-        self._send(tenant, messages, self._mix.body(world.random, MODEL, messages), key)
+        self._send(tenant, messages, self._mix.body(world.random, model, messages), key)
 
     def _send(self, tenant: str, messages: Messages, body: Body, key: str | None) -> None:
         world = self._world
@@ -60,4 +64,5 @@ class Clients:
         elif exchange.text and len(messages) < MAX_MESSAGES and world.chance(mix.next_turn):
             said = {"role": "assistant", "content": exchange.text}
             asked = {"role": "user", "content": mix.words(world.random)}
-            world.after(pause_s, partial(self._ask, tenant, [*messages, said, asked]))
+            turn = partial(self._ask, tenant, exchange.body["model"], [*messages, said, asked])
+            world.after(pause_s, turn)

@@ -26,9 +26,11 @@ class Cluster:
 
         layer_s = world.random.choice([0.00001, 0.002, 0.01, 0.03])
         self.world = world
+        model_names = ["first", "second"][: world.random.choice([1, 1, 2])]
         self.site = site = Site(
-            world, Network(world), Usage(world), Limits(world), models, names("l", 1, 2), layer_s
-        )
+            world, Network(world), Usage(world), Limits(world), models, model_names,
+            names("l", 1, 2), layer_s,
+        )  # fmt: skip
         self.store = Store(site)
         self.loaders = {name: Loader(site, name, self.store) for name in site.loaders}
         self.gateways = {name: Gateway(site, name) for name in names("g", 1, 2)}
@@ -37,14 +39,7 @@ class Cluster:
         for name in names("h", 2, 4):
             self.start_agent(name, name, Disk())
         self.operator = Operator(site, list(self.agents))
-        self.lost_rings: set[tuple[int, str]] = set()
         self.lost_unloads: set[UnloadCommand] = set()
-        self.operator.every(1, self._watch_for_halts)
-
-    def _watch_for_halts(self) -> None:
-        if any(loader.core and loader.core.state.halted for loader in self.loaders.values()):
-            self.world.require(self.site.limits.journal_forgot, "a sound store was halted")
-            self.operator.recover(len(self.agents) + len(self.gateways))
 
     def start_agent(self, name: str, machine: str, disk: Disk) -> None:
         self.agents[name] = Agent(self.site, name, machine, disk)
@@ -100,12 +95,17 @@ class Cluster:
             return "the loader is halted, or waits for marks"
         if self.operator.open:
             return f"commands are unanswered: {list(self.operator.open.values())}"
+        if self.operator.put_off:
+            return "operators have commands yet to give"
         if any(gateway.calls for gateway in self.gateways.values()):
             return "requests have not ended"
         if sum(node.connected for node in status.nodes) != len(self.agents) + len(self.gateways):
             return "nodes have not joined the loader"
         if any(ring.state != "serving" or not ring.healthy for ring in status.rings):
             return f"rings are not serving: {status.rings}"
+        names = [load.name for load in status.loads if load.state not in ("retired", "failed")]
+        if len(names) != len({*names}) or len(names) != len({r.generation for r in status.rings}):
+            return f"some model has more than one generation: {status.loads}"
         transient = ("incoming", "outgoing", "stopping")
         if moving := [row for row in status.stages if row.state in transient]:
             return f"stages are still moving: {moving}"

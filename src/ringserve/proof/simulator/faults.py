@@ -31,7 +31,8 @@ LOST_S = 26
 """Long enough for a standby to take over, and then for the host to wake 20 s late."""
 
 IN_ROLLOUTS = (
-    "pause", "pause of a gateway", "kill of a loader", "other weights", "unload", "drain", LOST_HOST
+    "pause", "pause of a gateway", "kill of a loader", "other weights", "unload", "drain",
+    "amend", LOST_HOST,
 )  # fmt: skip
 
 Victim = tuple[Agent, tuple[RingId, int]]
@@ -76,6 +77,7 @@ class Faults:
             "reload": self._load,
             "unload": cluster.operator.unload,
             "amend": cluster.operator.amend,
+            "rollback": cluster.operator.roll_back,
             "drain": self._drain,
             "replace": self._replace_host,
             "replace during a reload": self._replace_during_reload,
@@ -97,11 +99,11 @@ class Faults:
         if only_resets:
             self._kinds = [("reset", self._reset)]
 
-    def narrow_to_rollouts(self, roll_back: Callable[[], None]) -> None:
+    def narrow_to_rollouts(self) -> None:
         """Commands, and the faults that make them fail."""
         kinds = [(kind, self._all_kinds[kind]) for kind in IN_ROLLOUTS]
         kinds.append(("ambush of a load", self._ambush_load))
-        self._kinds = kinds + [("load", self._load), ("rollback", roll_back)] * 3
+        self._kinds = kinds + [("load", self._load), ("rollback", self._all_kinds["rollback"])] * 3
 
     def _ambush_load(self) -> Injected:
         """Lose a host just as stages are to start, when a swap has stopped the old ones."""
@@ -441,9 +443,9 @@ class Faults:
 
     def _slow(self) -> Injected:
         ask = self._cluster.operator.ask
-        index = self._random.randrange(2)
-        ask(operator.Slow("east", index, 5))
-        return "stage", "", lambda: ask(operator.Slow("east", index, 1))
+        index, name = self._random.randrange(2), self._random.choice(self._site.names)
+        ask(operator.Slow("east", index, 5, name))
+        return "stage", "", lambda: ask(operator.Slow("east", index, 1, name))
 
     def _other_weights(self) -> Injected:
         agent = self._agent()
@@ -496,9 +498,7 @@ class Faults:
         return self._replace_host() if self._world.chance(0.5) else None
 
     def _drain(self) -> Injected:
-        ask = self._cluster.operator.ask
-        hosts = (self._agent().name,)
+        who, host = self._cluster.operator, self._agent().name
         pause_s = self._random.choice(LENGTHS_S[:-1])
-        undrain = partial(self._cluster.operator.undrain, hosts)
-        ask(operator.Drain(hosts), lambda answer: self._world.after(pause_s, undrain))
+        who.ask(operator.Drain((host,)), lambda _: who.later(pause_s, partial(who.undrain, host)))
         return None

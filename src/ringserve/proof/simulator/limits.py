@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from ringserve.loader.records import Halted, NodeJoined, Record
+from ringserve.loader.records import NodeJoined, Record
 from ringserve.proof.simulator.world import World
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId, Tombstones
@@ -27,33 +27,26 @@ class Limits:
         self._world = world
         self.machines: list[Machine] = []
         """One for each start of an agent."""
-        self.journal_forgot = False
-        self.loss_known_at = math.inf
-        """Since when the present journal has said that it was lost."""
+        self.lost_at = -math.inf
+        """When the store was last lost or put back."""
         self._joined: dict[str, tuple[str, float]] = {}
         """The hosts in the present journal: the address of each, and since when."""
         self._first_joined: dict[str, float] = {}
-        self._described: set[tuple[int, str]] = set()
-        """The rings that nodes have told the present journal of."""
         self._closed_by: dict[RingId, set[str]] = {}
         self._fenced_at: dict[RingId, float] = {}
 
     def journaled(self, record: Record) -> None:
-        if isinstance(record, Halted):
-            self.loss_known_at = min(self.loss_known_at, self._world.now)
         if isinstance(record, NodeJoined):
             self._joined[record.name] = record.address, self._world.now
             self._first_joined.setdefault(record.name, self._world.now)
 
-    def node_joined(self, known: Assignment | None) -> None:
-        for assigned in known.loads if known else ():
-            self._described.update((assigned.load.generation, name) for name in assigned.states)
+    @property
+    def journal_forgot(self) -> bool:
+        return self.lost_at >= 0
 
     def journal_put_back(self, records: Iterable[Record]) -> None:
-        self.journal_forgot = True
-        self.loss_known_at = math.inf
+        self.lost_at = self._world.now
         self._joined = {}
-        self._described = set()
         self._first_joined = {}
         for record in records:
             self.journaled(record)
@@ -61,9 +54,6 @@ class Limits:
     def was_unknown(self, host: str, at: float) -> bool:
         """Whether the present journal had no record of the host at that time."""
         return self._first_joined.get(host, math.inf) >= at
-
-    def may_be_lost(self, generation: int, ring: str) -> bool:
-        return self.journal_forgot and (generation, ring) not in self._described
 
     def unknown_hosts(self, used: set[str]) -> tuple[str, ...]:
         """Of a generation's hosts, those that an unload could not know it had to name."""

@@ -16,7 +16,7 @@ from ringserve.loader.state import State
 from ringserve.proof.history import LoadCommand
 from ringserve.proof.simulator.network import End
 from ringserve.proof.simulator.site import Site
-from ringserve.proof.simulator.world import EPOCH_S, Process
+from ringserve.proof.simulator.world import EPOCH_S, Action, Process
 from ringserve.protocol.control import (
     BY_LOADER,
     Assignment,
@@ -24,6 +24,7 @@ from ringserve.protocol.control import (
     Bound,
     Join,
     KeyPage,
+    Load,
     SendKeys,
 )
 from ringserve.protocol.handshake import Hello
@@ -43,6 +44,8 @@ class Journal:
     lead: Lead = field(default_factory=lambda: Lead(0, 0, ""))
     entries: tuple[bytes, ...] = ()
     sequence: int = 0
+    ends: dict[int, int] = field(default_factory=dict)
+    """The last sequence number of each term."""
     keys: dict[bytes, Bound] = field(default_factory=dict)
     """The store of keys is copied, lost and put back together with the journal."""
     key_commits: int = 0
@@ -57,12 +60,10 @@ class Store(Process):
         self.journal = Journal()
         self.on_write: list[Callable[[Record], None]] = []
         """Called as each record becomes durable, which is before the loader hears of that."""
-        self.writing: tuple[Entry, ...] = ()
-        """The latest commit, whole. The loader's status already shows all of it."""
-        self._restorations: set[tuple[int, int]] = set()
+        self.on_loss: list[Action] = []
 
     def backup(self) -> Journal:
-        return replace(self.journal, keys=dict(self.journal.keys))
+        return replace(self.journal, ends=dict(self.journal.ends), keys=dict(self.journal.keys))
 
     def recovered(self) -> Journal:
         entry = Entry(1, EPOCH_S + self.world.now, Halted("its journal was lost"))
@@ -71,6 +72,8 @@ class Store(Process):
     def put_back(self, journal: Journal) -> None:
         self.journal = journal
         self._site.limits.journal_put_back(self.records())
+        for notify in self.on_loss:
+            notify()
 
     def records(self) -> list[Record]:
         return [_ENTRY.decode(entry).record for entry in self.journal.entries]
@@ -110,29 +113,26 @@ class Store(Process):
         if journal.lead.term != commit.held_term:
             return False
         journal.lead = Lead(commit.term, journal.lead.beat + 1, journal.lead.holder)
-        self.writing = commit.entries
         for entry in commit.entries:
             self.world.note(f"journal {entry.sequence}: {str(entry.record)[:160]}")
             journal.entries += (msgspec.msgpack.encode(entry),)
             journal.sequence = entry.sequence
             self._site.limits.journaled(entry.record)
-            self._note_restoration(entry.record)
+            if isinstance(entry.record, LoadSaved):
+                self._note_load(entry.record.load)
             for notify in self.on_write:
                 notify(entry.record)
+        journal.ends[commit.term] = journal.sequence
         return True
 
-    def _note_restoration(self, record: Record) -> None:
+    def _note_load(self, load: Load) -> None:
         """No operator is told of a load that the loader makes, but the checker must know of it."""
-        if isinstance(record, LoadSaved) and record.load.by == BY_LOADER:
-            load = record.load
-            if (load.generation, load.load_id) not in self._restorations:
-                self._restorations.add((load.generation, load.load_id))
-                self.world.reached["failed swap undone"] += 1
-                now = self.world.now
-                command = LoadCommand(
-                    now, now, load.plan.model, load.plan.rings, load.generation, False
-                )
-                self.world.history.append(command)
+        self._site.saved[load.load_id] = load
+        if load.by == BY_LOADER:
+            self.world.reached["good weights loaded again"] += 1
+            now, plan, number = self.world.now, load.plan, load.generation
+            command = LoadCommand(now, now, plan.model, plan.rings, number, False, name=plan.name)
+            self.world.history.append(command)
 
 
 class Loader(Process):
@@ -220,10 +220,6 @@ class Loader(Process):
         name: str,
         message: core.FromNode | Bind | KeyPage,
     ) -> None:
-        if isinstance(message, Join):
-            self._site.limits.node_joined(message.known)
-            for notify in self._site.on_join:
-                notify()
         if isinstance(message, Bind):
             self._bind(leader, end, message)
         elif isinstance(message, KeyPage):
@@ -231,6 +227,9 @@ class Loader(Process):
         else:
             leader.node_said(self.clock, link, message)
             leader.check_invariants()
+            if isinstance(message, Join) and any(n.link == link for n in leader.fleet.joined()):
+                for notify in self._site.on_join:
+                    notify(leader, name, message)
 
     def _bind(self, leader: core.Loader, end: End, bind: Bind) -> None:
         """A gateway repeats a question that gets no answer."""
@@ -290,6 +289,8 @@ class Loader(Process):
                     if isinstance(message, Assignment):
                         durable = message.sequence <= self._store.journal.sequence
                         self.world.require(durable, "a command left before its record was durable")
+                        for notify in self._site.on_assign:
+                            notify()
                     self._links[link].send(message)
                 case core.Close(link) if link in self._links:
                     self._links[link].drop()

@@ -1,7 +1,7 @@
-"""Operators who load, amend, hold, drain and unload, at any moment and over one another."""
+"""Operators who load, amend, hold, roll back, drain and unload, over one another."""
 
 from collections.abc import Callable
-from functools import cache, partial
+from functools import cache
 from itertools import pairwise
 from pathlib import Path
 
@@ -9,17 +9,18 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_for
-from ringserve.plan.diff import on_todays_rings
 from ringserve.plan.schema import Limits, Plan, Reload, Ring, Stage
 from ringserve.proof.history import LoadCommand, UnloadCommand
-from ringserve.proof.simulator.clients import MODEL
 from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Process
 from ringserve.protocol import operator as say
-from ringserve.protocol.control import SILENT_S, Load
+from ringserve.protocol.control import SILENT_S
 
 LAYERS = 4
+RING_NAMES = ("east", "west", "north")
+NAMED_ROLLBACK = "named"
+"""The reason that an operator gives for a rollback with a number."""
 Then = Callable[[say.Answer], object]
 
 
@@ -32,6 +33,9 @@ class Operator(Process):
     def __init__(self, site: Site, hosts: list[str]) -> None:
         super().__init__(site.world, "operator")
         self.open: dict[Dialler, say.OperatorToLoader] = {}
+        self.put_off = 0
+        """How many commands are yet to be given."""
+        self.undrained_at: dict[str, float] = {}
         self.generations: dict[int, Plan] = {}
         self.amended: set[int] = set()
         self._site = site
@@ -41,6 +45,14 @@ class Operator(Process):
     def _tick(self) -> None:
         for dialler in list(self.open):
             dialler.give_up_if_silent(SILENT_S)
+
+    def later(self, delay_s: float, command: Callable[[], object]) -> None:
+        def give() -> None:
+            self.put_off -= 1
+            command()
+
+        self.put_off += 1
+        self.after(delay_s, give)
 
     def ask(self, request: say.OperatorToLoader, then: Then = lambda answer: None) -> None:
         """Repeat the request to one loader after another until it is answered."""
@@ -55,6 +67,8 @@ class Operator(Process):
                 then(message)
 
         site = self._site
+        if isinstance(request, say.Change):
+            request = replace(request, change_id=next(site.numbers))
         dialler: Dialler = Dialler(
             site.network,
             self,
@@ -65,23 +79,20 @@ class Operator(Process):
         )
         self.open[dialler] = request
 
-    def recover(self, everyone: int) -> None:
-        """As a careful operator does, who waits until that many nodes are in contact."""
+    def insist(self, request: say.OperatorToLoader, then: Then = lambda answer: None) -> None:
+        """Ask again for as long as the loader is halted."""
 
-        def offered(offer: say.Answer) -> None:
-            if not isinstance(offer, say.Offer):
-                return
-            if len(offer.gateways) + len(offer.agents) - len(offer.absent) == everyone:
-                change_id = self.world.random.randrange(1, 2**63)
-                empty = bool(offer.later)  # Every gateway has lost what the hosts run.
-                self.ask(say.Recover(offer.version, start_empty=empty, change_id=change_id))
+        def answered(answer: say.Answer) -> None:
+            if isinstance(answer, say.Failure) and "ringserve recover" in answer.message:
+                self.later(2, lambda: self.insist(request, then))
+            else:
+                then(answer)
 
-        if not any(isinstance(each, say.GetOffer | say.Recover) for each in self.open.values()):
-            self.ask(say.GetOffer(), offered)
+        self.ask(request, answered)
 
-    def plan(self) -> Plan:
+    def plan(self, name: str = "") -> Plan:
         random = self.world.random
-        rings = tuple(map(self._ring, ["east", "west", "north"][: random.choice([1, 1, 2, 2, 3])]))
+        rings = tuple(map(self._ring, RING_NAMES[: random.choice([1, 1, 2, 2, 3])]))
         reload = Reload(
             random.choice(["overlap", "swap"]),
             drain_s=random.choice([0.2, 3, None]),
@@ -97,7 +108,8 @@ class Operator(Process):
             lease_s=random.choice([1, 2]),
             hung_s=random.choice([5, 30]),
         )
-        return Plan(MODEL, str(random.choice(self._site.models)), rings, reload, limits)
+        name = name or random.choice(self._site.names)
+        return Plan(name, str(random.choice(self._site.models)), rings, reload, limits)
 
     def _ring(self, name: str) -> Ring:
         random = self.world.random
@@ -106,110 +118,120 @@ class Operator(Process):
         standby = random.sample(self._hosts, random.choice([0, 0, 1, min(2, len(self._hosts))]))
         return Ring(name, tuple(stages), tuple(standby))
 
-    def load(self, plan: Plan, *, hold: bool = False, rolls_back: int = 0) -> None:
-        world = self.world
-        began_at = self.world.now
-        rings = tuple(map(self._with_freed_hosts, plan.rings)) if rolls_back else plan.rings
+    def load(self, plan: Plan, *, hold: bool = False) -> None:
+        share = 0.5 if hold else None
+        pin = _pin(Path(plan.model))
+        save = say.Save(self._load_id(), plan, pin, True, share, self._at_least(), beside=True)
+        self._save(save, plan)
 
-        def ended(generation: int | None, answer: say.Answer) -> None:
+    def roll_back(self) -> None:
+        """Mostly with no number, and so to whatever the loader chooses."""
+        random = self.world.random
+        request = say.Rollback(self._load_id(), at_least=self._at_least())
+        if self.world.chance(0.2):
+            number = random.choice(list(self.generations))
+            self._save(replace(request, generation=number, reason=NAMED_ROLLBACK), None)
+        else:
+            self._save(replace(request, model=random.choice(self._site.names)), None)
+
+    def _load_id(self) -> int:
+        return self.world.random.randrange(1, 2**63)
+
+    def _at_least(self) -> int:
+        """As the cluster's folder remembers it. Half the operators work from another machine."""
+        return max(self.generations, default=0) + 1 if self.world.chance(0.5) else 0
+
+    def _save(self, request: say.Save | say.Rollback, written: Plan | None) -> None:
+        world = self.world
+        began_at = world.now
+
+        def note(plan: Plan, generation: int | None, answer: say.Answer) -> None:
             error = answer.message if isinstance(answer, say.Failure) else ""
             complete = isinstance(answer, say.Settled) and not answer.held
             world.history.append(
-                LoadCommand(began_at, world.now, plan.model, rings, generation, complete, error)
-            )
-            if generation and isinstance(answer, say.Settled) and answer.held:
-                self.after(world.random.uniform(0, 5), lambda: decide(generation))
+                LoadCommand(
+                    began_at, world.now, plan.model, plan.rings, generation, complete, error,
+                    name=plan.name,
+                )
+            )  # fmt: skip
 
         def saved(answer: say.Answer) -> None:
-            if isinstance(answer, say.Saved) and answer.joined:
-                return  # A repeated rollback. The history has the first.
-            generation = answer.generation if isinstance(answer, say.Saved) else None
-            ended(generation, answer)
-            if generation:
-                self.generations[generation] = plan
-                self.ask(say.Wait(generation), lambda answer: ended(generation, answer))
+            load = self._site.saved.get(request.load_id)
+            if load and isinstance(answer, say.Saved) and not answer.joined:
+                self.generations[answer.generation] = plan = written or load.plan
+                note(plan, answer.generation, answer)
+                wait(plan, answer.generation, held=load.share is not None)
+            elif load:  # It was saved, and its store was lost before the answer came.
+                note(written or load.plan, None, answer)
 
-        def decide(generation: int) -> None:
-            if world.chance(0.6):
-                self.ask(say.Promote(generation), saved)
+        def wait(plan: Plan, number: int, *, held: bool) -> None:
+            def ended(answer: say.Answer) -> None:
+                note(plan, number, answer)
+                if held:
+                    serves = isinstance(answer, say.Settled)
+                    self.later(world.random.uniform(0, 5), lambda: decide(plan, number, serves))
+
+            self.ask(say.Wait(number), ended)
+
+        def decide(plan: Plan, number: int, serves: bool) -> None:
+            def promoted(answer: say.Answer) -> None:
+                if isinstance(answer, say.Saved):
+                    wait(plan, number, held=False)
+                else:
+                    self.insist(say.Abort(number))
+
+            if serves and world.chance(0.6):
+                self.ask(say.Promote(number, force=world.chance(0.8)), promoted)
             else:
-                self.ask(say.Abort(generation))
+                self.insist(say.Abort(number))
 
-        load_id = world.random.randrange(1, 2**63)
-        pin = _pin(Path(plan.model))
-        share = 0.5 if hold else None
-        at_least = max(self.generations, default=0) + 1
-        if rolls_back:
-            self.ask(say.Rollback(load_id, rolls_back, at_least=at_least), saved)
-        else:
-            self.ask(say.Save(load_id, plan, pin, True, share, at_least), saved)
-
-    def _with_freed_hosts(self, ring: Ring) -> Ring:
-        """Today's ring names the standby in use, but not the host that it freed, its next spare."""
-        if set(ring.standby).isdisjoint(ring.hosts):
-            return ring
-        earlier = (
-            r for plan in self.generations.values() for r in plan.rings if r.name == ring.name
-        )
-        return replace(ring, standby=ring.standby + tuple(h for r in earlier for h in r.hosts))
-
-    def roll_back(self, chosen: Callable[[int], None]) -> None:
-        """As the command does, with no number."""
-
-        def found(earlier: say.Answer) -> None:
-            if isinstance(earlier, say.Fetched) and earlier.load:
-                chosen(earlier.load.generation)
-                self.ask(say.GetLoad("today"), partial(save, earlier.load))
-
-        def save(earlier: Load, today: say.Answer) -> None:
-            if isinstance(today, say.Fetched) and today.load:
-                plan = on_todays_rings(earlier.plan, today.load.plan)
-                self.load(plan, rolls_back=earlier.generation)
-
-        self.ask(say.GetLoad("previous"), found)
+        self.ask(request, saved)
 
     def unload(self) -> None:
         world = self.world
+        site = self._site
         began_at = self.world.now
-        generation = world.random.choice(list(self.generations)[-2:])
+        load = world.random.choice(list(site.saved.values())[-3:])
+        generation = load.generation
 
         def ended(answer: say.Answer) -> None:
             hosts = answer.unconfirmed_hosts if isinstance(answer, say.Unloaded) else ()
             error = answer.message if isinstance(answer, say.Failure) else ""
-            used = {host for ring in self.generations[generation].rings for host in ring.hosts}
-            used.update(stage.host for stage in self._site.stages if stage.generation == generation)
-            hosts += self._site.limits.unknown_hosts(used)
-            doubled = self._site.limits.doubled_hosts(generation, began_at)
+            used = {host for ring in load.plan.rings for host in ring.hosts}
+            used.update(stage.host for stage in site.stages if stage.generation == generation)
+            hosts += site.limits.unknown_hosts(used)
+            doubled = site.limits.doubled_hosts(generation, began_at)
             world.history.append(
                 UnloadCommand(began_at, world.now, generation, error, hosts, doubled)
             )
 
         self.ask(say.Unload(generation), ended)
 
-    def undrain(self, hosts: tuple[str, ...]) -> None:
-        """An old copy of the journal that takes itself for whole refuses a host that it lacks."""
-        world = self.world
-        limits = self._site.limits
+    def undrain(self, host: str) -> None:
         asked_at = self.world.now
 
         def ended(answer: say.Answer) -> None:
             if isinstance(answer, say.Failure):
-                unknown = any(limits.was_unknown(host, asked_at) for host in hosts)
-                unaware = limits.loss_known_at >= asked_at
-                world.require(unknown and unaware and "no host" in answer.message, answer.message)
-                if limits.journal_forgot:
-                    world.reached["limit: undrain of a host that an old journal lacks"] += 1
-                    self.after(1, lambda: self.undrain(hosts))
+                is_unknown = self._site.limits.was_unknown(host, asked_at)
+                self.world.require(is_unknown and "no host" in answer.message, answer.message)
+                self.later(1, lambda: self.undrain(host))
+            else:
+                self.undrained_at[host] = asked_at
 
-        self.ask(say.Undrain(hosts), ended)
+        self.insist(say.Undrain((host,)), ended)
 
     def amend(self) -> None:
-        """Swap the newest load's last ring for a new one, and change its cache's size."""
-        generation = max(self.generations)
-        plan = self.generations[generation]
+        """Take rings from a model's newest load, and add one, often under a name that it had."""
         random = self.world.random
-        ring = self._ring(f"added-{next(self._site.numbers)}")
-        limits = replace(plan.limits, cache_rows=random.choice([400, 4000]))
-        plan = replace(plan, rings=(*plan.rings[: random.randint(1, 2)], ring), limits=limits)
-        self.amended.add(generation)
-        self.ask(say.Amend(plan, _pin(Path(plan.model)), if_generation=generation))
+
+        def found(answer: say.Answer) -> None:
+            if isinstance(answer, say.Fetched) and (load := answer.load):
+                rings = load.plan.rings
+                kept = random.sample(rings, random.randint(0, min(2, len(rings))))
+                free = [name for name in RING_NAMES if all(ring.name != name for ring in kept)]
+                added = [self._ring(random.choice(free))] * (not kept or self.world.chance(0.6))
+                plan = replace(load.plan, rings=(*kept, *added))
+                self.amended.add(load.generation)
+                self.ask(say.Amend(plan, load.pin, beside=True, if_generation=load.generation))
+
+        self.ask(say.GetLoad("newest", random.choice(self._site.names)), found)

@@ -1,47 +1,59 @@
-"""A last act for some runs: operators roll back among loads that fail, and two rules are judged.
+"""Judges what comes back after rollbacks, unloads and failures.
 
-- Rejected weights never serve again unless they are named.
-- A load that fails leaves something that answers.
+- Weights that were rolled back or unloaded never start again, unless an operator names them.
+- A gateway that has heard of a rollback that serves gives no new request to an older generation.
+- No failure leaves a model with nothing that answers, once the faults have ended.
+
+It goes by what was saved, started and answered, and never by the loader's intent.
 """
 
-from collections.abc import Iterable
-from typing import TypeGuard
+from collections import defaultdict
 
-from ringserve.loader.records import LoadCompleted, LoadSaved, LoadStopped, Noted, Record
-from ringserve.proof.history import Exchange, LoadCommand, UnloadCommand
+from ringserve.loader import records
+from ringserve.proof.history import Exchange
 from ringserve.proof.simulator.cluster import Cluster
+from ringserve.proof.simulator.operator import NAMED_ROLLBACK
 from ringserve.protocol.control import BY_LOADER, Load, RingState
-
-
-def _is_unload(record: Record) -> TypeGuard[Noted]:
-    return isinstance(record, Noted) and record.event.action == "unload"
+from ringserve.protocol.fence import RETURNED
 
 
 class Rollbacks:
-    """Judges by the journal's records and the clients' answers, and not by the loader's state."""
-
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._world = cluster.world
-        self._loads: dict[int, Load] = {}
-        self._failed: set[int] = set()
-        self._unloaded: set[int] = set()
-        """Those that no complete load has followed."""
-        self._served: dict[int, int] = {}
-        """Each rollback that a client has had tokens from, and the journal's sequence by then."""
-        self._floors: dict[tuple[str, float], int] = {}
-        """For a gateway and a time: the newest rollback that it had heard to serve."""
-        self._seen = len(cluster.world.history)
+        self._floors: dict[tuple[str, float], dict[str, int]] = {}
+        """For a gateway and a time: each model's newest rollback that it had heard to serve."""
+        self._seen = 0
+        self._forget()
         cluster.store.on_write.append(self._written)
+        cluster.store.on_loss.append(self._forget)
+
+    def _forget(self) -> None:
+        """What came before a loss of the store binds nothing: the operator says what to keep."""
+        self._loads: dict[int, Load] = {}
+        self._weights: dict[int, int] = {}
+        """For each generation, the one as which an operator first loaded its weights."""
+        self._rolled_back: dict[str, int] = defaultdict(int)
+        self._unloaded: set[int] = set()
+        self._has_served: set[int] = set()
+        self._owed: dict[str, int] = {}
+        """Each model that must answer, and the load that made it so."""
+        self._answered: dict[int, int] = {}
+        """Each rollback that a client has had tokens from, and the journal's sequence by then."""
+
+    def _is_rollback(self, generation: int) -> bool:
+        load = self._loads.get(generation)
+        return bool(load and load.rolls_back and load.by != BY_LOADER)
 
     def _look(self) -> None:
         history = self._world.history
         for event in history[self._seen :]:
             if isinstance(event, Exchange) and event.chunks:
                 generation = event.chunks[0].generation or 0
-                if generation in self._loads and self._loads[generation].rolls_back:
-                    self._served.setdefault(generation, self._cluster.store.journal.sequence)
-                floor = 0 if event.key else self._floors.get((event.gateway, event.at), 0)
+                if self._is_rollback(generation):
+                    self._answered.setdefault(generation, self._cluster.store.journal.sequence)
+                floors = {} if event.key else self._floors.get((event.gateway, event.at), {})
+                floor = floors.get(event.body["model"], 0)
                 self._world.reached["request after a rollback"] += bool(floor)
                 self._world.require(
                     generation >= floor, f"generation {generation} answered after rollback {floor}"
@@ -51,63 +63,64 @@ class Rollbacks:
     def called(self, gateway: str) -> None:
         self._look()
         heard = self._cluster.gateways[gateway].core.rings.assignment
-        known = (g for g, sequence in self._served.items() if heard and heard.sequence >= sequence)
-        self._floors[gateway, self._world.now] = max(known, default=0)
+        self._floors[gateway, self._world.now] = {
+            self._loads[generation].plan.name: generation
+            for generation, sequence in sorted(self._answered.items())
+            if heard and heard.sequence >= sequence and heard.highest_generation >= generation
+        }
 
-    def _written(self, record: Record) -> None:
-        if isinstance(record, LoadStopped) and record.failed:
-            self._failed.add(record.generation)
-            self._require_ring_or_debt(record)
-        if _is_unload(record):
-            # Loads from before this act count too, but a number that no load has does not.
-            written = self._cluster.store.records()
-            saved = {each.load.generation for each in written if isinstance(each, LoadSaved)}
-            self._unloaded |= saved & {record.event.generation or 0}
-        if isinstance(record, LoadCompleted):
-            self._unloaded = {each for each in self._unloaded if each > record.generation}
-        if isinstance(record, LoadSaved) and record.load.generation not in self._loads:
-            self._loads[record.load.generation] = load = record.load
-            self._look()
-            self._world.reached["rollback saved"] += bool(load.rolls_back)
-            if load.by == BY_LOADER:
-                self._require_not_rejected(load.rolls_back, self._served)
+    def _written(self, record: records.Record) -> None:
+        match record:
+            case records.Recovery():
+                self._forget()
+            case records.LoadSaved(load):
+                self._saved(load)
+            case records.RingsMoved(number, _, state) if number in self._loads:
+                rollback = self._rolled_back[self._loads[number].plan.name]
+                if state <= RingState.SERVING:
+                    self._world.require(number >= rollback, f"{record}, after rollback {rollback}")
+                if state == RingState.SERVING:
+                    self._has_served.add(number)
+            case records.LoadCompleted(number) if number in self._loads:
+                self._owed[self._loads[number].plan.name] = number
+            case records.LoadStopped(failed=True):
+                self._world.reached["load failed"] += 1
+            case records.RingsAdded(_, rings):
+                self._world.reached["ring returned"] += any(RETURNED in r.name for r in rings)
+            case records.Noted(event) if event.action == "unload" and event.generation:
+                self._unload(event.generation)
 
-    def _require_ring_or_debt(self, failure: LoadStopped) -> None:
-        """A later load would hide the gap by the time that the cluster has settled."""
-        load = self._loads.get(failure.generation)
-        status = self._cluster.status()
-        if not (load and status) or load.rolls_back or self._unloaded:
-            return
-        if load.follows and load.share is None:
-            serves = any(ring.state == "serving" for ring in status.rings)
-            store = self._cluster.store
-            if any(_is_unload(entry.record) for entry in store.writing):
-                # The status is ahead: an unload later in this commit may have taken the ring.
-                serves = any(ring.state == RingState.SERVING for ring in store.state().rings())
-            self._world.require(serves or bool(failure.restores), f"{failure} leaves no ring")
+    def _unload(self, generation: int) -> None:
+        """A load that never served was only a try, so its unload leaves what came before."""
+        self._unloaded.add(generation)
+        load = self._loads.get(generation)
+        was_relied_on = load and (generation in self._has_served or load.rolls_back)
+        if load and was_relied_on and generation >= self._owed.get(load.plan.name, 0):
+            self._owed.pop(load.plan.name, None)
 
-    def _require_not_rejected(self, target: int, rollbacks: Iterable[int]) -> None:
-        weights = self._loads[target].rolls_back if target in self._loads else 0
-        for generation in rollbacks:
-            wanted = self._loads[generation].rolls_back
-            rejected = wanted < target < generation and weights != wanted
-            self._world.require(not rejected, f"{target} is chosen, though {generation} undid it")
-
-    def roll_back(self) -> None:
-        self._look()
-        served = list(self._served)
-        self._cluster.operator.roll_back(lambda target: self._require_not_rejected(target, served))
+    def _saved(self, load: Load) -> None:
+        number, name = load.generation, load.plan.name
+        source = self._loads.get(load.rolls_back)
+        weights = self._weights[source.generation] if source else load.rolls_back or number
+        if source and not load.reason.endswith(NAMED_ROLLBACK):
+            allowed = {
+                self._weights[generation]
+                for generation, each in self._loads.items()
+                if each.plan.name == name and generation >= self._rolled_back[name]
+                if generation not in self._unloaded
+            }
+            why = f"{number} loads {load.rolls_back} again, which was rolled back or unloaded"
+            self._world.require(weights in allowed, why)
+            self._world.require(load.plan.model == source.plan.model, f"{number} has other weights")
+        self._loads[number], self._weights[number] = load, weights
+        if self._is_rollback(number):
+            self._rolled_back[name] = self._owed[name] = number
 
     def judge(self) -> None:
         """Call it once the cluster has settled."""
         self._look()
-        events = self._world.history
-        whole_at = max(e.at for e in events if isinstance(e, LoadCommand) and e.complete)
-        unloaded = any(isinstance(e, UnloadCommand) and e.ended_at >= whole_at for e in events)
-        newest = self._loads[max(self._loads)] if self._loads else None
-        # A rollback that fails is the last try: what it was to undo must not come back.
-        gave_up = newest and newest.rolls_back and newest.generation in self._failed
         status = self._cluster.status()
-        if self._failed and not unloaded and not gave_up:
-            self._world.reached["load failed, and something answers"] += 1
-            self._world.require(bool(status and status.rings), "a failed load has left no ring")
+        assert status
+        serving = {load.name for load in status.loads if load.state == "serving"}
+        for name, generation in self._owed.items():
+            self._world.require(name in serving, f"{name} had {generation}, and now has no ring")

@@ -10,16 +10,17 @@ from msgspec.structs import replace
 
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.check import check
-from ringserve.proof.history import Event, Exchange, LoadCommand, Processes, Settled, UnloadCommand
+from ringserve.proof.history import Event, Exchange, LoadCommand, Settled, UnloadCommand
 from ringserve.proof.mix import Mix
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.simulator.clients import Clients
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.faults import Faults
 from ringserve.proof.simulator.operator import LAYERS
+from ringserve.proof.simulator.recoveries import Recoveries
 from ringserve.proof.simulator.rollbacks import Rollbacks
 from ringserve.proof.simulator.world import World
-from ringserve.protocol.operator import Abort
+from ringserve.protocol.operator import Drain, Undrain
 
 SETTLE_S = 150
 """Longer than a placement, a stall, a hang and a back-off in a row."""
@@ -44,18 +45,11 @@ def write_models(folder: Path) -> list[Path]:
     return models
 
 
-def simulate(
-    seed: int,
-    models: list[Path],
-    trace: Callable[[str], None] | None = None,
-    *,
-    last_act: bool = True,
-) -> Result:
-    """Without `last_act` no run goes on to rollbacks, which could hide how it stood before."""
+def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None = None) -> Result:
     world = World(seed, trace)
     cluster = Cluster(world, models)
     try:
-        verdict = check(_play(cluster, last_act), Oracle())
+        verdict = check(_play(cluster), Oracle())
         failure = str(verdict) if verdict.violations else ""
     except Exception:  # A core that raises is a finding too.
         failure = traceback.format_exc(limit=-4)
@@ -63,61 +57,60 @@ def simulate(
     return Result(seed, failure, +world.reached, world.now)
 
 
-def _play(cluster: Cluster, last_act: bool) -> list[Event]:
+def _play(cluster: Cluster) -> list[Event]:
     world = cluster.world
     random = world.random
     operator = cluster.operator
-    clients = Clients(world, cluster.gateways, MIX)
-    operator.load(operator.plan())
+    Recoveries(cluster)
+    rules = Rollbacks(cluster)
+    for name in cluster.site.names:
+        operator.load(operator.plan(name))
     world.run_until(lambda: operator.generations, SETTLE_S, "the first load is not saved")
     world.run_for(random.choice([0, 2]))
     only_resets = world.chance(ONLY_RESETS_SHARE)
     if only_resets:
-        _settle(cluster)
+        _settle(cluster, rules)
     caches = cluster.caches()
     faults = Faults(cluster, only_resets=only_resets)
-    clients.start(per_s=random.choice([0.5, 2]))
     faults.start(mean_gap_s=random.choice([0.5, 1.5, 4]))
-    world.run_for(random.uniform(5, 25))
-    faults.heal_all()
-    world.run_for(1)
-    clients.stopped = True
-    _settle(cluster)
+    _endure(cluster, rules, faults, random.choice([0.5, 2]), random.uniform(5, 25))
     if only_resets:
         _require_no_loss(cluster, caches)
     if world.chance(0.3):
-        _serve_afresh(cluster, clients)
-        if last_act and not cluster.site.limits.journal_forgot and world.chance(ROLLBACKS_SHARE):
-            _roll_back_and_forth(cluster)
+        _serve_afresh(cluster, rules)
+        if world.chance(ROLLBACKS_SHARE):
+            world.run_for(1)  # A fault at the instant of a convergence would count against that.
+            faults = Faults(cluster, only_resets=False)
+            faults.narrow_to_rollouts()
+            faults.start(mean_gap_s=random.choice([0.7, 2]))
+            _endure(cluster, rules, faults, 1, random.uniform(10, 30))
     for gateway in cluster.gateways.values():
         gateway.count_fences()
     cluster.books.tick(ask=True)
     world.history.append(cluster.site.usage.report())
-    world.reached["limit: ring lost with the journal"] += len(cluster.lost_rings)
     world.reached["limit: unload lost with the journal"] += len(cluster.lost_unloads)
+    # The checker knows one placement for a generation. `unsettled` checks those with several.
     return [
-        _placed(cluster, event) if isinstance(event, LoadCommand) else event
+        replace(event, rings=())
+        if isinstance(event, LoadCommand) and event.generation in operator.amended
+        else event
         for event in world.history
         if not (isinstance(event, UnloadCommand) and event in cluster.lost_unloads)
     ]
 
 
-def _roll_back_and_forth(cluster: Cluster) -> None:
+def _endure(
+    cluster: Cluster, rules: Rollbacks, faults: Faults, requests_per_s: float, seconds: float
+) -> None:
     world = cluster.world
-    world.run_for(1)  # A fault at the instant of the last convergence would count against that.
-    rules = Rollbacks(cluster)
-    clients = Clients(world, cluster.gateways, MIX)
+    clients = Clients(world, cluster.gateways, cluster.site.names, MIX)
     clients.on_call = rules.called
-    faults = Faults(cluster, only_resets=False)
-    faults.narrow_to_rollouts(rules.roll_back)
-    clients.start(per_s=1)
-    faults.start(mean_gap_s=world.random.choice([0.7, 2]))
-    world.run_for(world.random.uniform(10, 30))
+    clients.start(requests_per_s)
+    world.run_for(seconds)
     faults.heal_all()
-    world.run_for(7)  # Commands that operators had put off until later.
+    world.run_for(1)
     clients.stopped = True
-    _settle(cluster)
-    rules.judge()
+    _settle(cluster, rules)
 
 
 def _require_no_loss(cluster: Cluster, caches: list[object]) -> None:
@@ -130,88 +123,44 @@ def _require_no_loss(cluster: Cluster, caches: list[object]) -> None:
             world.require(False, f"a reset ended stream {event.completion} in {event.error!r}")
 
 
-def _placed(cluster: Cluster, load: LoadCommand) -> LoadCommand:
-    """The checker knows one placement for a generation. `unsettled` checks those with several."""
-    lost = {name for generation, name in cluster.lost_rings if generation == load.generation}
-    ran = lost and any(
-        stage.generation == load.generation and stage.ring in lost
-        for event in cluster.world.history
-        if isinstance(event, Processes)
-        for stage in event.stages
-    )
-    if ran or load.generation in cluster.operator.amended:
-        return replace(load, rings=())
-    return replace(load, rings=tuple(ring for ring in load.rings if ring.name not in lost))
-
-
-def _settle(cluster: Cluster) -> None:
+def _settle(cluster: Cluster, rules: Rollbacks) -> None:
     world = cluster.world
     deadline = cluster.world.now + SETTLE_S
-    while problem := cluster.unsettled():
+    while problem := _repeat_lost_undrains(cluster) or cluster.unsettled():
         world.require(world.now < deadline, f"{SETTLE_S} s after the last fault, {problem}")
-        if world.now > deadline - SETTLE_S / 2:
-            _abort_forgotten_canary(cluster)
-            _repeat_lost_undrains(cluster)
         world.run_for(0.37)  # Out of step with the probes, which hold a buffer for a moment.
     status = cluster.status()
     assert status
-    # A rollout that failed part of the way is shown as failed, and its serving rings stay.
     world.history.append(Settled(world.now, tuple({ring.generation for ring in status.rings})))
+    rules.judge()
 
 
-def _repeat_lost_undrains(cluster: Cluster) -> bool:
-    """A load rightly waits for a host whose undrain was lost with the journal."""
-    status = cluster.status()
-    drained = [node.name for node in status.nodes if node.drained] if status else []
-    if not drained or cluster.operator.open:
-        return False
-    for host in drained:
-        cluster.world.require(cluster.site.limits.journal_forgot, f"{host} is drained again")
-        cluster.world.reached["limit: undrain lost with the journal"] += 1
-        cluster.operator.undrain((host,))
-    return True
-
-
-def _abort_forgotten_canary(cluster: Cluster) -> None:
-    """Its other rings rightly wait for an operator, who was told that its load had failed."""
-    status = cluster.status()
+def _repeat_lost_undrains(cluster: Cluster) -> str:
+    """A store that has lost an undrain shows the host as drained, and the operator sees that."""
     operator = cluster.operator
-    if status and not operator.open:
-        undrain = {
-            event.generation
-            for event in cluster.world.history
-            if isinstance(event, LoadCommand) and "waits for `ringserve undrain`" in event.error
-        }
-        serving = {ring.generation for ring in status.rings if ring.healthy}
-        others = {
-            (ring.generation, ring.state)
-            for ring in status.rings
-            if ring.state != "serving" or not ring.healthy
-        }
-        for load in status.loads:
-            held = load.share is not None and load.generation in serving
-            told = cluster.site.limits.journal_forgot or load.generation in undrain
-            waits = told and held and others == {(load.generation, "waiting")}
-            if waits and operator.generations[load.generation].reload.rings_at_a_time:
-                cluster.world.reached["limit: canary left by its operator"] += 1
-                operator.ask(Abort(load.generation))
+    is_busy = any(isinstance(request, Drain | Undrain) for request in operator.open.values())
+    if operator.put_off or is_busy or not (status := cluster.status()):
+        return ""
+    drained = [node.name for node in status.nodes if node.drained]
+    for host in drained:
+        is_lost = operator.undrained_at.get(host, 0) <= cluster.site.limits.lost_at
+        cluster.world.require(is_lost, f"{host} is drained again")
+        cluster.world.reached["limit: undrain lost with the journal"] += 1
+        operator.undrain(host)
+    return f"hosts are drained: {drained}" if drained else ""
 
 
-def _serve_afresh(cluster: Cluster, clients: Clients) -> None:
+def _serve_afresh(cluster: Cluster, rules: Rollbacks) -> None:
     """Whatever has happened, a new load must complete, and every gateway must answer from it."""
     world = cluster.world
     operator = cluster.operator
-    world.run_for(7)  # Commands that operators had put off until later.
-    _settle(cluster)
-    if _repeat_lost_undrains(cluster):
-        _settle(cluster)
-    operator.load(operator.plan())
-    _settle(cluster)
+    operator.load(plan := operator.plan())
+    _settle(cluster, rules)
     load = next(event for event in reversed(world.history) if isinstance(event, LoadCommand))
     world.require(load.complete, f"a load on a healed cluster failed: {load.error}")
     exchanges: list[Exchange] = []
-    clients.ask_once(exchanges.append)
-    _settle(cluster)
+    Clients(world, cluster.gateways, [], MIX).ask_once(plan.name, exchanges.append)
+    _settle(cluster, rules)
     for exchange in exchanges:
         served = exchange.outcome == "complete" or exchange.error == "context_length_exceeded"
         world.require(served, f"a healed cluster answered {exchange.error!r}")

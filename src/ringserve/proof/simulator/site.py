@@ -1,17 +1,20 @@
 """What the nodes of one run share: the network, the model folders, and what really happened."""
 
 import itertools
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
 from ringserve import __version__
 from ringserve.cluster import Role
+from ringserve.loader.core import Loader
 from ringserve.mirror.image import Images
 from ringserve.proof.history import Processes, StageProcess
 from ringserve.proof.simulator.limits import Limits
 from ringserve.proof.simulator.network import Network
 from ringserve.proof.simulator.usage import Usage
 from ringserve.proof.simulator.world import Action, World
+from ringserve.protocol.control import Join, Load
 from ringserve.protocol.handshake import WIRE_VERSION, Hello, Purpose
 
 
@@ -22,13 +25,18 @@ class Site:
     usage: Usage
     limits: Limits
     models: list[Path]
+    names: list[str]
+    """What clients call the cluster's models. Any of them can have any folder's weights."""
     loaders: list[str]
     layer_s: float
     """What a turn costs for each layer. A row adds a hundredth of that."""
     stages: dict[StageProcess, None] = field(default_factory=dict)
     images: dict[str, Images] = field(default_factory=dict)
     """What the newest agent on each machine holds as a standby."""
-    on_join: list[Action] = field(default_factory=list)
+    saved: dict[int, Load] = field(default_factory=dict)
+    """Every load that any journal has saved, by its id."""
+    on_join: list[Callable[[Loader, str, Join], None]] = field(default_factory=list)
+    on_assign: list[Action] = field(default_factory=list)
     numbers: "itertools.count[int]" = field(default_factory=lambda: itertools.count(1))
 
     def hello(self, role: Role, name: str, incarnation: int, purpose: Purpose) -> Hello:

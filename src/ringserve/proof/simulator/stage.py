@@ -14,6 +14,7 @@ from ringserve.proof.simulator.data_plane import SimPool
 from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Action, Process
+from ringserve.protocol.fence import written_name
 from ringserve.rows import Rows, Table
 from ringserve.stage import weights
 from ringserve.stage.blocks import Blocks
@@ -80,7 +81,11 @@ class Stage(Process):
         self._id = order.stage_id.ring
         self._placed = order.ring.stages[order.index]
         self.listed = StageProcess(
-            self._id.generation, self._id.ring, order.index, self._placed.host, next(site.numbers)
+            self._id.generation,
+            written_name(self._id.ring),
+            order.index,
+            self._placed.host,
+            next(site.numbers),
         )
         self._layers: Slice | None = None
         self._loop: Generator[None, None, None] | None = None

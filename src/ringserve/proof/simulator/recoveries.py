@@ -1,0 +1,110 @@
+"""An operator who answers each halt with `recover`, and the rules for a store that is lost.
+
+- No loader halts unless its store has lost commits.
+- A loader halts as soon as a node joins that has seen what the store lacks.
+- Nothing is assigned from a store that was put back before most of its nodes have joined.
+"""
+
+from functools import partial
+
+from ringserve.loader import records
+from ringserve.loader.core import Loader
+from ringserve.proof.history import UnloadCommand
+from ringserve.proof.simulator.cluster import Cluster
+from ringserve.protocol import operator as say
+from ringserve.protocol.control import Join
+
+DELAYS_S = (0.5, 2, 8)
+
+
+class Recoveries:
+    def __init__(self, cluster: Cluster) -> None:
+        self._cluster = cluster
+        self._world = cluster.world
+        self._is_lost = False
+        """The store has been lost or put back, and not recovered since."""
+        self._is_unnoticed = False
+        self._is_at_work = False
+        self._enrolled: set[str] = set()
+        self._joined: set[str] = set()
+        cluster.store.on_write.append(self._written)
+        cluster.store.on_loss.append(self._lost)
+        cluster.site.on_join.append(self._node_joined)
+        cluster.site.on_assign.append(self._assigned)
+
+    def _lost(self) -> None:
+        state = self._cluster.store.state()
+        self._is_lost, self._is_unnoticed = True, False
+        self._enrolled, self._joined = {name for _, name in state.nodes()}, set()
+        if state.halted:
+            self._answer_alert()
+
+    def _written(self, record: records.Record) -> None:
+        if isinstance(record, records.Halted):
+            self._world.require(self._is_lost, f"a sound store has halted, since {record.why}")
+            self._world.reached["loader halted"] += 1
+            self._answer_alert()
+        elif isinstance(record, records.Recovery):
+            self._is_lost = False
+
+    def _node_joined(self, leader: Loader, name: str, join: Join) -> None:
+        self._joined.add(name)
+        seen = [(join.known.term, join.known.sequence)] if join.known else []
+        seen += [(join.mark.term, join.mark.journal)] if join.mark else []
+        ends = self._cluster.store.journal.ends
+        # A store that has been recovered rightly lacks some terms from before that.
+        forgiven = leader.state.terms[0].term if leader.state.recoveries else 0
+        for term, sequence in seen if self._is_lost else ():
+            if term >= forgiven and sequence > ends.get(term, -1):
+                self._world.require(leader.state.halted, f"{name} has seen lost commits, in vain")
+
+    def _assigned(self) -> None:
+        world = self._world
+        if self._is_lost and not self._is_unnoticed:
+            is_most = 2 * len(self._joined & self._enrolled) > len(self._enrolled)
+            why = "a store that was put back commands before most nodes have joined"
+            world.require(is_most or not self._enrolled, why)
+            world.reached["limit: a store was put back, and no node in contact knew better"] += 1
+            self._is_unnoticed = True
+
+    def _answer_alert(self) -> None:
+        if not self._is_at_work:
+            self._is_at_work = True
+            self._look_later()
+
+    def _look_later(self) -> None:
+        operator = self._cluster.operator
+        look = partial(operator.ask, say.GetOffer(), self._offered)
+        operator.later(self._world.random.choice(DELAYS_S), look)
+
+    def _offered(self, offer: say.Answer) -> None:
+        operator = self._cluster.operator
+        if not isinstance(offer, say.Offer):
+            self._is_at_work = False
+            if self._cluster.store.state().halted:
+                self._answer_alert()
+        elif offer.absent and self._world.chance(0.7):
+            self._look_later()
+        else:
+            recovered = partial(self._recovered, offer, self._world.now, set(operator.generations))
+            operator.ask(say.Recover(offer.version, start_empty=bool(offer.later)), recovered)
+
+    def _recovered(
+        self, offer: say.Offer, began_at: float, earlier: set[int], answer: say.Answer
+    ) -> None:
+        """The operator has seen what would be kept, and so has ended every other generation."""
+        cluster, world = self._cluster, self._world
+        operator = cluster.operator
+        self._look_later()
+        if not isinstance(answer, say.Done):
+            return
+        kept = () if offer.later else offer.loads
+        world.reached["recovered with loads" if kept else "recovered with none"] += 1
+        for number in sorted(earlier - {load.generation for load in kept}):
+            world.history.append(UnloadCommand(began_at, world.now, number, "", (*cluster.agents,)))
+        for load in kept:
+            if load.share is not None:
+                operator.insist(say.Abort(load.generation))
+        for name in cluster.site.names:
+            if all(load.plan.name != name for load in kept):
+                operator.load(operator.plan(name))
