@@ -118,7 +118,7 @@ ONCE_BROKEN = {
 
 @pytest.mark.parametrize("case", ONCE_BROKEN)
 def test_rare_runs(case, models):
-    assert not simulate(ONCE_BROKEN[case], models, last_act=False).failure
+    assert not simulate(ONCE_BROKEN[case], models).failure
 
 
 def test_an_unload_in_the_commit_of_a_failure_is_not_held_against_the_failed_load(models):
