@@ -77,7 +77,8 @@ def test_up_with_most_of_its_nodes_left_out_says_to_forget_them(cluster):
         cluster.kill(gateway)
     stop(cluster)
     verb, _, _, *options = start_up(cluster, plan, "--gateways", 1)
-    cluster.run(verb, "gateway", "gw3", *options)
+    for gateway in "gw2", "gw3":
+        cluster.run(verb, "gateway", gateway, *options)
     assert served(cluster) == {(1, True)}
 
 

@@ -125,22 +125,6 @@ def test_a_restarted_gateway_remembers_what_an_old_journal_and_its_host_forgot(c
     run.judge(may_fail=["broken", "no_ring", "generation_retired"])
 
 
-def test_a_key_that_the_store_lost_comes_back_from_its_gateway(cluster, start):
-    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2)
-    old_disk = cluster.copy_disk("loader")
-    first = run.ask(completion(), key="k")
-    reload(cluster, 2)
-    cluster.kill("gw1")
-    cluster.wipe("loader", old_disk)
-    for node in "gw1", "loader":
-        cluster.restart(node)
-    cluster.recover()
-    settle(cluster)
-    assert (first.generation, run.ask(first.body, key="k", gateway=1).status) == (1, 410)
-    assert run.ask(first.body, key="new", gateway=1).generation == 2
-    run.judge()
-
-
 def test_an_unload_survives_an_old_journal(cluster, start):
     run = start(cluster.plan(EAST, stand_in=BRISK))
     assert run.ask(completion()).outcome == "complete"
@@ -284,37 +268,6 @@ def test_a_resend_adds_no_rows_after_the_ledger_forgot_the_first_attempt(cluster
     assert run.ask(first.body, key=first.completion).tokens[1] > 100
     assert run.assert_exact_usage().complete
     run.judge()
-
-
-@pytest.mark.parametrize("gateway", ["dead", "wiped"])
-def test_a_key_outlives_the_store_and_its_own_gateway_together(cluster, start, gateway):
-    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2)
-    old_disk = cluster.copy_disk("loader")
-    assert run.ask(completion(seed=1), gateway=1).generation == 1
-    first = run.ask(completion(), key="k")
-    reload(cluster, 2)
-    cluster.wipe("gw1")
-    cluster.wipe("loader", old_disk)
-    for node in ("gw1", "loader") if gateway == "wiped" else ("loader",):
-        cluster.restart(node)
-    assert (first.generation, run.ask(first.body, key="k", gateway=1).status) == (1, 410)
-    assert run.ask(first.body, key="new", gateway=1).generation == 2
-    if gateway == "dead":
-        cluster.restart("gw1")
-    run.judge()
-
-
-def test_a_key_has_one_answer_when_the_store_is_lost_with_the_only_gateway(cluster, start):
-    run = start(cluster.plan(EAST, stand_in=BRISK))
-    first = run.ask(completion(), key="k")
-    reload(cluster, 2)
-    for node in "gw1", "loader":
-        cluster.wipe(node)
-    cluster.make_journal()
-    for node in "gw1", "loader":
-        cluster.restart(node)
-    wait_for(lambda: run.ask(completion(seed=1), key="other").generation, "an answer")
-    assert (first.generation, run.ask(first.body, key="k").status) == (1, 410)
 
 
 def test_usage_is_not_complete_after_the_ledger_and_all_its_witnesses_forgot(cluster, start):

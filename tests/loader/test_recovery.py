@@ -310,11 +310,68 @@ def test_weights_that_a_lost_load_had_replaced_do_not_return_when_a_swap_fails(l
     world.run(1)
     lose(world, copy)
     world.recover()
+    assert list(world["h1"].running().values()) == ["c"]
     world["h1"].crashing_models.add("c")
     seen = set()
     world.observers.append(lambda: seen.update(world["h1"].running().values()))
     world.run(10)
-    assert "c" in seen and "a" not in seen
+    assert seen - {"c"} == {"b"}
+
+
+def test_weights_that_are_unloaded_during_a_halt_are_no_way_back_afterwards(lose):
+    world, copy = loaded(ON_H1)
+    world["h1"].slow_starts.add("b")
+    world.save(plan("b", {"east": "h1"}, strategy="swap"))
+    world.run(1)
+    lose(world, copy)
+    assert world.ask(op.Unload(1)) == op.Unloaded(1)
+    world.recover()
+    world["h1"].crashing_models.add("b")
+    world.run(10)
+    assert "a" not in world["h1"].running().values()
+
+
+def test_weights_that_were_rolled_back_do_not_return_after_a_recovery(lose):
+    world, _ = loaded(ON_H1)
+    world.load(plan("b", {"east": "h1"}, strategy="swap"))
+    copy = world.backup()
+    world["h1"].crashing_models.add("a")
+    world.roll_back()
+    world.run(3)
+    lose(world, copy)
+    world.recover()
+    seen = set()
+    world.observers.append(lambda: seen.update(world["h1"].running().values()))
+    world["h1"].bad_models.add("c")
+    why(world.load(plan("c", {"east": "h1"}, strategy="swap")))
+    world["h1"].crashing_models.clear()
+    world.run(200)
+    assert seen - {"c"} == {"a"}
+
+
+@pytest.mark.parametrize("draining", [False, True])
+def test_an_amendment_that_fails_after_a_recovery_is_undone(lose, draining):
+    world, copy = loaded(plan("a", {"east": "h1"}, strategy="swap"))
+    world["h2"].slow_starts.add("a")
+    world["g1"].busy = draining
+    world.ask(op.Amend(plan("a", {"west": "h1 h2"}, strategy="swap"), PIN))
+    world.run(3)
+    lose(world, copy)
+    world.recover()
+    world["g1"].busy = False
+    world["h2"].crashing_models.add("a")
+    world.run(200)
+    assert [(ring.ring, ring.healthy) for ring in world.status().rings] == [("east", True)]
+
+
+def test_every_model_is_recovered(lose):
+    world, copy = loaded(ON_H1)
+    world.load(replace(plan("b", {"east": "h2"}), name="other"))
+    lose(world, copy)
+    assert [load.plan.name for load in world.ask(op.GetOffer()).loads] == ["m", "other"]
+    world.recover()
+    world.run(10)
+    assert world.placed() == {(1, "east", "h1"), (2, "east", "h2")}
 
 
 def test_drains_undrains_and_amendments_are_as_the_gateway_had_them(lose):

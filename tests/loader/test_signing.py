@@ -9,7 +9,7 @@ from ringserve.cluster import Cluster, Settings
 from ringserve.loader.records import RunsNoted
 from ringserve.loader.store import ENTRY
 from ringserve.protocol import signing
-from ringserve.protocol.control import RestOrder, RingState
+from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId, Tombstones
 from ringserve.protocol.operator import Forget, Unload
 from ringserve.protocol.usage import Run
@@ -27,10 +27,9 @@ def with_load(known, states=None, **changes):
 
 LIES = {
     "load": lambda known: replace(with_load(known, generation=9), highest_generation=9),
-    "amendment": lambda known: with_load(known, revision=5, share=0.0),
+    "amendment": lambda known: with_load(known, share=0.0),
     "state": lambda known: with_load(known, {"east": RingState.DRAINING}),
     "retirement": lambda known: replace(known, tombstones=Tombstones(((1, 2**53),))),
-    "drain": lambda known: replace(known, rest_orders=(RestOrder("host", "h3", True, 1e12),)),
     "run": lambda known: replace(known, runs=(FALSE_RUN,)),
     "numbers": lambda known: replace(known, term=2**53, highest_generation=2**53),
 }

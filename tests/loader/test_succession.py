@@ -5,7 +5,6 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from ringserve.plan.diff import on_todays_rings
 from ringserve.protocol import operator as op
 from tests.loader.world import PIN, World, plan, why
 

@@ -10,6 +10,7 @@ from ringserve.loader import records
 from ringserve.loader.intent import Intent
 from ringserve.loader.journal import Journal
 from ringserve.loader.live import Standing
+from ringserve.loader.state import State
 from ringserve.protocol.control import Assignment
 
 
@@ -17,11 +18,23 @@ def packed(standing: Standing) -> bytes:
     return zlib.compress(msgpack.encode(standing), 1)
 
 
+def standing_of(known: Assignment) -> Standing:
+    return msgpack.decode(zlib.decompress(known.standing), type=Standing)
+
+
+def unloaded(state: State) -> set[int]:
+    """The generations that the history shows an operator to have unloaded."""
+    return {event.generation or 0 for event in state.events if event.action == "unload"}
+
+
 def adopt(journal: Journal, known: Assignment) -> None:
     """The journal already has the assignment's tombstones, and has retired all other loads."""
     state = journal.state
-    standing = msgpack.decode(zlib.decompress(known.standing), type=Standing)
+    standing = standing_of(known)
     wishes = dict(standing.intents)
+    # Safeguard: an unload during a halt clears the way back
+    for generation in unloaded(state):
+        wishes = {key: intents.unload(intent, generation) for key, intent in wishes.items()}
     for live in standing.live:
         held = state.live.get(live.generation)
         if held and held.load.load_id != live.load.load_id:

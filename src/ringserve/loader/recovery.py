@@ -24,6 +24,9 @@ def unload(review: Review, request: operator.Unload) -> operator.Unloaded | oper
     """No assignment leaves, so a node confirms by joining again with the tombstone."""
     generation = request.generation
     loads.unload(review, request)
+    # A generation that has ended may be a way back in the assignment that `recover` takes.
+    if review.state.halted and generation not in adoption.unloaded(review.state):
+        generations.note(review, request, "unload", generation)
 
     def has_obeyed(node: Node) -> bool:
         knows = node.known is not None and node.known.tombstones.covers_generation(generation)
@@ -76,7 +79,7 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
     highest, version = state.highest_generation, (0, 0)
     if newest := _newest(review):
         source, known = newest
-        found = [assigned.load for assigned in known.loads]
+        found = [live.load for live in adoption.standing_of(known).live]
         highest, version = known.highest_generation, (known.term, known.sequence)
     named: dict[NodeRole, tuple[str, ...]] = {}
     absent = []
