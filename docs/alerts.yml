@@ -18,6 +18,19 @@ groups:
         annotations:
           summary: More than one request is refused or cut for every 20 that are answered.
 
+      - alert: RingserveHalted
+        expr: ringserve_problems{kind="halted"}
+        labels: { severity: page }
+        annotations:
+          summary: The store has lost commits. No standby takes over until you run `ringserve recover`.
+
+      - alert: RingserveAwaitingMarks
+        expr: ringserve_problems{kind="awaiting_marks"}
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The loader starts and moves nothing until more nodes join. `ringserve status` names them.
+
       # The next six have no wait, so that each shows within 15 s. They are not meant to page.
       - alert: RingserveNoService
         expr: ringserve_problems{kind=~"nothing_loaded|no_ring|no_gateway"}
@@ -140,7 +153,7 @@ groups:
 
       - alert: RingserveProblem
         expr: >-
-          ringserve_problems{kind=~"ledger_down|keys_down|usage_disk|clock_stepped|host_problem|name_in_use|unsigned_news|tokenizer_failed|ring_unknown|catching_up|host_unreachable|standby_unfit|store_unsafe"}
+          ringserve_problems{kind=~"ledger_down|keys_down|keys_awaited|usage_disk|clock_stepped|host_problem|name_in_use|unsigned_news|tokenizer_failed|host_unreachable|standby_unfit|store_unsafe"}
         for: 2m
         labels: { severity: ticket }
         annotations:

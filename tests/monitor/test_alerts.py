@@ -39,6 +39,7 @@ SYMPTOMS = {
     "streams_cut": "StreamsCut",
     "nothing_loaded": "NoService",
 }
+OF_MARKS = {"AwaitingMarks", "Halted"}
 OF_STANDBYS = {"HostSick", "NoStandby", "Problem"}
 
 
@@ -174,7 +175,7 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     prometheus.fires("LoadStuck", "Generation 4")
     cluster.kill("loader")
     prometheus.fires("NoLoader")
-    assert prometheus.fired | {*SYMPTOMS.values(), *OF_STANDBYS, "DiskFull"} == set(
+    assert prometheus.fired | {*SYMPTOMS.values(), *OF_STANDBYS, *OF_MARKS, "DiskFull"} == set(
         re.findall(r"alert: Ringserve(\w+)", RULES)
     )
 
@@ -188,6 +189,18 @@ def test_a_sick_host_and_a_standby_that_is_unfit_or_spent_raise_alerts(cluster, 
     cluster.restart("h7")
     prometheus.fires("NoStandby")
     assert prometheus.fired == OF_STANDBYS
+
+
+@pytest.mark.parametrize("rings", [[ring("east", "h1", 12)]])
+def test_a_loader_that_waits_for_marks_or_is_halted_raises_an_alert(cluster, prometheus):
+    cluster.pause("h1")
+    cluster.restart("loader")
+    prometheus.fires("AwaitingMarks")
+    cluster.kill("loader")
+    cluster.run("recover", "--restored")
+    cluster.restart("loader")
+    prometheus.fires("Halted", "ringserve recover")
+    assert prometheus.fired == OF_MARKS
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a small disk needs root")
