@@ -35,6 +35,7 @@ from ringserve.loader import (
 from ringserve.loader.assignments import Assignments, differs
 from ringserve.loader.fleet import UNSIGNED, Fleet, Node
 from ringserve.loader.journal import Journal
+from ringserve.loader.outlook import Outlook
 from ringserve.loader.records import Entry
 from ringserve.loader.review import Review
 from ringserve.loader.state import State
@@ -138,7 +139,7 @@ class Loader:
         self._review = Review(self._journal, self.fleet, now)
         self._nodes: dict[int, Node] = {}
         self._requests: dict[int, _Request] = {}
-        self._outlooks: dict[int, rollout.Outlook] = {}
+        self._outlooks: dict[int, Outlook] = {}
         self.marks = marks.Marks(self._journal, self.fleet)
         self.durable: Mark | None = None
         """The mark of the last commit."""

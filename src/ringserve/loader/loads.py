@@ -14,8 +14,8 @@ from ringserve.loader import intent as intents
 from ringserve.loader.generations import LARGEST, note
 from ringserve.loader.intent import Intent, Target
 from ringserve.loader.live import LiveLoad
+from ringserve.loader.outlook import Outlook
 from ringserve.loader.review import Review, listed, placement_s
-from ringserve.loader.rollout import Outlook
 from ringserve.loader.state import State
 from ringserve.plan.parse import check_depth
 from ringserve.plan.schema import Plan

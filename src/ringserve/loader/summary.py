@@ -9,8 +9,8 @@ from ringserve import __version__
 from ringserve.loader import models, moves, symptoms, troubles
 from ringserve.loader.fleet import UNSIGNED, Fleet
 from ringserve.loader.live import LiveLoad, LiveRing
+from ringserve.loader.outlook import Outlook
 from ringserve.loader.review import Review, listed, place, trouble
-from ringserve.loader.rollout import Outlook
 from ringserve.loader.state import State
 from ringserve.protocol.control import SILENT_S, RingState
 from ringserve.protocol.fence import written_name

@@ -1,0 +1,132 @@
+"""How a wanted load stands once the reconciler has no step, for `status` and for commands."""
+
+from dataclasses import dataclass
+from itertools import pairwise
+
+from ringserve.loader import models, moves, records, trials
+from ringserve.loader.checks import LoadChecks
+from ringserve.loader.live import LiveLoad, LiveRing
+from ringserve.loader.retirement import unfenced_gateways, witnesses
+from ringserve.loader.review import STOP_S, Review, listed
+from ringserve.loader.state import State
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import Settled
+
+
+@dataclass(frozen=True)
+class Outlook:
+    """What to tell someone who waits for a load."""
+
+    progress: str = ""
+    error: str = ""
+    settled: Settled | None = None
+
+
+def outlook(checks: LoadChecks) -> Outlook:
+    """This also journals that the load is complete, once it is."""
+    review, live = checks.review, checks.live
+    state = review.state
+    rings = live.planned()
+    dead = [ring for ring in rings if review.see(ring).dead]
+    going = _going(state, live)
+    drained = all(map(state.rests, rings))
+    if drained and (dead == rings or any(review.see(ring).in_service for ring in going)):
+        names = listed("ring", [ring.name for ring in rings])
+        return Outlook(
+            error=f"it has only {names}, drained for maintenance, and waits for `ringserve undrain`"
+        )
+    serving = [ring for ring in rings if ring.state == RingState.SERVING]
+    _await_rings(checks, [ring for ring in rings if ring not in dead] or rings, going)
+    if serving and not (live.held or going or state.intent(live).pending):
+        _complete(checks)
+    if behind := review.fleet.gateways_behind(max(live.sequence, *(r.sequence for r in rings))):
+        checks.wait(f"waiting for {listed('gateway', behind)} to route to it", "routes")
+    if checks.waits or checks.error:
+        count = f"{len(serving)} of {len(rings)} rings serve"
+        return Outlook("; ".join([count, *checks.waits[:1]]), checks.error)
+    missing = tuple(ring.name for ring in dead)
+    unconfirmed = tuple(sorted(_hosts_with_leftovers(state, live)))
+    notes = _notes(review, live)
+    settled = Settled(live.generation, live.held, missing, unconfirmed, drained, notes)
+    return Outlook(settled=settled)
+
+
+def _going(state: State, live: LiveLoad) -> list[LiveRing]:
+    """The rings that must be retired before the load is done. A canary replaces only its own."""
+    own = {ring.id for ring in live.planned()}
+    loads = [each for each in state.live.values() if each.lineage == live.lineage]
+    loads = [live] if live.held else [e for e in loads if e is live or not state.is_wanted(e)]
+    rings = (ring for each in loads for ring in each.within(RingState.WAITING, RingState.DRAINING))
+    return [ring for ring in rings if ring.id not in own]
+
+
+def _await_rings(checks: LoadChecks, alive: list[LiveRing], going: list[LiveRing]) -> None:
+    review, held = checks.review, checks.live.held
+    serving = [ring for ring in alive if ring.state == RingState.SERVING]
+    for ring in serving:
+        # A gateway may have joined, or lost its link, since the ring began to serve.
+        is_tried = review.state.on_trial(ring) and not held
+        if not review.fleet.healthy(ring):
+            checks.unhealthy(ring)
+        elif is_tried and (problem := trials.judge(review.fleet, ring).problem):
+            checks.wait(problem, "trial", ring.id)
+    if draining := [str(ring.id) for ring in going if ring.state == RingState.DRAINING]:
+        more = f" and {len(draining) - 1} more" if len(draining) > 1 else ""
+        checks.waits.append(f"draining {draining[0]}{more}")
+    elif going:
+        checks.waits.append(f"{going[0].id} stays until the new rings answer")
+    if not serving or (len(serving) < len(alive) and not held):
+        checks.waits.append("placing the next rings")
+
+
+def _complete(checks: LoadChecks) -> None:
+    """Once no other load of the model can answer, or has stages left on a host within reach."""
+    review, live = checks.review, checks.live
+    state = review.state
+    # Whatever an absent node remembers from before this load must not come back with it.
+    # Safeguard: a complete load retires all before it
+    kept = [] if live.complete else [number for number in state.live if number <= live.generation]
+    for low, high in pairwise([0, *kept]):
+        review.journal.retire_generations(low + 1, high - 1)
+    for (generation, _), ring in state.unsilenced.items():
+        is_same_model = ring.lineage == live.lineage or ring.model == live.model
+        # Safeguard: a load completes once older rings are silenced
+        if generation != live.generation and is_same_model:
+            gateways = listed("gateway", unfenced_gateways(review, ring))
+            why = f"{ring.id} is retired but may still answer: it needs word from {gateways}"
+            if hosts := witnesses(ring):
+                why += f", or from one of {listed('host', hosts)}"
+            checks.wait(why, "silence")
+            return
+    stopping = [host for host in _hosts_with_leftovers(state, live) if host in review.fleet.agents]
+    if stopping and review.waited(live.generation, "stop") < STOP_S:
+        checks.waits.append(f"waiting for {listed('host', stopping)} to stop the old stages")
+    elif not (live.complete or checks.waits):
+        review.journal.write(records.LoadCompleted(live.generation))
+
+
+def _hosts_with_leftovers(state: State, live: LiveLoad) -> list[str]:
+    """Other models that are live answer for their own."""
+    others = set(models.live(state).values()) - {live.lineage}
+
+    def is_own(generation: int) -> bool:
+        load = state.load(generation)
+        return load is None or load.lineage not in others
+
+    return [host for host, left in state.leftovers.items() if any(map(is_own, left))]
+
+
+def _notes(review: Review, live: LiveLoad) -> tuple[str, ...]:
+    notes = []
+    if not review.fleet.gateways:
+        notes.append("no gateway is in contact, so no chat has been tried")
+    for ring in live.planned():
+        if ring.first_hosts != ring.ring.stage_hosts:
+            moved = ring.ring.placed_on(ring.first_hosts).substitutions(ring.ring.stage_hosts)
+            notes.append(f"stages of ring {ring.name} have moved {moves.described(moved)}")
+    if checks := review.standby_checks.get(live.generation):
+        if unchecked := review.fleet.silent(sorted(checks.idle)) + checks.verifying:
+            notes.append(f"{listed('standby', unchecked)} has not verified the weights yet")
+        for host, failure in (checks.failed_dials | checks.faults).items():
+            notes.append(f"standby {host} could not take over: {failure}")
+    return tuple(notes)
