@@ -1,7 +1,9 @@
 """A key of the client's own, while the loader is away or its store is lost."""
 
 import pytest
+from msgspec.structs import replace
 
+from ringserve.api.ids import parse_completion_id
 from ringserve.proof.local import wait_for
 from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle
@@ -82,3 +84,21 @@ def test_a_key_that_is_lost_with_the_store_and_its_gateway_is_new_once_that_is_f
     await_keys(cluster, awaited=False)
     cluster.restart("gw1")
     assert answer_of(run, first.body, "k").generation == 2
+
+
+def test_a_gateway_that_has_restarted_learns_the_horizon_from_the_ledger(cluster, start):
+    run = start(cluster.plan(EAST, **TABLES))
+    first = run.ask(completion())
+    name = parse_completion_id(first.completion)
+    cluster.kill("gw1")
+    cluster.restart("gw1")
+    settle(cluster)
+
+    def born_earlier(days):
+        key = str(replace(name, born=name.born - days * 86_400_000))
+        tries = (run.ask(first.body, key=key) for _ in range(30))
+        return next(each for each in tries if each.status != 503)
+
+    assert born_earlier(0).completion == first.completion
+    assert born_earlier(1).outcome == "complete"
+    assert born_earlier(8).error == "resend_expired"
