@@ -72,12 +72,6 @@ DEFAULTS = {
 }
 """For what the URL does not set."""
 
-Server = tuple[tuple[str, str], ...]
-"""The settings that name one server of a URL."""
-_failed_at: dict[Server, float] = {}
-"""The server that failed last is dialled last. So a silent one costs no connection its timeout,
-and a deposed primary that has not noticed does not hold the loader."""
-
 # Without an adapter, each `bytes` that is bound costs a failed search for one.
 sqlite3.register_adapter(bytes, bytearray)
 
@@ -88,18 +82,6 @@ class StoreError(RingserveError):
 
 class FileGoneError(RingserveError):
     """An open SQLite file was deleted or replaced, so all that rests on it must begin again."""
-
-
-def _servers_of(settings: dict[str, str]) -> list[Server]:
-    lists = {
-        key: settings[key].split(",") for key in ("host", "hostaddr", "port") if key in settings
-    }
-    count = max(map(len, lists.values()), default=1)
-    if len(lists.get("port", ())) == 1:
-        lists["port"] *= count
-    if any(len(values) != count for values in lists.values()):
-        raise RingserveError("the store's URL must have one port, or one for each host")
-    return [tuple((key, values[at]) for key, values in lists.items()) for at in range(count)]
 
 
 def _log_of(path: Path) -> Path:
@@ -113,9 +95,7 @@ class Database:
         self._idle_ms = idle_ms
         self._url = location if isinstance(location, str) else None
         self.path = location / f"{name}.sqlite" if isinstance(location, Path) else None
-        self._servers: list[Server] = []
-        self._server: Server | None = None
-        """The one in use, or being dialled."""
+        self._servers = 1
         self.waiting_since: float | None = None
         """When the statement under way began. Any thread may read it."""
         self.tables_seen: set[str] = set()
@@ -134,7 +114,7 @@ class Database:
     @property
     def fails_over(self) -> bool:
         """Once connected: whether the URL names several servers."""
-        return len(self._servers) > 1
+        return self._servers > 1
 
     @contextmanager
     def transaction(self) -> Iterator[None]:
@@ -214,7 +194,7 @@ class Database:
         if self.fails_over and not synchronous.strip():
             return NOT_SYNCHRONOUS
         following = sum(replays or confirms is None for confirms, replays in streams)
-        if following < (wanted := len(self._servers) - 1):
+        if following < (wanted := self._servers - 1):
             return f"the primary has {following} of its {wanted} replicas; bring the others back"
         return ""
 
@@ -264,7 +244,6 @@ class Database:
 
     def abort(self) -> None:
         """From any thread: fail the statement that waits for a server. A disk cannot be left."""
-        self._note_failure()
         if waited_on := self._socket:
             with suppress(OSError):
                 waited_on.shutdown(socket.SHUT_RDWR)
@@ -343,10 +322,6 @@ class Database:
             raise
         return connection
 
-    def _note_failure(self) -> None:
-        if self._server:
-            _failed_at[self._server] = clock.now()
-
     def _noticed(self, notice: Any) -> None:
         self._warnings.append(notice.message_primary)
 
@@ -354,21 +329,14 @@ class Database:
         settings = DEFAULTS | store_url.settings(self._url or "")
         import psycopg
 
+        from ringserve import sql_dial
+
         self._errors = (psycopg.Error, OSError)
-        self._servers = _servers_of(settings)
+        self._servers = len(sql_dial.servers_of(settings))
         given_name = settings.get("application_name", "ringserve")[:MAX_NAME]
         settings["application_name"] = f"{given_name} {self._name}"
         settings["client_encoding"] = "utf8"  # Or a database in SQL_ASCII would give text as bytes.
-        failures = {}
-        for server in sorted(self._servers, key=lambda server: _failed_at.get(server, 0)):
-            self._server = server
-            try:
-                conninfo = psycopg.conninfo.make_conninfo("", **settings | dict(server))
-                return psycopg.connect(conninfo, autocommit=True)
-            except psycopg.OperationalError as error:
-                self._note_failure()
-                failures[server] = f"{':'.join(value for _, value in server)}: {error}"
-        raise psycopg.OperationalError("; ".join(failures[server] for server in self._servers))
+        return sql_dial.connect(settings)
 
     def _dial(self) -> Any:
         self._connection = connection = self._connect()

@@ -32,6 +32,7 @@ def settings(url: str) -> dict[str, str]:
     if (
         found is None
         or "@" in f"{bare.get('host')}{bare.get('dbname')}"
+        or "?password=" in f"{found.get('user')}{found.get('password')}".replace("&", "?")
         or not re.fullmatch(r"[\d,]*", str(found.get("port", "")))
     ):
         raise RingserveError(INVALID)

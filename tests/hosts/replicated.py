@@ -1,16 +1,16 @@
 """The shipped store, as the deployment guide sets it up: three machines, and three loaders."""
 
-import http.client
-import json
 import signal
-import ssl
-from contextlib import closing, suppress
+import time
+from contextlib import suppress
 
 import psutil
+import psycopg
 
 from ringserve.cli.local.replicas import shortcoming
 from ringserve.proof.local import RINGSERVE, Node, wait_for
 from ringserve.proof.processes import alive, send_signal
+from ringserve.replicated.asking import Asker, NoAnswerError
 from tests.postgres import need_replicated_store
 
 MACHINES = ("db1", "db2", "db3")
@@ -30,9 +30,7 @@ class ReplicatedStore:
         self.url = machines.json("store", "write", folder, "--members", members, "--in-place")[
             "url"
         ]
-        own = folder / self._hosts["db1"]
-        self._tls = ssl.create_default_context(cafile=own / "authority.crt")
-        self._tls.load_cert_chain(own / "member.crt", own / "member.key")
+        self._asker = Asker(folder / self._hosts["db1"])
         self.members = {}
         for machine, host in self._hosts.items():
             for role in ("etcd", "postgres"):
@@ -54,13 +52,30 @@ class ReplicatedStore:
         with self._network.on(self.machine(node)), log.open("ab") as file:
             node.process = psutil.Process(self._cluster.spawn(node.argv, file).pid)
 
-    def _ask(self, machine, port, path, body=None):
-        link = http.client.HTTPSConnection(self._hosts[machine], port, timeout=2, context=self._tls)
-        with closing(link), suppress(OSError, http.client.HTTPException):
-            link.request(*("GET", path) if body is None else ("POST", path, json.dumps(body)))
-            if (response := link.getresponse()).status == 200:
-                return json.load(response)
+    def _ask(self, machine, *request):
+        with suppress(NoAnswerError):
+            return self._asker.ask(self._hosts[machine], *request)
         return None
+
+    def forget_old_log(self):
+        """Have the primary delete its log, as it does in time, but for the newest files."""
+        machine = self.primary()
+        change = {"postgresql": {"parameters": {"wal_keep_size": "16MB"}}}
+        assert self._ask(machine, PATRONI, "/config", change, "PATCH")
+        host = self._hosts[machine]
+        files = self._cluster.root / "store" / host
+        own = {"sslcert": files / "member.crt", "sslkey": files / "member.key"}
+        with psycopg.connect(host=host, port=7432, user="postgres", autocommit=True, **own) as db:
+            oldest = "SELECT MIN(name) FROM pg_ls_waldir() WHERE LENGTH(name) = 24"
+            [(current,)] = db.execute("SELECT pg_walfile_name(pg_current_wal_lsn())")
+
+            def is_gone():
+                db.execute("SELECT pg_switch_wal()")
+                db.execute("CHECKPOINT")
+                time.sleep(1)  # Each round takes a file of 16 MB on every member.
+                return db.execute(oldest).fetchone()[0] > current
+
+            wait_for(is_gone, "the log to be deleted")
 
     def _with_role(self, path):
         return [machine for machine in MACHINES if self._ask(machine, PATRONI, path)]

@@ -10,6 +10,8 @@ import math
 from dataclasses import dataclass
 
 TAKEOVER_S = 2.5
+AFTER_OUTAGE_S = 1.0
+"""An outage of the store has most likely ended the last term. A leader that lives beats sooner."""
 POLL_S = 0.2
 ALONE_S = 10.0
 LONGEST_TURN_S = 160.0
@@ -27,13 +29,20 @@ class Lead:
 class Standby:
     def __init__(self) -> None:
         self._seen: Lead | None = None
-        self._since = 0.0
+        self._claim_at = 0.0
+        self._blind_since = math.inf
+
+    def store_failed(self, now: float) -> None:
+        self._blind_since = min(self._blind_since, now)
 
     def should_claim(self, now: float, lead: Lead) -> bool:
-        if lead != self._seen:
-            self._seen = lead
-            self._since = now
-        return not lead.holder or now - self._since >= TAKEOVER_S
+        if now - self._blind_since >= TAKEOVER_S:
+            self._claim_at = now + AFTER_OUTAGE_S
+        elif lead != self._seen:
+            self._claim_at = now + TAKEOVER_S
+        self._seen = lead
+        self._blind_since = math.inf
+        return not lead.holder or now >= self._claim_at
 
 
 class Isolation:

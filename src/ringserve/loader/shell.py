@@ -210,6 +210,7 @@ class LoaderNode:
                 try:
                     await self._lead(store, worker, await self._await_turn(standby, store, worker))
                 except (StoreError, FileGoneError) as error:
+                    standby.store_failed(clock.now())
                     self._explain(f"is waiting for its store: {error}")
             await asyncio.sleep(POLL_S)
 

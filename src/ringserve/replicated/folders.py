@@ -18,6 +18,7 @@ from ringserve.files import make_folder, write_durably
 SETTINGS = ("etcd.env", "patroni.yml", "ringserve-store@.service")
 PORTS = {"etcd": 7479, "postgres": 7432}
 ETCD_PEER_PORT = 7480
+PATRONI_PORT = 7408
 LOADERS = "loaders"
 ON_A_MEMBER = Path("/etc/ringserve-store")
 ON_A_LOADER = Path("/etc/ringserve/store")

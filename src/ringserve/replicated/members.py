@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 import sysconfig
+import threading
 from collections.abc import Mapping
 from contextlib import suppress
 from pathlib import Path
@@ -17,9 +18,12 @@ import psutil
 
 from ringserve.errors import RingserveError
 from ringserve.files import make_folder
+from ringserve.replicated import patroni
+from ringserve.replicated.asking import Asker
 from ringserve.replicated.etcd import rejoin
 from ringserve.stage.linux import adopt_orphans
 
+Program = subprocess.Popen[bytes]
 PACKAGES = {"etcd": "etcd-server", "initdb": "postgresql", "setpriv": "util-linux"}
 
 
@@ -43,13 +47,17 @@ def _search_path() -> str:
     return os.pathsep.join(folders)
 
 
-def run_etcd(folder: Path, state_dir: Path) -> int:
+def _etcd_settings(folder: Path) -> dict[str, str]:
     lines = (folder / "etcd.env").read_text().splitlines()
-    settings = dict(line.split("=", 1) for line in lines if line.startswith("ETCD_"))
+    return dict(line.split("=", 1) for line in lines if line.startswith("ETCD_"))
+
+
+def run_etcd(folder: Path, state_dir: Path) -> int:
+    settings = _etcd_settings(folder) | {"ETCD_DATA_DIR": str(state_dir / "data")}
     lock = _take(state_dir)
-    settings["ETCD_DATA_DIR"] = str(state_dir / "data")
-    settings["ETCD_INITIAL_CLUSTER_STATE"] = "existing" if rejoin(settings) else "new"
-    return _run(["etcd"], settings, state_dir, lock)
+    is_new = rejoin(Asker(folder), settings)
+    settings["ETCD_INITIAL_CLUSTER_STATE"] = "existing" if is_new else "new"
+    return _wait_for(_start(["etcd"], settings, state_dir, lock))
 
 
 def run_postgres(folder: Path, state_dir: Path) -> int:
@@ -61,7 +69,15 @@ def run_postgres(folder: Path, state_dir: Path) -> int:
         "PATRONI_POSTGRESQL_PGPASS": str(state_dir / "pgpass"),
     }
     argv = [sys.executable, "-P", "-m", "patroni", str(folder / "patroni.yml")]
-    return _run(argv, settings, state_dir, _take(state_dir))
+    program = _start(argv, settings, state_dir, _take(state_dir))
+
+    def end_if_it_hangs() -> None:
+        patroni.watch(Asker(folder), _etcd_settings(folder)["ETCD_NAME"])
+        print("Patroni does not answer, so this member ends", file=sys.stderr)
+        os.kill(program.pid, signal.SIGKILL)
+
+    threading.Thread(target=end_if_it_hangs, daemon=True).start()
+    return _wait_for(program)
 
 
 def _take(state_dir: Path) -> int:
@@ -72,7 +88,7 @@ def _take(state_dir: Path) -> int:
     return lock
 
 
-def _run(argv: list[str], settings: Mapping[str, str], state_dir: Path, lock: int) -> int:
+def _start(argv: list[str], settings: Mapping[str, str], state_dir: Path, lock: int) -> Program:
     # Variables that are meant for another etcd, Patroni or PostgreSQL would override the files.
     environment = {
         name: value
@@ -82,7 +98,10 @@ def _run(argv: list[str], settings: Mapping[str, str], state_dir: Path, lock: in
     environment |= {**settings, "PATH": _search_path(), "HOME": str(state_dir)}
     adopt_orphans()  # Patroni detaches the server.
     argv = ["setpriv", "--pdeathsig", "TERM", *_leave_root(state_dir), *argv]
-    program = subprocess.Popen(argv, env=environment, pass_fds=[lock], process_group=0)
+    return subprocess.Popen(argv, env=environment, pass_fds=[lock], process_group=0)
+
+
+def _wait_for(program: Program) -> int:
     for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
         signal.signal(number, lambda number, _: os.kill(program.pid, number))
     while (ended := os.wait())[0] != program.pid:

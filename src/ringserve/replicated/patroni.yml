@@ -39,15 +39,13 @@ bootstrap:
     retry_timeout: 6
     # A primary that has crashed is replaced at once, and not restarted. Its disk may be an old one.
     primary_start_timeout: 0
-    # While etcd is down, a primary that reaches both replicas goes on.
-    failsafe_mode: true
     postgresql:
       use_pg_rewind: true
       parameters:
         wal_keep_size: 1GB
         max_slot_wal_keep_size: 16GB
-        # These are how long a replica takes to turn to a new primary.
-        wal_retrieve_retry_interval: 200ms
+        # How long a replica takes to turn to a new primary, and either end to give up the other.
+        wal_retrieve_retry_interval: 500ms
         wal_receiver_timeout: 10s
         wal_sender_timeout: 10s
   initdb:
@@ -90,6 +88,6 @@ postgresql:
   basebackup:
     checkpoint: fast
 
-# A deposed primary can confirm no commit, since it has no replica. So none needs to be reset.
+# `ringserve store postgres` ends the server if Patroni hangs, so no machine needs to be reset.
 watchdog:
   mode: "off"

@@ -1,0 +1,188 @@
+"""Each member of the shipped store fails in each way, under chat and keyed requests.
+
+Nobody repairs anything: a member is only started again, or its network comes back. The seconds
+until a load is saved again, and until a key is bound, are reported against an aim of 30.
+"""
+
+import signal
+from contextlib import ExitStack, closing, contextmanager
+from dataclasses import replace
+from itertools import count
+
+import pytest
+
+from ringserve.proof.history import Fault, now
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from ringserve.proof.processes import alive, send_signal, title
+from tests.faults.scenario import BRISK, COUNTABLE, Scenario, completion, in_background
+from tests.hosts.replicated import ETCD_PEERS, MACHINES, ReplicatedStore
+
+RING = ring("east", "h1 h2", 12)
+KEYED = replace(COUNTABLE, keyed=0.3, resent=0)
+KEYLESS = replace(KEYED, keyed=0)
+"""Clients with keys all end up waiting for the store, so these keep streams going."""
+FAULTS = ("kill", "pause", "cut", "wipe", "old-disk")
+
+
+class Trial:
+    def __init__(self, machines, record):
+        self.cluster = machines
+        self._record = record
+        self._models = [machines.model(1), machines.model(2)]
+        self._numbers = count(1)
+        self._keys_waited = []
+        self._generations = [1]
+        self.store = ReplicatedStore(machines)
+        self.run = Scenario(machines, self._plan(0), tenants=["t"])
+        self.run.traffic.start_clients(4, KEYED)
+        self.run.load_up(6, KEYLESS)
+
+    def _plan(self, number):
+        return self.cluster.plan(RING, model=self._models[number % 2], stand_in=BRISK)
+
+    def victims(self, which):
+        """What fails together. Its etcd member leads, which is the worst case."""
+        primary = self.store.primary()
+        leader = self.cluster.node(self.cluster.json("status")["loader"])
+        replica = next(machine for machine in MACHINES if machine != primary)
+        self.store.make_etcd_leader(primary)
+        members = self.store.members
+        return {
+            "primary": [members[f"postgres-{primary}"]],
+            "replica": [members[f"postgres-{replica}"]],
+            "etcd": [members[f"etcd-{primary}"]],
+            "leader": [leader],
+            "standby": [node for node in self.cluster.role("loader") if node is not leader][:1],
+            "machine": [members[f"postgres-{primary}"], members[f"etcd-{primary}"], leader],
+        }[which]
+
+    def copy_disks(self):
+        nodes = [*self.store.members.values(), *self.cluster.role("loader")]
+        self._old_disks = {node: self.cluster.copy_disk(node) for node in nodes}
+
+    @contextmanager
+    def failing(self, node, fault):
+        """A wiped member starts again at once, while it may still hold the lead."""
+        cluster, at = self.cluster, now()
+        if fault == "pause":
+            with cluster.paused(node):
+                yield
+        elif fault == "cut":
+            port = ETCD_PEERS if node.role == "etcd" else None
+            with cluster.network.cut(self.store.machine(node), port=port):
+                yield
+            cluster.history.append(Fault(at, now(), "cut", node.role, node.name))
+        elif fault == "kill":
+            cluster.kill(node, whole_host=True)
+            yield
+            self._restart(node)
+        else:
+            cluster.wipe(node, self._old_disks[node] if fault == "old-disk" else None)
+            self._restart(node)
+            yield
+
+    def _restart(self, node):
+        self.store.start(node)
+        self.cluster._healed(node)
+
+    def survives(self, name, *faults):
+        """During the faults, a load is saved and served, and a key is bound. An older key holds."""
+        cluster, run = self.cluster, self.run
+        number = next(self._numbers)
+        plan = self._plan(number)
+        before = self._bind(f"before-{number}", number)
+        began = now()
+        with ExitStack() as stack:
+            for fault in faults:
+                stack.enter_context(fault)
+            bound = in_background(self._bind, f"during-{number}", -number)
+            saved = cluster.load(plan, "--no-wait")
+            keyed_s = bound.result().chunks[0].at - began
+            self._record(name, f"saved after {saved.ended_at - began:.1f} s, key {keyed_s:.1f} s")
+            assert saved.generation == cluster.load(plan).generation
+            self._generations.append(saved.generation)
+            run.answers(10, generation=saved.generation)
+            # The other gateway has never seen this key, so only the store can know it.
+            again = run.ask(before.body, key=before.key, tenant="t", gateway=1)
+            assert again.status == 410 or again.generation == before.generation
+        self.store.wait_until_whole()
+        self._keys_waited.append((began, now()))
+        self.cluster.history.append(Fault(began, now(), "pause", "store", "store"))
+
+    def _bind(self, key, seed):
+        def answered():
+            exchange = self.run.ask(completion(answer=2, seed=seed), key=key, tenant="t")
+            return exchange.outcome == "complete" and exchange
+
+        return wait_for(answered, "a key to be bound")
+
+    def judge(self):
+        """Only a request with a key may be refused, and only while a member was failing."""
+        run = self.run
+        verdict = run.conclude()
+        assert not verdict.violations, str(verdict)
+        assert not run.crashes()
+        assert verdict.word(1) == verdict.word(5) == "held"
+        for each in run.traffic.exchanges:
+            if each.outcome != "complete":
+                assert each.key and not each.chunks, each
+                met = any(each.ended_at > at and each.at < end for at, end in self._keys_waited)
+                assert met and each.status in (410, 503), each
+        loads = self.cluster.json("history")["loads"]
+        assert [load["generation"] for load in loads] == self._generations
+        bill = self.cluster.json("usage", "--by", "generation")
+        assert bill["complete"]
+        for line, generation in zip(bill["generations"], self._generations, strict=True):
+            answers = {e.completion: e for e in run.traffic.exchanges if e.generation == generation}
+            prompt, _, answer = map(sum, zip(*(e.tokens for e in answers.values()), strict=True))
+            assert (line["prompt_tokens"], line["completion_tokens"]) == (prompt, answer)
+        wait_for(lambda: not self.cluster.json("status")["problems"], "a status with no problem")
+
+    def close(self):
+        self.run.close()
+        self.store.close()
+
+
+@pytest.fixture
+def trial(machines, record_property):
+    with closing(Trial(machines, record_property)) as trial:
+        yield trial
+
+
+@pytest.mark.parametrize("which", ["machine", "primary", "replica", "etcd", "leader", "standby"])
+def test_no_fault_of_a_member_costs_a_load_a_key_a_row_or_a_stream(trial, which):
+    trial.copy_disks()
+    for fault in FAULTS:
+        trial.survives(fault, *(trial.failing(node, fault) for node in trial.victims(which)))
+    trial.judge()
+
+
+def test_the_primary_is_replaced_when_only_its_patroni_or_only_its_server_fails(trial):
+    @contextmanager
+    def signalled(part, number):
+        [node] = trial.victims("primary")
+        family = node.family()
+        processes = [each for each in family[1:] if ("-m patroni" in title(each)) == part]
+        send_signal(processes, number)
+        if part:
+            wait_for(lambda: not any(map(alive, family)), "the server to end with its Patroni")
+        yield
+        if part:
+            trial.store.start(node)
+        else:
+            send_signal(processes, signal.SIGCONT)
+
+    for name, is_patroni in (("Patroni", True), ("server", False)):
+        for number in (signal.SIGKILL, signal.SIGSTOP):
+            trial.survives(f"{name} {number.name}", signalled(is_patroni, number))
+    trial.judge()
+
+
+def test_a_replica_whose_disk_is_older_than_the_log_that_is_kept_copies_the_primary(trial):
+    trial.copy_disks()
+    trial.store.forget_old_log()
+    [replica] = trial.victims("replica")
+    trial.survives("old-disk", trial.failing(replica, "old-disk"))
+    assert "cannot catch up" in (trial.cluster.root / f"{replica.name}.txt").read_text()
+    trial.judge()
