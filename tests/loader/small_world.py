@@ -228,15 +228,15 @@ def check_state(world):
 
 def check_room(before, after, swaps):
     """No start or move leaves a host with more generations than it can hold."""
-    running = {ring[:2] + ring.hosts for ring in before.rings if ring.state.has_stages}
-    for new in after.rings:
-        for host in (
-            new.hosts if new.state.has_stages and new[:2] + new.hosts not in running else ()
-        ):
-            there = [ring for ring in after.rings if ring.state.has_stages and host in ring.hosts]
-            count = len({ring.generation for ring in there})
-            is_rollback = any(ring.generation == after.intent.rollback for ring in there)
-            assert (len(there) == 1) if swaps else (count <= 2 + is_rollback), f"{host} is overfull"
+
+    def running(world):
+        return {(*r[:2], host) for r in world.rings if r.state.has_stages for host in r.hosts}
+
+    for *_, host in running(after) - running(before):
+        there = [ring for ring in after.rings if ring.state.has_stages and host in ring.hosts]
+        count = len({ring.generation for ring in there})
+        is_rollback = any(ring.generation == after.intent.rollback for ring in there)
+        assert (len(there) == 1) if swaps else (count <= 2 + is_rollback), f"{host} is overfull"
 
 
 def check_rest(world):

@@ -84,7 +84,8 @@ def _checked(
     plan, notes = placements.reconcile(review, live.lineage, request.plan)
     _check_settings(live, plan, request.pin)
     # A ring of the way back counts too, since a failure would start it under the same name.
-    shapes = {ring.name: ring for ring in (*live.target.plan.rings, *live.load.plan.rings)}
+    shapes = {ring.name: ring for ring in live.target.plan.rings}
+    shapes |= {name: ring.ring for name, ring in live.standing().items()}
     for ring in plan.rings:
         # Safeguard: an amendment keeps a ring's slices
         if not shapes.get(ring.name, ring).same_slices(ring):
