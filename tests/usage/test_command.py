@@ -94,13 +94,13 @@ def test_a_mistake_is_named(cluster, words, complaint):
 
 
 def test_a_lost_last_host_is_counted_from_the_rows_that_came_back(cluster):
-    cluster.up(cluster.plan(ring("east", "h1 h2 h3", 12)))
+    # The spare makes those that are left a majority, without which no report is complete.
+    cluster.up(cluster.plan(ring("east", "h1 h2 h3", 12)), "--spare-hosts", "h9")
     cluster.kill("loader")
     _, rows = ask(cluster, "nobody hears of this yet")
     cluster.wipe("h2")
     cluster.wipe("h3")
     cluster.restart("loader")
-    cluster.run("forget", "h2")  # Or half of the nodes would owe the new loader their marks.
     report = cluster.json("usage")
     assert [stage["rows"] for stage in report["stages"]] == [rows] * 3
     assert not report["complete"] and "host h3 did not report" in report["gaps"][-1]

@@ -357,6 +357,22 @@ def test_a_run_that_returns_opens_no_closed_period(books, then):
     assert books.rows() == 10 and books.gaps(since=period["until"]) == "host h2 did not report"
 
 
+def test_a_silent_host_s_two_spells_of_work_leave_the_closed_period_between_them_alone(books):
+    books.silent.add("h2")
+    books.checkpoint(10)
+    books.leave("h2")
+    books.checkpoint(100)
+    period = {"by": "stage", "since": NOW + 20, "until": NOW + 90}
+    assert books.export(**period) == ([], [])
+    run = books.journal[books.runs["h2"]]
+    rest = run.idle_since, books.now
+    books.journal[run.number] = replace(run, idle_since=NEVER, revised_at=books.now, rest=rest)
+    books.checkpoint(10)
+    assert books.gaps(until=NOW + 10) and books.gaps(since=books.now - 1)
+    books.accept_all()
+    assert books.export(**period) == ([], []) and not books.gaps()
+
+
 def test_a_run_that_was_written_off_is_awaited_again_once_it_gets_a_ring(books):
     books.silent.add("h2")
     books.checkpoint(10)

@@ -59,11 +59,11 @@ class Ledger:
                 gaps.note_loss(db, head, now)
                 update(db, recovered=journaled.recovered)
             accounts = read_accounts(db, journaled.runs)
+            closed = min(head.closed, now)
             changed = []
             for number, run in journaled.runs.items():
                 account = accounts.setdefault(number, Account(Run(number, "", "", NEVER)))
-                account.seal(min(head.closed, now))
-                if account.follow(run):
+                if self._follow(account, run, closed):
                     changed.append(account)
             known = {number for (number,) in db.execute("SELECT generation FROM usage_generations")}
             new = [(n, *facts) for n, facts in journaled.generations.items() if n not in known]
@@ -72,6 +72,17 @@ class Ledger:
                 tables.put_generations(db, head, new)
                 update(db)
         return [number for number, account in accounts.items() if account.is_settled]
+
+    def _follow(self, account: Account, run: Run, closed: float) -> bool:
+        earlier = account.gap(closed)
+        account.seal(closed)
+        if not account.follow(run):
+            return False
+        # Safeguard: a gap does not grow over the periods that closed after its end
+        if earlier and earlier.until < closed:
+            gaps.add_gap(self._db, run.name, earlier.cause, None, earlier.since, earlier.until)
+            account.sealed = closed
+        return True
 
     def positions(self, runs: Sequence[int]) -> Booked:
         with transaction(self._db):
