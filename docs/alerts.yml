@@ -3,11 +3,11 @@ groups:
   - name: ringserve
     rules:
       - alert: RingserveCannotAnswer
-        expr: absent(ringserve_gateway_healthy == 1)
+        expr: absent(ringserve_gateway_healthy) or max by (model_name) (ringserve_gateway_healthy) == 0
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: No gateway is up with a ring that can answer. `ringserve status` says why.
+          summary: No gateway is up with a ring that can answer {{ $labels.model_name }}. `ringserve status` says why.
 
       - alert: RingserveRefusingRequests
         expr: >-
@@ -67,6 +67,13 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: A disk is full. `ringserve status` says whose.
+
+      - alert: RingserveApiKeysStale
+        expr: ringserve_problems{kind=~"api_keys_rejected|api_keys_differ"}
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "A revoked API key may still work: {{ $labels.kind }}. `ringserve status` says where."
 
       - alert: RingserveNoStandby
         expr: ringserve_problems{kind="no_standby"}

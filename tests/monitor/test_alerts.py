@@ -112,10 +112,15 @@ def rings():
 
 
 @pytest.fixture
-def prometheus(cluster, rings):
+def options():
+    return ()
+
+
+@pytest.fixture
+def prometheus(cluster, rings, options):
     if not PROMETHEUS:
         pytest.skip("Prometheus is not on the PATH")
-    cluster.up(cluster.plan(*rings, stand_in=DELAY))
+    cluster.up(cluster.plan(*rings, stand_in=DELAY), *options)
     said = cluster.root / "up.log"
     loader = wait_for(lambda: re.search(r"page: http://([^/]+)", said.read_text()), "the link")
     server = Prometheus(cluster, loader[1])
@@ -175,9 +180,8 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     prometheus.fires("LoadStuck", "Generation 4")
     cluster.kill("loader")
     prometheus.fires("NoLoader")
-    assert prometheus.fired | {*SYMPTOMS.values(), *OF_STANDBYS, *OF_MARKS, "DiskFull"} == set(
-        re.findall(r"alert: Ringserve(\w+)", RULES)
-    )
+    elsewhere = {*SYMPTOMS.values(), *OF_STANDBYS, *OF_MARKS, "DiskFull", "ApiKeysStale"}
+    assert prometheus.fired | elsewhere == set(re.findall(r"alert: Ringserve(\w+)", RULES))
 
 
 @pytest.mark.parametrize("rings", [[ring("east", "h1 h2 h3", 12, standby="h7")]])
@@ -201,6 +205,17 @@ def test_a_loader_that_waits_for_marks_or_is_halted_raises_an_alert(cluster, pro
     cluster.restart("loader")
     prometheus.fires("Halted", "ringserve recover")
     assert prometheus.fired == OF_MARKS
+
+
+class TestWithApiKeys:
+    @pytest.fixture
+    def options(self, cluster):
+        return "--api-keys", cluster.write_api_keys({"ann": "any", "bob": "revoked"})
+
+    @pytest.mark.parametrize("rings", [[ring("east", "h1", 12)]])
+    def test_a_rejected_file_raises_an_alert(self, prometheus, options):
+        options[1].write_text('ann = { key = "any", wieght = 2 }')
+        prometheus.fires("ApiKeysStale", "api_keys_rejected")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting a small disk needs root")

@@ -28,6 +28,7 @@ from ringserve.gateway.tally import Tally
 from ringserve.gateway.trials import Trials
 from ringserve.gateway.warming import Warming
 from ringserve.protocol import signing
+from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import (
     SILENT_S,
     STATUS_S,
@@ -85,6 +86,8 @@ class Gateway:
         self.answers = Answers(self.rings, self.router, self.tally, random, self.out)
         self.stopping = False
         self.left = False
+        self.api_keys: KeysFile | None = None
+        """For the loader. The shell keeps it up to date."""
         self._address = ""
         self._dialled: dict[str, str] = {}
         self._unreachable: dict[str, Unreachable] = {}
@@ -403,6 +406,7 @@ class Gateway:
             tuple(self._unreachable.values()),
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
             held=sum(request.ring is None for request in self.answers.waiting.values()),
+            api_keys=self.api_keys,
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status

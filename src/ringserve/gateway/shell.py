@@ -219,6 +219,8 @@ class Shell:
             before = clock.now()
             await asyncio.sleep(TICK_S)
             now = clock.now()
+            if keys := self._settings.access.keys:
+                self._core.api_keys = keys.status
             self._core.tick(now)
             self._act()
             if (late_s := now - before - TICK_S) > PAUSE_S:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from ringserve.loader.live import LiveRing
 from ringserve.loader.records import NodeRole
+from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import (
     AgentStatus,
     Assignment,
@@ -77,6 +78,7 @@ class Node:
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
     held: int = 0
+    api_keys: KeysFile | None = None
     traffic: tuple[Traffic, ...] = ()
     trials: dict[RingId, Trial] = field(default_factory=dict)
     unreachable: tuple[Unreachable, ...] = ()
@@ -127,6 +129,7 @@ class Node:
             self.unready = status.unready
             self.requests = status.requests
             self.held = status.held
+            self.api_keys = status.api_keys
             self.traffic = status.traffic
             self.trials = {trial.ring: trial for trial in status.trials}
         self.unreachable = status.unreachable

@@ -6,7 +6,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from ringserve import __version__
-from ringserve.loader import models, moves, symptoms, troubles
+from ringserve.loader import api_keys, models, moves, symptoms, troubles
 from ringserve.loader.fleet import UNSIGNED, Fleet
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.outlook import Outlook
@@ -47,6 +47,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         *troubles.problems(review),
         *_ring_problems(state, fleet),
         *symptoms.problems(review),
+        *api_keys.problems(review.fleet),
     ]
     if ledger:
         problems.append(Problem("ledger_down", f"the ledger cannot book usage: {ledger}"))

@@ -13,6 +13,7 @@ from msgspec import Meta, Struct
 from ringserve.backends.interface import Pin
 from ringserve.footprint import Footprint
 from ringserve.plan.schema import Plan, Ring
+from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.fence import Notice, RingId, Tombstones
 from ringserve.protocol.health import Neighbour
 from ringserve.protocol.marks import Mark
@@ -237,6 +238,7 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     """The rings that answer this gateway. The loader may have lost touch with their heads."""
     held: int = 0
     """Requests that wait here for a ring."""
+    api_keys: KeysFile | None = None
 
 
 class Leave(Struct, frozen=True, tag=True):
