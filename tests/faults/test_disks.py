@@ -1,6 +1,7 @@
 """Promises 3 and 5 when a node comes back with an old disk, or with none."""
 
 import json
+import shutil
 import time
 
 import pytest
@@ -10,6 +11,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle, usage
+from ringserve.usage.gaps import LOST
 from tests.faults.scenario import (
     BRISK,
     COUNTABLE,
@@ -18,11 +20,25 @@ from tests.faults.scenario import (
     WEST,
     completion,
 )
+from tests.postgres import Postgres
+
+SYNCHRONOUS = "SELECT 1 FROM pg_stat_replication WHERE sync_state = 'sync'"
 
 
 def reload(cluster, seed, *rings, **tables):
     plan = cluster.plan(*rings or [EAST], model=cluster.model(seed), stand_in=BRISK, **tables)
     return cluster.load(plan).generation
+
+
+def accept_the_loss(cluster):
+    """A recovery leaves one gap in the usage, which only an operator can end."""
+
+    def accepted():
+        gaps = [gap for gap in cluster.json("usage")["gap_details"] if gap["cause"] == LOST]
+        return gaps and not cluster.run("usage", "--accept", gaps[0]["id"], check=False).returncode
+
+    assert not usage(cluster).complete
+    wait_for(accepted, "the gap to be accepted")
 
 
 def generations_since(run, at):
@@ -229,6 +245,8 @@ def test_a_ledger_that_forgot_catches_up_from_the_hosts(cluster, start, ledger):
     run.judge()
     cluster.wipe("loader", old_disk)
     cluster.restart("loader")
+    cluster.recover()
+    accept_the_loss(cluster)
     run.judge()
     assert run.assert_exact_usage().complete
 
@@ -248,10 +266,12 @@ def test_a_ledger_that_missed_a_whole_generation_does_not_call_its_zero_complete
         cluster.pause(node)
     cluster.wipe("loader", old_disk)
     cluster.restart("loader")
-    wait_for(lambda: not cluster.run("status", check=False).returncode, "the loader")
-    assert usage(cluster, answer.completion).complete == (hosts == "up")
+    cluster.recover()
+    assert not usage(cluster, answer.completion).complete
     for node in paused:
         cluster.resume(node)
+    settle(cluster)
+    accept_the_loss(cluster)
     run.judge()
     assert run.assert_exact_usage(2).complete
 
@@ -263,7 +283,9 @@ def test_a_resend_adds_no_rows_after_the_ledger_forgot_the_first_attempt(cluster
     assert run.assert_exact_usage().complete
     cluster.wipe("loader", old_disk)
     cluster.restart("loader")
+    cluster.recover()
     settle(cluster)
+    accept_the_loss(cluster)
     # Its prompt is cached now, so it runs only the last few rows again.
     assert run.ask(first.body, key=first.completion).tokens[1] > 100
     assert run.assert_exact_usage().complete
@@ -278,9 +300,10 @@ def test_usage_is_not_complete_after_the_ledger_and_all_its_witnesses_forgot(clu
     cluster.make_journal()
     for node in "loader", "h1", "gw1":
         cluster.restart(node)
+    assert cluster.recover()["generations"] == []
     settle(cluster)
-    assert not usage(cluster).complete
     newest = reload(cluster, 2, ring("east", "h1", 12))
+    accept_the_loss(cluster)
     assert cluster.json("usage", "--generation", newest)["complete"]
 
 
@@ -331,3 +354,45 @@ def test_a_part_that_is_deleted_while_every_node_is_off_halts_the_loader(cluster
     assert cluster.recover()["generations"] == [1]
     settle(cluster)
     assert run.ask(completion(seed=1), key="other").generation == 1
+
+
+@pytest.mark.parametrize("how", ["files replaced", "lagging replica promoted"])
+def test_a_store_that_goes_back_under_a_running_loader_halts_it_and_no_stream_notices(
+    cluster, start, request, how
+):
+    options = []
+    if how == "lagging replica promoted":
+        request.addfinalizer((primary := Postgres()).close)
+        database = primary.database().rpartition("/")[2]
+        primary.execute("ALTER SYSTEM SET synchronous_standby_names = '*'")
+        request.addfinalizer((replica := Postgres(replica_of=primary)).close)
+        primary.execute("SELECT pg_reload_conf()")
+        wait_for(lambda: primary.execute(SYNCHRONOUS), "the replica to confirm commits")
+        options = ["--store", primary.url(database, replica)]
+    run = start(cluster.plan(EAST, stand_in=BRISK), *options)
+    run.load_up(10, KEYLESS)
+    if options:  # As tools do that prefer a lone primary to none.
+        replica.stop()
+        primary.execute("ALTER SYSTEM SET synchronous_standby_names = ''")
+        primary.execute("SELECT pg_reload_conf()")
+    else:
+        old_disk = cluster.copy_disk("loader")
+    reload(cluster, 2)
+    wait_for(lambda: not run.stages(1), "the old stages to go")
+    stages = cluster.stages()
+    if options:
+        primary.crash()
+        replica.start()
+        replica.execute("ALTER SYSTEM SET synchronous_standby_names = ''")
+        replica.execute("SELECT pg_reload_conf(), pg_promote()")
+    else:
+        with cluster.paused("loader"):
+            for path in cluster.node("loader").state_dir.glob("*.sqlite*"):
+                path.unlink()
+            for path in old_disk.glob("*.sqlite*"):
+                shutil.copy(path, cluster.node("loader").state_dir)
+    wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
+    run.answers(generation=2)
+    assert cluster.recover()["generations"] == [2]
+    run.judge()
+    assert cluster.stages() == stages

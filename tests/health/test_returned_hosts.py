@@ -64,11 +64,6 @@ def test_the_plan_s_own_standby_is_one_again_once_an_operator_has_moved_its_stag
     assert in_force(world) == (3, "h1 h7 h3 h4")
 
 
-FORGOTTEN = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the journal knew that no plan had named it"
-)
-
-
 def listed(world):
     return world.ask(op.GetLoad("today")).load.plan.rings[0].standby
 
@@ -105,9 +100,7 @@ BETWEEN = {
 }
 
 
-@pytest.mark.parametrize(
-    "between", [pytest.param(b, marks=[FORGOTTEN] * (b == "lost journal")) for b in BETWEEN]
-)
+@pytest.mark.parametrize("between", BETWEEN)
 def test_nor_does_it_stay_one_for_what_came_between(between):
     world = spare_in_use()
     BETWEEN[between](world)
