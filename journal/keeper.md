@@ -95,3 +95,7 @@ now belongs to the load and revision that the read was begun for, and any other 
 
 The loader had the same fault for an amendment, which keeps its generation: it failed the swap on a status sent before the host
 had heard of it. It now waits for a status that follows the amendment.
+
+**A handover that was too quick.** Under load, 3 of 14 runs of the test of restarted agents found no memory to adopt. The taker opened the
+keeper's pidfd before it read the parcels, and a keeper that had already sent them all and exited made that fail. The time limit and the
+signature were suspected first, and a trace showed a connection with no read. The pidfd is now opened only to kill a keeper that is silent.

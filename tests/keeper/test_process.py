@@ -10,10 +10,12 @@ import psutil
 import pytest
 
 from ringserve.keeper import handover
+from ringserve.proof.local import HANG_S
 from ringserve.stage.linux import Descriptor, is_readable
 
 AGENT = """
 import sys
+from ringserve.proof.local import HANG_S
 from ringserve.keeper import handover, process
 from ringserve.keeper.messages import Hold, send
 from ringserve.stage.linux import Descriptor
@@ -62,6 +64,20 @@ def test_the_next_agent_gets_everything_and_the_address(host):
     handover.bind(host.address).close()
     del parcel
     assert host.lets_go()
+
+
+def test_a_keeper_that_has_handed_over_and_gone_before_the_taker_runs_again_loses_nothing(
+    host, monkeypatch
+):
+    def late(channel):
+        host.keeper.wait(HANG_S)
+        return peer(channel)
+
+    peer = handover._peer
+    monkeypatch.setattr(handover, "_peer", late)
+    host.kill_agent()
+    [parcel] = handover.take_over(host.address, "signed")
+    assert parcel.label.note == b"note"
 
 
 def test_a_keeper_whose_agent_lives_gives_nothing(host):

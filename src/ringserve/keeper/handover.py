@@ -3,7 +3,7 @@
 - A keeper listens at an address that follows from the user, the cluster and the host's name. Both
   sides talk only to their own user.
 - A keeper whose agent has gone gives all its parcels to the first who connects, and exits. So
-  stages are always forked from the code of the agent that starts them, also after an upgrade.
+  stages are always forked from the code of the agent that starts them.
 - The taker keeps the parcels only if they are from its own state folder and wire version.
   Otherwise it closes them, which kills the orphans. So does killing a keeper that does not answer.
 - If the address is not to be had, as when a second agent runs under this name, the new keeper does
@@ -66,10 +66,11 @@ def take_over(where: str, own_signature: str) -> list[Parcel]:
         pid, user = _peer(channel)
         if user != os.geteuid():
             return []
-        keeper = Descriptor(open_pidfd(pid))
         try:
             packets = list(iter(lambda: receive(channel), (b"", ())))
         except TimeoutError:
+            # Not sooner: a keeper that answers may have exited before this process runs again.
+            keeper = Descriptor(open_pidfd(pid))
             kill_pidfd(keeper.number)
             is_readable(keeper.number, ANSWER_S)
             return []
