@@ -29,6 +29,8 @@ class Hub(ThreadingHTTPServer):
     """Serves `folder` as the head of every repository. `fails` gives a request's error, if any."""
 
     folder = Path()
+    earlier = ()
+    """Folders that a request may still name by their commits."""
 
     def fails(self, path):
         return None
@@ -37,6 +39,7 @@ class Hub(ThreadingHTTPServer):
 class Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         folder, path = self.server.folder, unquote(urlsplit(self.path).path)
+        folder = next((f for f in self.server.earlier if sha(f.name.encode()) in path), folder)
         paths = [each for each in folder.rglob("*") if each.is_file()]
         files = {str(each.relative_to(folder)): each.read_bytes() for each in paths}
         commit, headers = sha(folder.name.encode()), {}
@@ -108,7 +111,7 @@ def test_a_hub_that_fails_gives_no_older_revision(hub, tmp_path, status, first_f
         return status if sum("team/tuned" in each for each in asked) > first_failure else None
 
     hub.fails = fails
-    with pytest.raises(ModelError, match="did not give it" if first_failure else str(status)):
+    with pytest.raises(ModelError, match=str(status)):
         fetched(tmp_path)
     del hub.fails
     assert pin(fetched(tmp_path)) == pin(hub.folder)
@@ -120,6 +123,34 @@ def test_offline_mode_takes_the_revision_that_was_fetched_last(hub, tmp_path, mo
         last = fetched(tmp_path)
     monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
     assert fetched(tmp_path) == last
+
+
+def test_a_download_that_fails_leaves_the_last_whole_revision_for_offline_mode(
+    hub, tmp_path, monkeypatch
+):
+    hub.folder = tiny_model(tmp_path / "old")
+    last = fetched(tmp_path)
+    hub.folder = tiny_model(tmp_path / "new", seed=1)
+    hub.fails = lambda path: 403 if path.endswith(WEIGHTS) else None
+    with pytest.raises(ModelError, match="HF_HUB_OFFLINE=1"):
+        fetched(tmp_path)
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
+    assert fetched(tmp_path) == last
+
+
+@pytest.mark.parametrize("requests_before", [1, 2, 5])
+def test_a_push_during_a_download_gives_the_commit_that_was_named(hub, tmp_path, requests_before):
+    old, new = (tiny_model(tmp_path / f"v{seed}", seed=seed) for seed in range(2))
+    hub.folder, asked = old, []
+
+    def push(path):
+        asked.extend([path] * ("team/tuned" in path))
+        if len(asked) == requests_before:
+            hub.folder, hub.earlier = new, [old]
+
+    hub.fails = push
+    assert pin(fetched(tmp_path)) == pin(old)
+    assert pin(fetched(tmp_path)) == pin(new)
 
 
 def with_shards_named(pattern):

@@ -61,11 +61,11 @@ def _snapshot(name: str, revision: str | None) -> Path:
     found = model_info(name, revision=revision)
     listed = {each.rfilename for each in found.siblings or ()}
 
-    def fetch(at: str | None, files: Collection[str]) -> Path:
+    def fetch(files: Collection[str]) -> Path:
         patterns = list(map(glob.escape, files))
-        folder = Path(snapshot_download(name, revision=at, allow_patterns=patterns))
         # Safeguard: only the commit that the hub names
-        if folder.name != found.sha or not all((folder / each).exists() for each in files):
+        folder = Path(snapshot_download(name, revision=found.sha, allow_patterns=patterns))
+        if not all((folder / each).exists() for each in files):
             raise ModelError(
                 f"the hub named the commit {found.sha}, but did not give it; try again"
             )
@@ -74,6 +74,15 @@ def _snapshot(name: str, revision: str | None) -> Path:
     if not listed & {WEIGHTS, INDEX}:
         raise ModelError(lack_of_weights(listed))
     small = [f for f in listed if _matches(f, _SMALL_FILES) and not _matches(f, _NESTED)]
-    # Fetching by the revision's name also records its commit, for use offline.
-    folder = fetch(revision, small)
-    return fetch(found.sha, listed & {WEIGHTS, *read_index(folder).values()})
+    folder = fetch(listed & {WEIGHTS, *read_index(fetch(small)).values()})
+    _record(folder, revision or constants.DEFAULT_REVISION)
+    return folder
+
+
+def _record(snapshot: Path, revision: str) -> None:
+    """Tell offline mode what the revision means. The hub's client would, before the download."""
+    reference = snapshot.parents[1] / "refs" / revision
+    recorded = reference.read_text() if reference.exists() else revision
+    if recorded != snapshot.name:  # A cache that has it all may be read-only.
+        reference.parent.mkdir(parents=True, exist_ok=True)
+        reference.write_text(snapshot.name)
