@@ -51,6 +51,9 @@ NULLABLE = {"nullable": True}
         (WHOLE | {"nullable": False}, [1], [None]),
         ({"allOf": [WHOLE | NULLABLE, WHOLE]}, [1], [None]),
         ({"oneOf": [WHOLE, TEXT]} | NULLABLE, [None, 1, "a"], [True]),
+        ({"oneOf": [WHOLE | NULLABLE, TEXT]}, [None, 1, "a"], [True]),
+        ({"oneOf": [WHOLE | NULLABLE, TEXT | NULLABLE]}, [1, "a"], [None]),
+        ({"oneOf": [WHOLE | NULLABLE, TEXT | NULLABLE]} | NULLABLE, [None, 1, "a"], [True]),
         (closed(a={"$ref": "#"}) | NULLABLE, [None, {"a": {"a": None}}], [{"a": 1}]),
         (closed(["nullable"], nullable={"const": NULLABLE}), [{"nullable": NULLABLE}], [None]),
         (closed(a={"not": {}}, b={"not": True}), [{}], [{"a": 1}, {"b": 1}]),
@@ -70,9 +73,9 @@ def test_words_from_beyond_the_standard(schema, right, wrong):
     )
 
 
-def test_branches_that_may_both_be_null_overlap():
+def test_branches_that_share_more_than_null_overlap():
     with pytest.raises(PromptError, match="oneOf"):
-        compiled({"oneOf": [WHOLE | NULLABLE, TEXT | NULLABLE]})
+        compiled({"oneOf": [WHOLE | NULLABLE, {"type": "number"} | NULLABLE]})
 
 
 @pytest.mark.parametrize("strict", [False, True])

@@ -69,6 +69,8 @@ _UNENFORCED = frozenset(
     """.split()  # noqa: SIM905
 )
 _NEVER: Node = {"type": []}
+_NULL: Node = {"type": ["null"]}
+_NOT_NULL: Node = {"type": [kind for kind in get_args(_Type) if kind != "null"]}
 _TYPE_OF = {type(None): "null", bool: "boolean", str: "string", list: "array", dict: "object"}
 
 
@@ -168,16 +170,22 @@ class Reader:
             schemas += own or [node.get("additionalProperties", True)]
         return self.shape(schemas)
 
-    def check_exclusive(self, branches: list[Shape]) -> None:
-        """A `oneOf` is an `anyOf` if no value can match two of its branches."""
+    def exclusive(self, branches: list[Shape]) -> list[Shape]:
+        """A `oneOf` is an `anyOf` if no value can match two of its branches.
+
+        OpenAPI's schemas often make each branch nullable. Null is then not valid, and is left out.
+        """
+        if sum(not self._disjoint(branch, Shape([_NULL]), 0) for branch in branches) > 1:
+            branches = [self.shape([_NOT_NULL], branch) for branch in branches]
         listed = [branch.values() for branch in branches]
         values = [_identity(value) for each in listed for value in each or ()]
         if None not in listed and len(values) == len(set(values)):
-            return
+            return branches
         with self.if_possible():
             for index, branch in enumerate(branches):
                 if not all(self._disjoint(branch, other, 4) for other in branches[:index]):
                     raise SchemaError("the branches of a `oneOf` may overlap; use `anyOf`")
+        return branches
 
     def _disjoint(self, one: Shape, other: Shape, depth: int) -> bool:
         self._rules.spend()

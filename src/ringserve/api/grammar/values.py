@@ -88,9 +88,7 @@ class _Values:
 
     def _branches(self, shape: Shape) -> list[Shape]:
         branches = self._reader.branches(shape)
-        if shape.choices[0][0] == "oneOf":
-            self._reader.check_exclusive(branches)
-        return branches
+        return self._reader.exclusive(branches) if shape.choices[0][0] == "oneOf" else branches
 
     def _constant(self, shape: Shape, span: Span, value: Any) -> str | None:
         """One of a shape's listed values. Its strings are all in `_text`."""
