@@ -32,7 +32,7 @@ class Heading(Struct, frozen=True):
 
 
 class Body(Struct, frozen=True):
-    """A whole answer, in three parts, so that a body that is cut can be billed for its share."""
+    """A whole answer, in three parts, so that a body that is cut can be billed for what it held."""
 
     before: bytes
     said: bytes

@@ -577,7 +577,8 @@ class Answers:
         if draft.finish:
             self._tally.completed(now, request, draft)
             self._close(request, "completed")
-        self._out.append(Text(client, "".join(draft.unsent), made, draft.finish, notes))
+        by_token = () if request.arrival.ask.stream else tuple(draft.unsent)
+        self._out.append(Text(client, "".join(draft.unsent), made, draft.finish, notes, by_token))
         draft.unsent.clear()
 
     def _close(self, request: Request, result: Result) -> None:

@@ -38,6 +38,8 @@ class Text(Struct, frozen=True, gc=False):
     finish: int
     notes: bytes = b""
     """What `api` adds to the text, such as log probabilities."""
+    by_token: tuple[str, ...] = ()
+    """Of an answer that is not streamed: what each token added to the text."""
 
 
 class Fail(Struct, frozen=True):

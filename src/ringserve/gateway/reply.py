@@ -14,6 +14,7 @@ from ringserve.api.reading import Reader
 from ringserve.api.response import ENCODERS, Encoder, Heading
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.conversation import TAIL_SIZE, answer_key
+from ringserve.gateway.cut_bodies import tokens_held
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.requests import Arrival
 from ringserve.web.connection import Connection
@@ -159,12 +160,10 @@ class Reply:
         parts = self._encoder.whole(events, text.tokens, text.notes)
         body = bytes(parts)
         self.connection.begin_response(JSON + _names(self.heading.id), len(body))
-        # A cut body is billed for its share of what the model said.
-        start, text_bytes = len(parts.before), len(parts.said)
-        for end in range(BODY_PIECE_BYTES, len(body) + BODY_PIECE_BYTES, BODY_PIECE_BYTES):
-            tokens = min(text.tokens, text.tokens * max(0, end - start) // text_bytes)
-            tokens, finish = (text.tokens, text.finish) if end >= len(body) else (tokens, 0)
-            self._waiting.add(_Piece(body[end - BODY_PIECE_BYTES : end], tokens, finish))
+        ends = range(BODY_PIECE_BYTES, len(body), BODY_PIECE_BYTES)
+        for end, tokens in zip(ends, tokens_held(parts, events, text.by_token, ends), strict=False):
+            self._waiting.add(_Piece(body[end - BODY_PIECE_BYTES : end], tokens))
+        self._waiting.add(_Piece(body[len(ends) * BODY_PIECE_BYTES :], text.tokens, text.finish))
 
     def _write_chunk(self, text: str, tokens: int, finish: int, notes: bytes) -> None:
         events = self._read(text, finish)

@@ -1,0 +1,62 @@
+"""Counts the tokens that the start of a whole body holds, which a cut body is billed for.
+
+Tokens differ in length, and a body leaves out tags and may leave out thinking. So no share of the
+bytes gives the count. Each event's text is found both in the body and in what the model wrote, and
+a token is held once all the text up to its end is. Every length here is that of text as JSON.
+"""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import accumulate
+from typing import NamedTuple
+
+from msgspec.json import encode
+
+from ringserve.api.events import Arguments, Content, Event, Reasoning
+from ringserve.api.response import Body
+
+_Text = Reasoning | Content | Arguments
+
+
+class _Run(NamedTuple):
+    """One event's text."""
+
+    in_body: int
+    in_answer: int
+    size: int
+
+
+def tokens_held(
+    body: Body, events: list[Event], by_token: Sequence[str], lengths: Iterable[int]
+) -> Iterator[int]:
+    """Yield the count for each of these rising lengths of the body's start."""
+    token_ends = [0, *accumulate(len(each) - 2 for each in map(encode, by_token))]
+    runs = _runs(body, events, _escaped("".join(by_token)))
+    run, reached = next(runs, None), 0
+    for length in lengths:
+        while run and length > run.in_body:
+            reached = run.in_answer + min(run.size, length - run.in_body)
+            if length < run.in_body + run.size:
+                break
+            run = next(runs, None)
+        # A token that added nothing, as half a character does, goes with the next one.
+        yield bisect_left(token_ends, token_ends[bisect_right(token_ends, reached) - 1])
+
+
+def _runs(body: Body, events: list[Event], answer: bytes) -> Iterator[_Run]:
+    """Where a text occurs twice, the place is taken that bills less."""
+    texts = [(type(e), _escaped(e.text)) for e in events if isinstance(e, _Text)]
+    places: list[int] = []
+    earliest: dict[type, int] = {}
+    for kind, text in reversed(texts):  # A body keeps the order within each kind of event.
+        earliest[kind] = body.said.rindex(text, 0, earliest.get(kind))
+        places.append(len(body.before) + earliest[kind])
+    at = 0
+    for _, text in texts:
+        at = max(at, answer.find(text, at))
+        yield _Run(places.pop(), at, len(text))
+        at += len(text)
+
+
+def _escaped(text: str) -> bytes:
+    return encode(text)[1:-1]
