@@ -23,10 +23,14 @@ Where the tags were special tokens they had no text, so "perhaps 7" and "12" cam
 The cost: a model that speaks first and thinks later has that thinking returned as content, and a call in it is a real call.
 A model that quotes `</think>` in its thinking ends the block there. We know of no template that trains the first habit.
 
+The tags are the pair that the template spells, or else one that has a token. We first asked only the vocabulary. But a model
+that was taught `<think>` late may have an unused `[THINK]` token, and a call in its thinking was then made.
+No list of pairs is whole, so any special token that is named for thinking keeps its text, and `skip_special_tokens: false` shows the rest.
+
 ## What the events promise
 
 `api/reading.py` turns text into `Reasoning`, `Content`, `Call`, `Arguments` and `End`. One encoder for each endpoint writes
-them, for a stream and for a whole answer. A whole body comes in three parts, so the bill needs no search.
+them, for a stream and for a whole answer.
 
 A resumed stream needs more than "the pieces add up". What has been released after N tokens must not depend on how they were
 batched, because a slow client's tokens are joined. A property test checks that after every token. A gateway can therefore
@@ -37,6 +41,14 @@ token's boundary, which is the memory that joining saves.
 
 Reading and encoding a plain chat token takes about 0.8 µs, against 0.13 µs for the old short cut (best of three alternating runs on a
 busy machine; the worst were 1.4 and 0.2). We kept the single path.
+
+## The bill for a cut body
+
+| Option | Result |
+|---|---|
+| The body's share of the bytes | What we had. Tokens differ in length, so after 1,500 short tokens and 1,500 long ones, or the reverse, the count is wrong by hundreds. |
+| Read the answer a token at a time | Exact, but 0.8 µs a token would all fall due at the answer's end, while other streams wait. |
+| **Find each event's text in the body and in the answer** (`gateway/cut_bodies.py`) | Chosen. It needs only the tokens' lengths, which a draft holds anyway. A text that occurs twice can only lower the count. |
 
 ## Which field
 

@@ -8,7 +8,7 @@ pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
 from ringserve.api.errors import ApiError
-from tests.api.turns import HI, prompt, scripted, tools
+from tests.api.turns import HI, THINKS, choice, prompt, scripted, tools
 from tests.backends.models import CALLING_TEMPLATES
 
 STRICT = (
@@ -107,6 +107,24 @@ def test_a_template_drops_past_thinking_but_no_text_before_a_later_tag(tmp_path,
     said = "End with </think>, and begin with <think>."
     text = prompt(model, [*HI, say("assistant", thinking + said), *HI])
     assert f"assistant<:>{said}<|end|>" in text
+
+
+def test_inline_thinking_that_the_prompt_opened_is_thinking_when_it_is_sent_back(tmp_path):
+    template = THINKS.replace("m.content", "m.content.split('</think>')[-1]")
+    model = scripted(tmp_path, ["<think>", "Hm.", "</think>", "12"], template=template)
+    inline = {"separate_reasoning": False}
+    chat = [*HI, choice(model, **inline)["message"], *HI]
+    assert chat[1]["content"] == "Hm.</think>12"
+    assert "assistant<:>12<|end|>" in prompt(model, chat, **inline)
+    assert "assistant<:>Hm.</think>12<|end|>" in prompt(model, chat), "this one mentions the tag"
+
+
+def test_an_answer_is_not_cut_at_the_thinking_of_the_one_that_it_is_joined_with(tmp_path):
+    template = STRICT.replace("{{ m.content }}", "{{ m.content.split('</think>')[-1] }}")
+    model = scripted(tmp_path, ["<:>"], template=template)
+    answers = [say("assistant", f"<think>Hm.</think>{text}") for text in ("HALF", "REST")]
+    text = prompt(model, [*HI, *answers, *HI])
+    assert 0 < text.find("HALF") < text.find("REST")
 
 
 def test_a_chat_that_a_template_takes_as_it_is_stays_so(tmp_path):

@@ -124,7 +124,7 @@ def test_thinking_that_the_prompt_opened_comes_back_apart(tmp_path):
 @pytest.mark.parametrize("strict", [False, True])
 @pytest.mark.parametrize("special", [False, True])
 @pytest.mark.parametrize("opened", [False, True])
-@pytest.mark.parametrize("tags", [THINK_TAGS[1], THINK_TAGS[-1]])
+@pytest.mark.parametrize("tags", [THINK_TAGS[0], THINK_TAGS[-1]])
 def test_a_draft_in_the_thinking_is_not_the_call(tmp_path, tags, opened, special, strict):
     call = f'{OPENING}{{"city": "Oslo"}}}}</tool_call>'
     script = ["<asked>", tags[0], DRAFT, tags[1], call]
@@ -158,3 +158,30 @@ def test_a_tag_after_the_answer_has_begun_swallows_no_call(tmp_path, lead, known
     found = choice(model, tools=tools(strict=strict))
     assert (found["message"]["content"], found["finish_reason"]) == (lead, "tool_calls")
     assert ("°C" in found["message"]["tool_calls"][0]["function"]["arguments"]) == strict
+
+
+@pytest.mark.parametrize(
+    "tags", [("<|think|>", "<|/think|>"), ("<|REASONING_START|>", "<|REASONING_END|>")]
+)
+def test_special_thinking_tags_of_no_known_pair_keep_their_text(tmp_path, tags):
+    script = ["<:>", tags[0], "perhaps 7", tags[1], "12"]
+    said = choice(scripted(tmp_path, script, special=tags))["message"]
+    assert said["content"] == "".join(script[1:])
+
+
+@pytest.mark.parametrize("body", [{}, {"tools": tools(), "tool_choice": "none"}, {"stop": "<x>"}])
+def test_any_special_token_but_the_end_has_its_text_if_that_is_asked_for(tmp_path, body):
+    said = ["<|inner|>", "perhaps 7", "<|outer|>", "12"]
+    model = scripted(tmp_path, ["<:>", *said], ["<asked>", *said], special=said[::2])
+    for skip, content in ((True, "perhaps 712"), (False, "".join(said))):
+        assert choice(model, skip_special_tokens=skip, **body)["message"]["content"] == content
+
+
+@pytest.mark.parametrize("unused", ["[THINK]", "<reasoning>"])
+def test_the_tags_that_the_template_spells_win_over_an_unused_token(tmp_path, unused):
+    """As in a model that was taught to think after its vocabulary was made."""
+    template = THINKS + "{% if add_generation_prompt %}\n\n{% endif %}"
+    scripts = ["\n", DRAFT + "</think>No."], [unused]
+    model = scripted(tmp_path, *scripts, template=template, special=[unused])
+    said = choice(model, tools=tools())["message"]
+    assert (said.get("reasoning"), said["content"], said.get("tool_calls")) == (DRAFT, "No.", None)

@@ -74,6 +74,23 @@ def test_a_front_end_s_samplers_that_are_switched_off_ask_for_nothing():
     assert read(messages=HELLO, **idle).input_hash("t") == read(messages=HELLO).input_hash("t")
 
 
+@pytest.mark.parametrize(
+    ("name", "off", "on"),
+    [
+        ("n_cmpl", 1, 3),
+        ("n_indent", 0, 4),
+        ("t_max_predict_ms", -1, 500),
+        ("adaptive_target", -1, 0.5),
+        ("thinking_budget_tokens", -1, 100),
+        ("return_tokens", False, True),
+    ],
+)
+def test_an_option_of_llama_cpp_that_changes_the_answer_is_not_ignored(name, off, on):
+    assert read(messages=HELLO, **{name: off}) == read(messages=HELLO)
+    with pytest.raises(ApiError, match=name):
+        read(messages=HELLO, **{name: on})
+
+
 def test_a_seed_of_minus_one_is_drawn_anew_for_each_request_and_kept_for_a_resend(monkeypatch):
     monkeypatch.setattr(StandInTokenizer, "random_seed", True)
 

@@ -58,7 +58,7 @@ _ONLY_FALSE = """
     return_meta_info return_output_ids_in_sglext return_prompt_token_ids return_routed_experts
     return_sampling_mask return_spec_tokens_details use_audio_in_video
 
-    ban_eos_token dynamic_temperature post_sampling_probs token_healing
+    ban_eos_token dynamic_temperature post_sampling_probs return_tokens token_healing
 """
 _ONLY_EMPTY = """
     media_io_kwargs mm_processor_kwargs structured_outputs vllm_xargs custom_params
@@ -66,22 +66,25 @@ _ONLY_EMPTY = """
     allowed_token_ids guided_choice guided_grammar guided_regex logprob_token_ids stop_regex
 
     banned_strings banned_tokens custom_token_bans grammar grammar_string lora negative_prompt
-    stop_sequence stop_sequences stopping_strings system
+    response_fields stop_sequence stop_sequences stopping_strings system
 """
 _ONLY_ZERO = """
     priority routed_experts_prompt_start routed_experts_start_len
 
     dry_multiplier dynatemp_range epsilon_cutoff eta_cutoff min_length mirostat mirostat_mode
-    n_probs no_repeat_ngram_size nsigma penalty_alpha rep_pen_range repetition_penalty_range
-    smoothing_factor top_a xtc_probability
+    n_indent n_probs no_repeat_ngram_size nsigma penalty_alpha rep_pen_range
+    repetition_penalty_range smoothing_factor top_a xtc_probability
 """
 _ONLY_ONE = """
     n best_of length_penalty
 
     encoder_repetition_penalty guidance_scale num_beams num_return_sequences rep_pen repeat_penalty
-    tfs tfs_z typical typical_p
+    n_cmpl tfs tfs_z typical typical_p
 """
-_NO_LIMIT = "n_predict num_predict reasoning_budget thinking_token_budget"
+_NO_LIMIT = """
+    adaptive_target n_predict num_predict reasoning_budget reasoning_budget_tokens thinking_budget
+    thinking_budget_tokens thinking_token_budget
+"""
 _EITHER_WAY = """
     return_flat_raw_top_logprobs_b64 return_mm_kwargs spaces_between_special_tokens
     stream_reasoning
@@ -98,8 +101,8 @@ NEUTRAL: dict[str, tuple[Any, ...]] = {
     "modalities": (["text"],),
     "verbosity": ("medium",),
     "suffix": ("",),
-    "skip_special_tokens": (True,),
     "do_sample": (True,),
+    "t_max_predict_ms": (-1, 0),
     "top_n_sigma": (-1, 0),
 }
 """The unsupported fields, each with the values besides null that ask for nothing."""

@@ -115,11 +115,10 @@ def _ids(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
     if features is None and extras is not PLAIN and (param := _beyond_plain(extras)):
         raise unsupported(param, "is not supported by this model")
     with blaming(_field(ask)):
-        if features and ask.chat and extras.constraint.from_first_token:
+        at_once, inline = extras.constraint.from_first_token, extras.thinking == "inline"
+        if features and ask.chat and (extras.chat or at_once or inline):
             chat = extras.chat or Chat.of(ask.messages)
-            return features.conversation(replace(chat, at_once=True))
-        if features and extras.chat:
-            return features.conversation(extras.chat)
+            return features.conversation(replace(chat, at_once=at_once, inline_thinking=inline))
         if ask.chat:
             return tokenizer.chat(ask.messages)
         if not isinstance(ask.prompt, str):
@@ -192,7 +191,7 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
             ask.extras.sampling,
             grammar=grammar(constraint, features.call_format, block.opened, block.tags),
             spell_markers=calling is not None,
-            spelled_tokens=features.special_tokens(ask.stop),
+            spelled_tokens=_spelled_tokens(ask, features),
         )
         sampler = features.sampler(sampling, len(prompt.tokens), ask.min_tokens)
     logprobs = sampling.logprobs is not None
@@ -200,11 +199,20 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
     return replace(prompt, options=options, style=Style(thinking, calling, logprobs))
 
 
+def _spelled_tokens(ask: Ask, features: Features) -> tuple[int, ...]:
+    if ask.extras.skip_special_tokens:
+        return features.special_tokens(ask.stop)
+    if features.silent_tokens is None:
+        raise unsupported("skip_special_tokens", "is not supported by this model")
+    return features.silent_tokens
+
+
 def _beyond_plain(extras: Extras) -> str | None:
     """The first field that a model with no `Features` would have to ignore."""
     neutral = asdict(PLAIN.sampling)
     asked = {name: value != neutral[name] for name, value in asdict(extras.sampling).items()}
     asked["response_format"] = extras.constraint.schema is not None
+    asked["skip_special_tokens"] = not extras.skip_special_tokens
     if chat := extras.chat:
         asked["tools"] = bool(chat.tools)
         asked["chat_template_kwargs"] = bool(chat.variables)

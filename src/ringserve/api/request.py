@@ -71,6 +71,7 @@ class Extras(Struct, frozen=True, omit_defaults=True):
     sampling: Sampling = Sampling()
     constraint: Constraint = Constraint()
     thinking: Shown = "apart"
+    skip_special_tokens: bool = True
 
 
 PLAIN = Extras()
@@ -168,6 +169,7 @@ class _Body(Struct):
     chat_template_kwargs: dict[str, Any] | None = None
     add_generation_prompt: bool | None = None
     add_special_tokens: bool | None = None
+    skip_special_tokens: bool | None = None
     reasoning_effort: str | None = None
     reasoning_format: str | None = None
     separate_reasoning: bool | None = None
@@ -231,7 +233,8 @@ def _ask(body: _Body, is_chat: bool, labels: bytes) -> Ask:
             raise unsupported(name, "cannot be used where a schema decides the answer's end")
     add_special_tokens = is_chat or body.add_special_tokens is not False
     shown = _shown(body) if is_chat else PLAIN.thinking
-    extras = Extras(chat, add_special_tokens, _sampling(body, is_chat), constraint, shown)
+    skip = body.skip_special_tokens is not False
+    extras = Extras(chat, add_special_tokens, _sampling(body, is_chat), constraint, shown, skip)
     plain = extras == PLAIN
     salts = [body.cache_salt or "", body.extra_key or ""]
     usage = body.stream_options or _StreamOptions()

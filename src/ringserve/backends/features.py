@@ -36,6 +36,8 @@ class Chat(Struct, frozen=True, omit_defaults=True):
     may_think: bool = True
     at_once: bool = False
     """A grammar leaves no room for thinking, so the prompt must not open any."""
+    inline_thinking: bool = False
+    """The client keeps thinking in `content`, with no opening tag if the prompt had that."""
 
     @staticmethod
     def of(messages: Sequence[tuple[str, str]]) -> "Chat":
@@ -59,7 +61,7 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
     spell_markers: bool = False
     """The tokens that mark a tool call have their text even if they are special."""
     spelled_tokens: tuple[int, ...] = ()
-    """Special tokens that have their text too, because a stop string holds it."""
+    """Special tokens that have their text too, as when a stop string holds it."""
 
 
 class Features(Protocol):
@@ -68,6 +70,8 @@ class Features(Protocol):
     call_format: CallFormat | None
     think_tags: ThinkTags = THINK, THOUGHT
     """Both have their text in every answer, even if they are special tokens."""
+    silent_tokens: tuple[int, ...] | None = None
+    """The special tokens that have no text unless a request asks for it. None refuses that."""
 
     def conversation(self, chat: Chat) -> TokenIds: ...
 

@@ -126,7 +126,8 @@ def adapted(plug_in: type[Backend]) -> Backend:
         made: Tokenizer = super(whole, self).tokenizer(folder, pin)
         names = "random_seed", "has_chat", "features"
         if features := getattr(made, "features", None):
-            features = _completed(features, {"think_tags": Features.think_tags})
+            optional = "think_tags", "silent_tokens"
+            features = _completed(features, {name: getattr(Features, name) for name in optional})
             made = cast(Tokenizer, _Completed(made, {"features": features}))
         return _completed(made, {name: getattr(Tokenizer, name) for name in names})
 

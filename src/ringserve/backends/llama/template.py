@@ -73,12 +73,12 @@ class ChatTemplate:
         self, sources: dict[str, str], vocabulary: Vocabulary, date: str | UnsetType
     ) -> None:
         special_tokens = vocabulary.named
-        self._think_tags = think, thought = vocabulary.think_tags
         environment = _environment()
         trees = {name: environment.parse(source) for name, source in sources.items()}
         read = {name for tree in trees.values() for name in meta.find_undeclared_variables(tree)}
         self.literals = "\0".join(chain.from_iterable(map(_literals, trees.values())))
         """All the text that the templates spell."""
+        self._think_tags = think, thought = vocabulary.think_tags(self.literals)
         self.date = date if "strftime_now" in read else UNSET
         self._given: dict[str, Any] = {"documents": None, **special_tokens}
         if self.date is not UNSET:
@@ -110,6 +110,7 @@ class ChatTemplate:
             self._try(Chat([_QUESTION], variables=dict.fromkeys(_THINKING_SWITCHES, value)))
             for value in (True, False)
         )
+        self._opens_thinking = on.rstrip().endswith(think)
         has_think_token = vocabulary.tokenizer.token_to_id(think) is not None
         self._thinks_unasked = on == off and (has_think_token or thought in self.literals)
 
@@ -144,7 +145,6 @@ class ChatTemplate:
 
     def _render_whole(self, chat: Chat) -> str:
         """A chat that the template takes whole as it is stays so, as `transformers` renders it."""
-        chat, tags = self._without_stray_tags(chat)
         marked, parts = _mark_parts(chat)
         refusals = []
         for form in FORMS:
@@ -159,8 +159,6 @@ class ChatTemplate:
             lost = [part for number, part in enumerate(parts) if shown and number not in found]
             # Safeguard: no text of a chat is left out
             if not lost:
-                for stand_in, tag in tags.items():
-                    text = text.replace(stand_in, tag)
                 return text
             param, what = lost[0]
             message = f"the model's chat template would leave out `{param}`{what}"
@@ -178,7 +176,8 @@ class ChatTemplate:
         for message in chat.messages:
             block, text = "", message["content"]
             if message["role"] == "assistant" and (think in text or thought in text):
-                if text.lstrip().startswith(think):
+                opened = chat.inline_thinking and self._opens_thinking
+                if opened or text.lstrip().startswith(think):
                     thinking, end, text = text.partition(thought)
                     block = thinking + end
                 if not tags:  # No text can hold its own digest, so none can forge these.
@@ -199,14 +198,15 @@ class ChatTemplate:
         switches = {} if chat.may_think else dict.fromkeys(_THINKING_SWITCHES, False)
         taken = {name: value for name, value in chat.variables.items() if name in self._variables}
         variables = self._given | switches | taken
-        roles = map(self._with_known_role, chat.messages)
-        messages = list(map(self._adapt, form(list(roles))))
+        formed = form(list(map(self._with_known_role, chat.messages)))
+        chat, tags = self._without_stray_tags(replace(chat, messages=formed))
+        messages = list(map(self._adapt, chat.messages))
         if self._one_call_a_turn:
             messages = _one_call_a_turn(messages)
         if self._system_needs_user:
             messages = _system_in_user_turn(messages)
         try:
-            return (self._with_tools if chat.tools else self._plain).render(
+            text = (self._with_tools if chat.tools else self._plain).render(
                 variables,
                 messages=messages,
                 tools=chat.tools,
@@ -214,6 +214,9 @@ class ChatTemplate:
             )
         except Exception as error:  # A template is a program, and can raise anything.
             raise PromptError(f"the model's chat template refuses this chat: {error}") from error
+        for stand_in, tag in tags.items():
+            text = text.replace(stand_in, tag)
+        return text
 
     def _with_known_role(self, message: dict[str, Any]) -> dict[str, Any]:
         if message["role"] == "developer" and not self._knows_developer:

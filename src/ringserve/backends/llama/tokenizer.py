@@ -50,7 +50,7 @@ class LlamaTokenizer:
 
     def __init__(self, checkpoint: Checkpoint) -> None:
         self.vocabulary = vocabulary = Vocabulary(checkpoint)
-        self.think_tags = vocabulary.think_tags
+        self.silent_tokens: tuple[int, ...] | None = vocabulary.silent_tokens
         self.template = load_template(checkpoint, vocabulary)
         self.features: Features | None = self
         self.has_chat = self.template is not None
@@ -62,6 +62,7 @@ class LlamaTokenizer:
             if added.special or (_looks_like_markup(added.content) and frames_turns(added.content))
         }
         literals = self.template.literals if self.template else ""
+        self.think_tags = vocabulary.think_tags(literals)
         guarded = _guarded(vocabulary, literals)
         self._always_hidden = set(guarded)
         self._control |= guarded

@@ -13,7 +13,7 @@ from typing import Any
 from tokenizers import AddedToken, Tokenizer
 
 from ringserve.backends import folder as files
-from ringserve.backends.features import THINK, THOUGHT
+from ringserve.backends.features import THINK, THOUGHT, ThinkTags
 from ringserve.backends.interface import ModelError
 from ringserve.backends.llama.checkpoint import GENERATION_CONFIG, TOKENIZER, Checkpoint
 
@@ -49,8 +49,8 @@ _KNOWN = frozenset(
 """Settings that are read here, or with which `transformers` gives the same ids."""
 _AS_WRITTEN = ("TokenizersBackend", "PreTrainedTokenizer")
 THINK_TAGS = (
-    ("[THINK]", "[/THINK]"),
     (THINK, THOUGHT),
+    ("[THINK]", "[/THINK]"),
     ("<thinking>", "</thinking>"),
     ("<thought>", "</thought>"),
     ("<reasoning>", "</reasoning>"),
@@ -58,7 +58,7 @@ THINK_TAGS = (
     ("<|START_THINKING|>", "<|END_THINKING|>"),
     ("<|begin_of_thought|>", "<|end_of_thought|>"),
 )
-"""A model's are the first whose opening tag is one of its added tokens, or else the usual ones."""
+_OF_THINKING = re.compile("think|thought|reason", re.IGNORECASE)
 _END_OF_TEXT = "<|endoftext|>"
 _REBUILT = {
     "LlamaTokenizer": {"unk_token": "<unk>", "bos_token": "<s>", "eos_token": "</s>"},
@@ -92,24 +92,33 @@ class Vocabulary:
         if not self._byte_level and '"▁"' not in decoder:
             raise self._error(TOKENIZER, f"the decoder {decoder} is not supported")
         self.end_tokens = self._end_tokens()
+        self.silent_tokens = tuple(
+            token
+            for token, added in sorted(self.added.items())
+            if added.special
+            and not (token in self.end_tokens or _OF_THINKING.search(added.content))
+        )
+        """Special tokens with no text. Without its tags, a thought would run into its answer."""
+
+    def think_tags(self, template_text: str) -> ThinkTags:
+        """The pair that the template spells, or else one that has a token, or else the first.
+
+        A model may have been taught to think long after its vocabulary was made.
+        """
         names = {added.content for added in self.added.values()}
-        self.think_tags = next((tags for tags in THINK_TAGS if tags[0] in names), (THINK, THOUGHT))
+        return max(
+            THINK_TAGS, key=lambda tags: (any(t in template_text for t in tags), tags[0] in names)
+        )
 
     def texts(self) -> list[bytes]:
-        """Return each id's bytes.
-
-        End tokens, special tokens and ids that only pad the model have none. Thinking tags always
-        have theirs, or a thought would run into its answer.
-        """
+        """Return each id's bytes. End tokens, silent ones and those that only pad have none."""
         to_bytes = _byte_level if self._byte_level else _sentence_piece
         texts = [to_bytes(self.tokenizer.id_to_token(token) or "") for token in range(self.size)]
         for token, added in self.added.items():
             if token < self.size and (added.special or self._byte_level):
-                silent = added.special and added.content not in self.think_tags
-                texts[token] = b"" if silent else added.content.encode()
-        for token in self.end_tokens:
-            texts[token] = b""
-        return texts
+                texts[token] = added.content.encode()
+        textless = {*self.end_tokens, *self.silent_tokens}
+        return [b"" if token in textless else text for token, text in enumerate(texts)]
 
     def _end_tokens(self) -> list[int]:
         """The tokenizer's end token, and those at which `generate` in `transformers` stops."""
