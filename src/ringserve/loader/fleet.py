@@ -176,11 +176,6 @@ class Fleet:
     def joined(self) -> list[Node]:
         return [*self.agents.values(), *self.gateways.values()]
 
-    def is_current(self, peer: Hello, sequence: int) -> bool:
-        """Whether that very process has joined, and knows the journal up to that entry."""
-        node = (self.agents if peer.role == "agent" else self.gateways).get(peer.name)
-        return bool(node and node.hello.incarnation == peer.incarnation and node.has(sequence))
-
     def silent(self, hosts: Iterable[str]) -> list[str]:
         return [host for host in hosts if host not in self.agents]
 
