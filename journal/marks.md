@@ -40,7 +40,7 @@ in 2^20 times. Terms stay below 2^53 until the year 2242, so JSON readers keep t
   acting on its stored assignment would start its stages.
 - **The journal competes with the gateways.** If the newest assignment is in the journal's history, `recover` keeps the
   journal, which may have more. A ledger that was put back alone then costs no load.
-- **`recover` refuses while a host holds a later generation than any gateway.** Otherwise a script's `--yes`, run
+- **`recover` refuses while a host holds a generation that its source never knew.** Otherwise a script's `--yes`, run
   before the gateways are back, would retire all that serves.
 - **No number jumps without a recovery.** The old loader added 1,000 whenever a node was late. With a majority of
   marks that guess protects only the stated limit, and it made ordinary numbers hard to read.
@@ -52,6 +52,8 @@ in 2^20 times. Terms stay below 2^53 until the year 2242, so JSON readers keep t
 - An `unload` during a halt, of weights that a swap had already stopped, wrote nothing, since the tombstone was there.
   The gateway's assignment still named them as the way back, and a failed swap started them. The unload is now
   noted in the history, and recovery clears those pointers.
+- Recovery enrols absent hosts with no address. An absent standby was then named as a mirror, and the ring's agents
+  crashed for want of its address. The simulator found that in 2 of 227 runs that each lost the store.
 - A gateway that stops in good order leaves the roster, so its mark does not count towards the next majority. That looked
   like a bug in a test of `up`. It is the rule as stated, and `up` now says which nodes to forget.
 

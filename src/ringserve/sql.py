@@ -198,14 +198,6 @@ class Database:
             return f"the primary has {following} of its {wanted} replicas; bring the others back"
         return ""
 
-    def lineage(self, table: str) -> int:
-        """In PostgreSQL: a number that a promotion changes, and so does restoring `table`."""
-        [(log_file, oid)] = self.execute(
-            "SELECT pg_walfile_name(pg_current_wal_lsn()), CAST(to_regclass(?) AS OID)", (table,)
-        )
-        timeline = int(log_file[:8], 16)
-        return timeline << 32 | int(oid)
-
     def hold_room(self, room_bytes: int) -> int:
         """Keep this much room inside the SQLite files, if the disk has it. Return what there is.
 

@@ -200,6 +200,32 @@ def test_the_operator_may_name_other_nodes_than_the_roster():
     assert [row.name for row in world.status().nodes] == ["h1", "h2", "h3", "g1", "g7"]
 
 
+def test_a_standby_whose_address_was_lost_is_sent_no_mirror_until_it_joins():
+    world, _ = loaded(plan("a", {"east": "h1 h2"}, "h3"))
+    world["h3"].up = False
+    world.lose_journal()
+    world.recover()
+    assert world["h1"].known.loads[0].mirrors == {}
+    world["h3"].up = True
+    world.run(1)
+    assert world["h1"].known.loads[0].mirrors == {"east": "h3"}
+
+
+def test_a_load_on_a_copy_that_went_unnoticed_is_not_stopped_unasked():
+    world, copy = loaded(ON_H1, "h1 h2", "g1 g2")
+    disks = {name: (world[name].known, world[name].mark) for name in ("h1", "h2", "g1")}
+    for _ in range(3):
+        world.restart()
+    assert world.load(plan("b", {"east": "h1"})).generation == 2
+    for name, disk in disks.items():
+        world[name].known, world[name].mark = disk
+    world["g2"].up = False
+    world.put_back(copy)
+    assert world.load(plan("c", {"east": "h2"})).generation == 2
+    world["g2"].up = True
+    assert "hosts hold generation 2" in why(world.recover())
+
+
 def test_a_host_that_returns_after_a_new_plan_loses_what_it_ran():
     world, _ = loaded(plan("a", {"east": "h1 h2"}))
     world.set_up(False, "h1", "h2")

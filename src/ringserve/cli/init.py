@@ -40,7 +40,7 @@ def run(args: argparse.Namespace) -> None:
     folder = args.cluster.resolve()
     if (folder / SETTINGS_FILE).exists():
         raise RingserveError(
-            f"{folder} holds a cluster already; `ringserve recover` rebuilds a lost journal"
+            f"{folder} holds a cluster already; `ringserve recover` brings back a lost store"
         )
     make_folder(folder)
     cluster_id = create_cluster(folder, loader.location(args), args.loaders)

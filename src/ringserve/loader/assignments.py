@@ -78,7 +78,7 @@ class Assignments:
                 staged = self._staging.get(host)
                 ours = staged and staged.load.generation == live.generation
                 named = staged and ours and staged.rings == (ring.ring,)
-                if named and host in self._state.agents and host not in ring.hosts:
+                if named and self._state.agents.get(host) and host not in ring.hosts:
                     return host
         return None
 

@@ -76,11 +76,11 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
     if not state.halted:
         raise RingserveError(NOT_HALTED)
     source, found = "", [live.load for live in state.live.values()]
-    highest, version = state.highest_generation, (0, 0)
+    version = 0, 0
     if newest := _newest(review):
         source, known = newest
         found = [live.load for live in adoption.standing_of(known).live]
-        highest, version = known.highest_generation, (known.term, known.sequence)
+        version = known.term, known.sequence
     named: dict[NodeRole, tuple[str, ...]] = {}
     absent = []
     choices: tuple[tuple[NodeRole, tuple[str, ...] | None], ...] = (
@@ -98,7 +98,8 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
         return not state.tombstones.covers_generation(load.generation)
 
     held = (a.load for node in review.fleet.joined() if node.known for a in node.known.loads)
-    later = {load.generation for load in held if load.generation > highest and is_live(load)}
+    ids = {load.load_id for load in found}
+    later = {load.generation for load in held if load.load_id not in ids and is_live(load)}
     return operator.Offer(
         state.halted, source, version, tuple(filter(is_live, found)),
         named["gateway"], named["agent"], tuple(absent), tuple(sorted(later)),
@@ -117,8 +118,8 @@ def recover(review: Review, request: operator.Recover, loader: str, term: int) -
         if offered.later:
             numbers = listed("generation", list(map(str, offered.later)))
             raise RingserveError(
-                f"nothing was changed, since hosts hold {numbers}, which no gateway in contact "
-                "does: start a gateway that knows more, unload that, or name a plan with --plan"
+                f"nothing was changed, since hosts hold {numbers}, which it would "
+                "stop: start a gateway that knows more, unload that, or name a plan with --plan"
             )
     newest = _newest(review)
     known = [node.known for node in review.fleet.joined() if node.known]

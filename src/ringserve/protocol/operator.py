@@ -267,7 +267,7 @@ class Offer(Struct, frozen=True, tag=True):
     absent: tuple[str, ...]
     """Those of the nodes that are not in contact, each with its role."""
     later: tuple[int, ...]
-    """Live generations that some node in contact holds, and that came after `loads`."""
+    """Live generations that some node in contact holds, and of which the source knows nothing."""
 
 
 class Recover(Change, frozen=True):
