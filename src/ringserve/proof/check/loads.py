@@ -159,12 +159,21 @@ def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
             found = {
                 _as_planned(facts, load, s, settled.at) for s in stages if s.generation == number
             }
-            if missing := sorted(_places(load) - found):
+            wanted = _places(load)
+            if _was_given_up(facts, load):
+                wanted = {place for place in wanted if any(place[0] == each[0] for each in found)}
+            if missing := sorted(wanted - found):
                 why = f"generation {number} lacks {missing}"
                 verdict.convict(3, "missing stage", why, load, listing, settled)
             if load.amends and (removed := sorted(found - _places(load))):
                 why = f"generation {number} still has {removed}"
                 verdict.convict(3, "stranded stage", why, load, listing, settled)
+
+
+def _was_given_up(facts: Facts, load: LoadCommand) -> bool:
+    """With no good load to go back to, such a load keeps the rings that answer, and no more."""
+    own = [each for each in facts.loads if each.generation == load.generation]
+    return any(each.error for each in own) and not any(each.complete for each in own)
 
 
 def _latest_plan(facts: Facts, number: int, settled: Settled) -> LoadCommand | None:

@@ -103,9 +103,15 @@ class Cluster:
             return "nodes have not joined the loader"
         if any(ring.state != "serving" or not ring.healthy for ring in status.rings):
             return f"rings are not serving: {status.rings}"
-        names = [load.name for load in status.loads if load.state not in ("retired", "failed")]
-        if len(names) != len({*names}) or len(names) != len({r.generation for r in status.rings}):
-            return f"some model has more than one generation: {status.loads}"
+        live = [
+            load
+            for load in status.loads
+            if any(load.generation == r.generation for r in status.rings)
+        ]
+        # A load that was given up with no good one to go back to keeps the rings that answer.
+        for load in (load for load in live if not load.outcome):
+            if not load.complete or sum(each.name == load.name for each in live) > 1:
+                return f"generation {load.generation} has not replaced the others: {live}"
         transient = ("incoming", "outgoing", "stopping")
         if moving := [row for row in status.stages if row.state in transient]:
             return f"stages are still moving: {moving}"
