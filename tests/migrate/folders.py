@@ -21,14 +21,14 @@ def unpack(release, root):
     return json.loads((root / "seen.json").read_text())
 
 
-def start(cluster):
+def start(cluster, *loader_options):
     """Start every node on its old state, at a new address, and give no command."""
     models = cluster.root / "models"
     for seed in (1, 2, 3):
         write_model(models / f"seed-{seed}-layers-4", 4, seed)
     keys = cluster.write_api_keys(API_KEYS)
     options = {
-        "loader": (),
+        "loader": loader_options,
         "agent": ("--model-root", models),
         "gateway": ("--model-root", models, "--api-keys", keys),
     }
@@ -42,6 +42,9 @@ def start(cluster):
                     cluster.gateways.append(f"http://{address}")
                 cluster.start(role, folder.name.partition("-")[2], address, *options[role])
         wait_for(cluster.all_joined, "every node to join")
+
+
+def wait_until_sound(cluster):
     wait_for(lambda: _is_sound(cluster.json("status")), "every ring to serve")
 
 

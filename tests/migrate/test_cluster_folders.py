@@ -1,13 +1,16 @@
 """A cluster that an earlier release stopped starts under this one, whole and with no command."""
 
 import json
+import shutil
 import time
 from collections import Counter
 
 import pytest
 
-from ringserve.proof.local import wait_for
+from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.oracle import Oracle
+from ringserve.proof.plans import ring
+from tests.cli import clients
 from tests.migrate import folders
 from tests.migrate.write import complete
 
@@ -98,6 +101,7 @@ def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(cluster, release
     seen = folders.unpack(release, cluster.root)
     before = assigned(cluster)
     folders.start(cluster)
+    folders.wait_until_sound(cluster)
 
     status = cluster.json("status")
     assert (rings(status), stages(status)) == (rings(seen["status"]), stages(seen["status"]))
@@ -119,3 +123,32 @@ def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(cluster, release
     assert ask(cluster, seed=1)[0] == 5
     cluster.run("rollback", 2)
     assert ask(cluster, seed=2)[0] == 6
+
+
+@pytest.mark.parametrize("release", ["0.5.0", "0.7.0"])
+def test_a_store_that_is_lost_in_the_upgrade_is_recovered_from_the_old_gateways(cluster, release):
+    seen = folders.unpack(release, cluster.root)
+    store = cluster.folder / "loader-loader"
+    shutil.rmtree(store)
+    cluster.run("recover", "--state-dir", store)
+    folders.start(cluster)
+    cluster.recover()
+    folders.wait_until_sound(cluster)
+    status = cluster.json("status")
+    assert (rings(status), stages(status)) == (rings(seen["status"]), stages(seen["status"]))
+    assert ask(cluster, seed=1)[0] == 3
+    resend_all(cluster, seen)
+
+
+def test_a_cluster_with_no_old_data_never_imports_a_reader_of_it(cluster):
+    cluster.command = ["env", "PYTHONPROFILEIMPORTTIME=1", *cluster.command]
+    plan = cluster.plan(ring("east", "h1 h2", 4))
+    for _ in range(2):
+        cluster.up(plan)
+        clients.ask(cluster, {"Idempotency-Key": "k"}).raise_for_status()
+        cluster.run("usage", "--require-complete")
+        cluster.launcher.terminate()
+        cluster.launcher.wait(HANG_S)
+    imported = cluster.logs(lines=100_000)
+    assert "ringserve.loader.store" in imported
+    assert "ringserve.migrate" not in imported

@@ -13,8 +13,11 @@ import msgspec
 from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
-from tests.loader.world import PIN, World, plan
+from tests.loader import world as worlds
+from tests.loader.world import World, plan
 
+PIN = replace(worlds.PIN, backend="stand-in")
+"""Unlike a real model's, an upgrade leaves it as it is."""
 EAST = {"east": "h1 h2"}
 
 
@@ -193,5 +196,6 @@ CASES = (
 )  # fmt: skip
 
 if __name__ == "__main__":
+    worlds.PIN = PIN
     journals = {case.__name__: case().disk for case in CASES}
     Path(sys.argv[1]).write_bytes(lzma.compress(msgspec.msgpack.encode(journals)))

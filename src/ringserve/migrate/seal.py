@@ -9,7 +9,9 @@ from msgspec import Struct
 from ringserve.loader.adoption import packed
 from ringserve.migrate import assignment
 from ringserve.migrate.journal import fold, records, today
+from ringserve.migrate.runs import Run
 from ringserve.protocol.control import AssignedLoad, Assignment
+from ringserve.protocol.usage import NEVER
 
 
 class _AssignedLoad(Struct, frozen=True):
@@ -30,6 +32,7 @@ class _Sealed(assignment.Stored, frozen=True):
     loads: tuple[_AssignedLoad, ...] = ()
     rest_orders: tuple[_RestOrder, ...] = ()
     rollback: int = 0
+    runs: tuple[Run, ...] = ()
 
 
 def unsealed(body: bytes) -> Assignment:
@@ -40,8 +43,13 @@ def unsealed(body: bytes) -> Assignment:
     for record in _records(old):
         state.apply(records.Entry(0, 0, record))
     loads = tuple(today.converted(AssignedLoad, assigned) for assigned in old.loads)
+    gateways, agents = (
+        tuple(sorted({run.name for run in old.runs if run.role == role and run.ended_at == NEVER}))
+        for role in ("gateway", "agent")
+    )
+    standing = packed(today.standing(state))
     return msgspec.structs.replace(
-        assignment.current(old), loads=loads, standing=packed(today.standing(state))
+        assignment.current(old), loads=loads, standing=standing, gateways=gateways, agents=agents
     )
 
 
