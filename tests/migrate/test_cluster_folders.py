@@ -40,7 +40,7 @@ def assigned(cluster):
                 each["load"]["pin"]["digests"],
                 {ring: each["load"]["placements"].get(ring, 0) for ring in each["states"]},
                 each["states"],
-                each["resting"],
+                path.parent.name.startswith("gateway") and each["resting"],  # Agents lacked it.
             )
             for each in known["loads"]
         ]
