@@ -23,7 +23,8 @@ class Earlier(Request, array_like=True, gc=False):
     """Format 3. A request stays in it only if it has what a later format could not hold."""
 
     FORMAT: ClassVar[bytes] = b"\3"
-    orphan: Orphan | None = None
+    orphan: Orphan | bool | None = None
+    """The first builds of 0.6.0 kept a flag in its place, which no report reads now."""
     delays: tuple[tuple[float, float], ...] = ()
     """What is dated between two of these times counts at the second. The latest come first."""
     presumed_at: float = 0
@@ -39,7 +40,7 @@ class Earlier(Request, array_like=True, gc=False):
         return max([self.latest, *(end for _, end in self.delays)])
 
     def count_into(self, counts: Counts, before: float, sign: int) -> None:
-        if self.orphan and self.orphan.since < before <= self.orphan.until:
+        if isinstance(self.orphan, Orphan) and self.orphan.since < before <= self.orphan.until:
             return
         for since, until in self.delays:
             if since < before <= until:
@@ -76,7 +77,7 @@ _decode = msgspec.msgpack.Decoder(Earlier).decode
 
 def request(data: bytes) -> Request:
     old = _decode(data[1:]) if data.startswith(Earlier.FORMAT) else _from_format_2(data)
-    if old.orphan or old.delays or old.outcomes:
+    if isinstance(old.orphan, Orphan) or old.delays or old.outcomes:
         return old
     return Request(*astuple(old)[: len(Request.__struct_fields__)])
 

@@ -59,7 +59,12 @@ class OldAccount(msgspec.Struct, array_like=True):
     position: int = 0
     through: float = 0
     whole: bool = False
-    left: int = 0
+    left: int | bool = 0
+    """The first builds of 0.6.0 kept a flag here, of a disk that had stalled."""
+
+    def __post_init__(self) -> None:
+        if isinstance(self.left, bool):
+            self.left = 0
 
     def current(self) -> Account:
         (run,) = runs.current([replace(self.run, role="agent")])
