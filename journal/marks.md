@@ -54,6 +54,8 @@ in 2^20 times. Terms stay below 2^53 until the year 2242, so JSON readers keep t
   noted in the history, and recovery clears those pointers.
 - Recovery enrols absent hosts with no address. An absent standby was then named as a mirror, and the ring's agents
   crashed for want of its address. The simulator found that in 2 of 227 runs that each lost the store.
+- The loader forgot what a node held once it had sent it an assignment. So when a late node halted a leader that had been
+  commanding, `recover` saw only the late node's loads, and would have stopped the others without a word.
 - A gateway that stops in good order leaves the roster, so its mark does not count towards the next majority. That looked
   like a bug in a test of `up`. It is the rule as stated, and `up` now says which nodes to forget.
 

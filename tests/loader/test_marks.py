@@ -200,6 +200,13 @@ def test_forgetting_dead_hosts_ends_the_wait_although_rings_use_them(world):
     assert world.load(plan("b", {"east": "h1"})).generation == 2
 
 
+def test_unload_is_confirmed_by_hosts_that_joined_before_the_halt(world):
+    world.core.counted("ledger", 7)
+    world.core.counted("ledger", 0)
+    assert world.ask(op.Unload(1)) == op.Unloaded(1)
+    assert world.routes() == world.placed() == set()
+
+
 def test_unload_needs_no_marks(world):
     world.set_up(False, "h2", "h3", "h4")
     world.restart()

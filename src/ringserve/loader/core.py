@@ -463,9 +463,8 @@ class Loader:
             assignment = assignments.of(node.role, node.hello.name)
             node.compared_at = state.sequence
             if differs(node.sent, assignment):
-                node.sent = assignment
+                node.sent = node.known = assignment
                 node.first_sent = node.first_sent or state.sequence
-                node.known = None
                 due.append((node.link, self._signer.sign(assignment)))
         self._review.messages[:0] = due
 

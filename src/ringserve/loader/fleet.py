@@ -53,7 +53,7 @@ class Node:
     """The IP address that it dialled from."""
     joined: bool = False
     known: Assignment | None = None
-    """The signed part of what it last joined with, until it is sent an assignment."""
+    """The signed part of what it last joined with, or what it has been sent since."""
     told_retired: tuple[tuple[int, int], ...] = ()
     """The generations in the last `Hold`."""
     sent: Assignment | None = None
