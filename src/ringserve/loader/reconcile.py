@@ -177,7 +177,10 @@ class _Rollout:
         if any(ring.answers for ring in self.own):
             return True
         can_start = bool(self.kept) or any(r.healthy for r in self.within(RingState.SERVING))
-        if can_start and not any(ring.in_service for ring in self.old):
+        # A swap may have stopped a ring that answered for one that has since died.
+        brings_none = all(ring.name in self.kept for ring in self.undrained)
+        costs_nothing = brings_none or not (self.pending and self.intent.good)
+        if can_start and costs_nothing and not any(ring.in_service for ring in self.old):
             return True  # It takes nothing from clients, as when all rings are drained.
         for ring in self.undrained:
             self.checks.stuck(ring, "it is all that would be left, and does not answer")
