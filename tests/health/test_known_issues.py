@@ -2,8 +2,8 @@
 
 import pytest
 
-from tests.health.test_sick_hosts import HOSTS, RING, UNMOVED, loaded
-from tests.loader.test_moves import in_force, lose
+from tests.health.scenes import HOSTS, RING, UNMOVED, loaded
+from tests.loader.scenes import in_force, lose
 from tests.loader.world import World, plan
 
 

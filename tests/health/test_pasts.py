@@ -6,8 +6,8 @@ from msgspec.structs import replace
 from ringserve.health.slowness import Sample, Slowness
 from ringserve.health.watch import Watch
 from ringserve.protocol.fence import RingId
-from tests.health.test_sick_hosts import FAULTS, HOSTS, RING
-from tests.loader.test_moves import in_force
+from tests.health.scenes import FAULTS, HOSTS, RING
+from tests.loader.scenes import in_force
 from tests.loader.world import World, plan
 from tests.safeguards import rig
 

@@ -4,9 +4,8 @@ import pytest
 
 from ringserve.plan.diff import on_running_hosts
 from ringserve.protocol import operator as op
-from tests.health.test_sick_hosts import RING, cut_off, loaded, spares
-from tests.loader.test_moves import in_force, lose
-from tests.loader.test_succession import roll_back
+from tests.health.scenes import RING, cut_off, loaded, spares
+from tests.loader.scenes import in_force, lose, roll_back
 from tests.loader.world import PIN, Node, plan, why
 
 

@@ -3,38 +3,14 @@
 import pytest
 
 from ringserve.protocol import operator as op
-from tests.loader.test_moves import in_force, lose, moves, problems
+from tests.health.scenes import FAULTS, HOSTS, RING, UNMOVED, loaded, spares
+from tests.loader.scenes import in_force, lose, moves
 from tests.loader.world import World, plan
-
-HOSTS = "h1 h2 h3 h4"
-RING = {"east": HOSTS}
-UNMOVED = (0, HOSTS)
-
-
-def loaded(standby="h7"):
-    world = World(f"{HOSTS} h7")
-    assert world.load(plan("a", RING, standby)) == op.Settled(1)
-    world.run(6)
-    return world
 
 
 @pytest.fixture
 def world():
     return loaded()
-
-
-def cut_off(world, host):
-    world[host].unreachable.update(set(world.nodes) - {host})
-
-
-FAULTS = {
-    "cut off": lambda world: cut_off(world, "h3"),
-    "hung": lambda world: setattr(world["h3"], "stage_state", "hung"),
-    "unkillable": lambda world: setattr(world["h3"], "stage_state", "stopping"),
-    "slow stage": lambda world: setattr(world["h3"], "step_s", 0.05),
-    "slow to send": lambda world: setattr(world["h3"], "bytes_per_s", 2e8),
-    "slow to receive": lambda world: setattr(world["h3"], "takes_bytes_per_s", 2e8),
-}
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -44,7 +20,7 @@ def test_a_sick_host_is_replaced_and_by_a_live_move_if_rows_get_through(world, f
     world.run(6)
     assert in_force(world) == (1, "h1 h2 h7 h4")
     assert bool(list(world["h3"].placements("outgoing"))) == fault.startswith("slow")
-    assert "no_standby" in problems(world)
+    assert "no_standby" in world.problems()
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -53,7 +29,7 @@ def test_with_no_standby_a_sick_host_is_named_within_5_s(fault):
     FAULTS[fault](world)
     world.run(4.5)
     assert "h3" in {each.subject for each in world.status().problems if each.kind == "host_sick"}
-    assert "no_standby" not in problems(world)
+    assert "no_standby" not in world.problems()
 
 
 @pytest.mark.parametrize(
@@ -77,7 +53,7 @@ def test_a_standby_that_a_neighbour_cannot_reach_does_not_take_over(world):
     world["h7"].unreachable.add("h4")
     lose(world, "h3", 15)
     assert in_force(world) == UNMOVED
-    assert "no full-size probes" in problems(world)["standby_unfit"]
+    assert "no full-size probes" in world.problems()["standby_unfit"]
 
 
 def test_an_agent_that_is_started_again_does_not_even_begin_a_move(world):
@@ -217,17 +193,13 @@ def test_a_pause_of_everything_moves_nothing(world):
     assert in_force(world) == UNMOVED
 
 
-def spares(world):
-    return world.status().rings[0].standby
-
-
 def test_a_host_that_has_recovered_becomes_the_spare_and_the_same_plan_leaves_it_so(world):
     lose(world, "h3", 20)
     world["h3"].up = True
     world.run(50)
     assert spares(world) == ()
     world.run(15)
-    assert spares(world) == ("h3",) and problems(world) == {}
+    assert spares(world) == ("h3",) and world.problems() == {}
     assert world.save(plan("a", RING, "h7")).joined
     lose(world, "h2", 3)
     assert in_force(world) == (2, "h1 h3 h7 h4")
@@ -249,7 +221,7 @@ def test_the_next_generation_has_the_new_spare_as_soon(world, share, loaded_afte
 def test_a_host_whose_link_is_still_slow_does_not_become_the_spare(world):
     FAULTS["slow to send"](world)
     world.run(75)
-    assert "from h3 to h4 carries 200.0 MB/s" in problems(world)["no_standby"]
+    assert "from h3 to h4 carries 200.0 MB/s" in world.problems()["no_standby"]
     world["h3"].bytes_per_s = 1e9
     world.run(60)
     assert spares(world) == ("h3",)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.loader.test_moves import in_force
+from tests.loader.scenes import in_force
 from tests.loader.world import World, plan
 
 

@@ -4,10 +4,11 @@ import pytest
 from msgspec import msgpack
 
 from ringserve.errors import RingserveError
-from ringserve.loader import loads
+from ringserve.loader import generations, records
+from ringserve.loader import intent as intents
 from ringserve.loader.assignments import Assignments
+from ringserve.loader.intent import Intent, Target
 from ringserve.loader.journal import Journal
-from ringserve.loader.records import LoadCompleted, LoadSaved
 from ringserve.loader.state import State
 from ringserve.plan.parse import MAX_STAGES
 from ringserve.plan.schema import Plan, Ring, Stage
@@ -26,15 +27,16 @@ def largest(model):
 
 
 def test_the_largest_plan_can_be_reloaded_and_what_would_not_fit_is_refused():
-    journal = Journal(State(), 1, 0)
+    journal, intent = Journal(State(), 1, 0), Intent()
     with pytest.raises(RingserveError, match="MiB in a message"):
         for generation in range(1, 10):
             plan = largest(f"v{generation}")
-            loads.check_save(journal.state, plan, PIN)
-            names = tuple(ring.name for ring in plan.rings)
-            journal.write(LoadSaved(Load(generation, generation, plan, PIN), names))
-            if generation == 1:
-                journal.write(LoadCompleted(1))
+            generations.check_limits(journal.state, 1, plan, PIN)
+            target = Target(generation, generation, plan, plan)
+            journal.write(records.LoadSaved(Load(generation, generation, plan, PIN), target, 1))
+            journal.write(records.RingsAdded(generation, plan.rings))
+            intent = intents.load(intent, target)
+            journal.intend(1, intent := intents.settle(intent) if generation == 1 else intent)
             assignment = Assignments(journal.state, 1, SIGNER.signers).of("gateway", "g")
             signed = SIGNER.sign(assignment)
             assert len(msgpack.encode(signed)) < MAX_MESSAGE_BYTES

@@ -5,53 +5,50 @@ from itertools import count
 import pytest
 
 from ringserve.protocol import operator as op
+from tests.loader.scenes import (
+    FOUR_STAGES,
+    TWO,
+    in_force,
+    loaded,
+    lose,
+    moves,
+    serving,
+    with_standbys,
+)
 from tests.loader.world import PIN, World, plan, why
 
-ONE = {"east": "h1 h2 h2 h3"}
-HOSTS = "h1 h2 h3 h7 h8"
+
+def test_a_ring_that_waits_does_not_move_to_a_host_without_its_weights():
+    world = loaded("a", TWO)
+    world.load(plan("b", TWO, rings_at_a_time=1), share=0.05)
+    world["h3"].bad_models |= {"a", "b"}
+    assert "bad bytes" in why(world.ask(op.Replace("h2", "h3")))
+    world.ask(op.Promote(2))
+    assert world.ask(op.Wait(2)) == op.Settled(2)
+    assert serving(world) == {("b", "h1"), ("b", "h2")}
 
 
-def loaded(standby="h7 h8", rings=ONE, gateways="g1"):
-    world = World(HOSTS, gateways)
-    assert world.load(plan("a", rings, standby)) == op.Settled(1)
-    return world
+def test_a_move_is_called_off_if_a_link_fails_while_the_new_host_loads():
+    world = loaded("a", {"east": "h1 h2"}, place_s=10)
+    world["h3"].slow_starts.add("a")
+    replacing = world.begin(op.Replace("h2", "h3"))
+    world.run(2)
+    world["h1"].unreachable.add("h3")
+    world.run(2)
+    world["h3"].slow_starts.clear()
+    why(world.answer(replacing))
+    assert world.placed() >= {(1, "east", "h1"), (1, "east", "h2")}
 
 
 @pytest.fixture
 def world():
-    return loaded()
-
-
-def in_force(world, generation=1, ring="east"):
-    """The placement and hosts that the gateway routes to. Every live agent must agree."""
-    [(ring_id, hosts)] = [
-        (ring_id, each.stage_hosts)
-        for _, each, ring_id, _ in world["g1"].rings()
-        if (ring_id.generation, ring_id.ring) == (generation, ring)
-    ]
-    for node in world.nodes.values():
-        if node.role == "agent" and node.up and not node.cut_from_loader:
-            assert (ring_id in node.running()) == (node.name in hosts)
-    return ring_id.placement, " ".join(hosts)
-
-
-def moves(world):
-    return [e.detail for e in world.ask(op.GetHistory()).events if e.action.startswith("move")]
-
-
-def problems(world):
-    return {problem.kind: problem.text for problem in world.status().problems}
-
-
-def lose(world, host, seconds=9):
-    world[host].up = False
-    world.run(seconds)
+    return with_standbys()
 
 
 @pytest.mark.parametrize(("host", "hosts"), [("h2", "h1 h7 h7 h3"), ("h1", "h7 h2 h2 h3")])
 def test_the_first_standby_takes_a_lost_hosts_stages(world, host, hosts):
     lose(world, host, 1)
-    assert f"moving from {host} to h7" in problems(world)["ring_moving"]
+    assert f"moving from {host} to h7" in world.problems()["ring_moving"]
     world.run(1)
     assert in_force(world) == (1, hosts)
     assert moves(world) == [f"ring east from {host} to h7, as placement 1"]
@@ -66,7 +63,7 @@ def test_a_host_that_wakes_late_is_stale_and_changes_nothing(world):
     world["h2"].up = True
     world.run(2)
     assert in_force(world) == (1, "h1 h7 h7 h3")
-    assert problems(world) == {}
+    assert world.problems() == {}
 
 
 @pytest.mark.parametrize(("pause_s", "loads_slowly"), [(1.2, False), (30, True)])
@@ -139,7 +136,7 @@ def test_the_next_standby_takes_over_from_one_that(world, fault):
         world.ask(op.Drain(hosts=("h7",)))
     world.run(6)
     assert in_force(world) == (1, "h1 h8 h8 h3")
-    assert ("standby_unfit" in problems(world)) == (fault != "is drained")
+    assert ("standby_unfit" in world.problems()) == (fault != "is drained")
 
 
 def test_a_standby_that_is_lost_in_its_turn_is_replaced_and_not_used_again(world):
@@ -156,14 +153,14 @@ def test_a_standby_that_is_lost_in_its_turn_is_replaced_and_not_used_again(world
     ("standby", "expected"), [("h7 h8", (1, "h7 h2 h2 h8")), ("h7", (0, "h1 h2 h2 h3"))]
 )
 def test_two_lost_hosts_move_together_or_not_at_all(standby, expected):
-    world = loaded(standby)
+    world = with_standbys(standby)
     world["h1"].up = False
     lose(world, "h3", 20)
     assert in_force(world) == expected
 
 
 def test_a_standby_stands_in_for_one_host_in_all_its_rings():
-    world = loaded("h7", {"east": "h1 h2", "west": "h2 h3", "north": "h8"})
+    world = with_standbys("h7", {"east": "h1 h2", "west": "h2 h3", "north": "h8"})
     lose(world, "h2")
     lose(world, "h8", 20)
     found = [in_force(world, ring=name) for name in ("east", "west", "north")]
@@ -172,28 +169,28 @@ def test_a_standby_stands_in_for_one_host_in_all_its_rings():
 
 def test_a_standby_with_other_weights_fails_the_load_and_a_silent_one_is_named(world):
     world["h8"].bad_models.add("b")
-    assert "on standby h8: bad bytes" in why(world.load(plan("b", ONE, "h7 h8")))
+    assert "on standby h8: bad bytes" in why(world.load(plan("b", FOUR_STAGES, "h7 h8")))
     assert world.routes() == {(1, "east")}
     lose(world, "h8", 4)
-    notes = world.load(plan("b", ONE, "h7 h8")).notes
+    notes = world.load(plan("b", FOUR_STAGES, "h7 h8")).notes
     assert notes == ("standby h8 has not verified the weights yet",)
-    assert problems(world) == {
+    assert world.problems() == {
         "standby_unfit": "standby h8 could not take over: no contact with host h8"
     }
 
 
 @pytest.mark.parametrize(("node", "host"), [("h7", "h3"), ("h2", "h7"), ("g1", "h7")])
 def test_a_standbys_broken_link_is_named_before_it_is_needed(node, host):
-    world = loaded("")
+    world = with_standbys("")
     world[node].unreachable.add(host)
-    spared = plan("b", ONE, "h7")
+    spared = plan("b", FOUR_STAGES, "h7")
     words = f"{node} cannot reach host {host} at {host}:1"
     assert words in world.ask(op.CheckHosts(spared, PIN)).errors["h7"]
     assert words in world.load(spared).notes[0]
-    assert words in problems(world)["standby_unfit"]
+    assert words in world.problems()["standby_unfit"]
     world[node].unreachable.clear()
     world.run(11)
-    assert problems(world) == {}
+    assert world.problems() == {}
 
 
 def test_replace_lets_running_answers_finish_on_the_old_host(world):
@@ -255,7 +252,7 @@ def test_a_mistaken_replace_writes_nothing(world, old, new, words):
 
 
 def test_a_host_that_stages_are_moving_to_is_not_reported_as_emptied():
-    world = loaded("", {"east": "h1", "west": "h2"})
+    world = with_standbys("", {"east": "h1", "west": "h2"})
     world["h2"].slow_models.add("a")
     world.ask(op.Replace("h1", "h2", wait=False))
     assert "is moving from h1 to h2" in why(world.ask(op.Replace("h2", "h7")))
@@ -263,7 +260,7 @@ def test_a_host_that_stages_are_moving_to_is_not_reported_as_emptied():
 
 @pytest.mark.parametrize("ending", ["called off", "redirected"])
 def test_unload_names_a_silent_standby_that_had_begun_to_load(ending):
-    world = loaded("h7" if ending == "called off" else "h7 h8")
+    world = with_standbys("h7" if ending == "called off" else "h7 h8")
     world["h7"].slow_models.add("a")
     lose(world, "h2", 5)
     lose(world, "h7", 8)
@@ -271,7 +268,7 @@ def test_unload_names_a_silent_standby_that_had_begun_to_load(ending):
 
 
 def test_an_amendment_moves_the_stages_whose_host_it_changes():
-    world = loaded("")
+    world = with_standbys("")
     lose(world, "h2")
     amendment = op.Amend(plan("a", {"east": "h1 h7 h8 h3"}), PIN)
     assert world.ask(amendment) == op.Saved(1)
@@ -281,27 +278,27 @@ def test_an_amendment_moves_the_stages_whose_host_it_changes():
 
 
 def test_a_later_load_does_not_walk_back_onto_a_replaced_host_in_silence():
-    world = loaded("")
+    world = with_standbys("")
     lose(world, "h2")
     assert "not yet confirmed by h2" in world.ask(op.Replace("h2", "h7")).note
     words = "names host h2, which h7 has replaced, and which is still silent"
-    assert words in why(world.save(plan("b", ONE)))
-    assert "run the command again" in why(world.save(plan("b", ONE)))
-    assert words in why(world.ask(op.Amend(plan("a", ONE), PIN)))
-    assert words in world.ask(op.CheckHosts(plan("b", ONE), PIN)).refusal
+    assert words in why(world.save(plan("b", FOUR_STAGES)))
+    assert "run the command again" in why(world.save(plan("b", FOUR_STAGES)))
+    assert words in why(world.ask(op.Amend(plan("a", FOUR_STAGES), PIN)))
+    assert words in world.ask(op.CheckHosts(plan("b", FOUR_STAGES), PIN)).refusal
     world["h2"].up = True
     world.run(1)
-    assert world.save(plan("b", ONE)).notes == (
+    assert world.save(plan("b", FOUR_STAGES)).notes == (
         "host h2, which h7 had replaced, gets stages again",
     )
     assert world.ask(op.Wait(2)) == op.Settled(2)
-    assert world.save(plan("c", ONE)).notes == ()
+    assert world.save(plan("c", FOUR_STAGES)).notes == ()
 
 
 def test_the_same_plan_file_stays_on_the_standby_while_its_host_is_silent(world):
     lose(world, "h2")
-    assert world.save(plan("a", ONE, "h7 h8")).joined
-    saved = world.save(plan("b", ONE, "h7 h8"))
+    assert world.save(plan("a", FOUR_STAGES, "h7 h8")).joined
+    saved = world.save(plan("b", FOUR_STAGES, "h7 h8"))
     assert saved.notes == ("host h2 is still silent, so standby h7 takes its stages",)
     assert world.ask(op.Wait(2)) == op.Settled(2, unconfirmed_hosts=("h2",))
     assert in_force(world, 2) == (0, "h1 h7 h7 h3")
@@ -312,7 +309,9 @@ def test_the_same_plan_file_stays_on_the_standby_while_its_host_is_silent(world)
 @pytest.mark.parametrize("after_s", [0, 0.1, 0.2, 2])
 def test_a_host_that_is_lost_during_a_reload_moves_in_both_generations(world, strategy, after_s):
     world["g1"].busy = True
-    waiting = world.begin(op.Wait(world.save(plan("b", ONE, "h7", strategy=strategy)).generation))
+    waiting = world.begin(
+        op.Wait(world.save(plan("b", FOUR_STAGES, "h7", strategy=strategy)).generation)
+    )
     world.run(after_s)
     lose(world, "h2", 12)
     assert in_force(world, 1) == (1, "h1 h7 h7 h3")
@@ -323,7 +322,7 @@ def test_a_host_that_is_lost_during_a_reload_moves_in_both_generations(world, st
 
 @pytest.mark.parametrize("strategy", ["overlap", "swap"])
 def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
-    world = loaded("")
+    world = with_standbys("")
     world["g1"].busy = True
     world.hang_up("h2")
     lose(world, "h2")
@@ -335,7 +334,7 @@ def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
 
 @pytest.mark.parametrize(("hosts", "ended"), [("h1 h2 h3", True), ("h1 h7 h3", False)])
 def test_a_drain_waits_for_a_host_that_the_new_ring_needs_or_that_may_be_paused(hosts, ended):
-    world = loaded("")
+    world = with_standbys("")
     world["g1"].busy = True
     world.save(plan("b", {"east": hosts}))
     world.run(2)
@@ -346,7 +345,7 @@ def test_a_drain_waits_for_a_host_that_the_new_ring_needs_or_that_may_be_paused(
 
 
 def test_an_edited_plan_says_how_to_save_the_answers_that_wait_and_that_works():
-    world = loaded("")
+    world = with_standbys("")
     world["g1"].busy = True
     world["h7"].slow_models.add("b")
     world.hang_up("h2")
@@ -361,7 +360,7 @@ def test_an_edited_plan_says_how_to_save_the_answers_that_wait_and_that_works():
 
 
 def test_resets_of_a_hosts_link_to_the_loader_are_no_flaps():
-    world = loaded("h7", {"east": "h1"})
+    world = with_standbys("h7", {"east": "h1"})
     written = list(world.disk)
     for _ in range(5):
         world.hang_up("h1")
@@ -372,7 +371,7 @@ def test_resets_of_a_hosts_link_to_the_loader_are_no_flaps():
 
 
 def test_a_replaced_host_and_a_cut_off_gateway_hold_a_load_back():
-    world = loaded("h7", {"east": "h1"}, gateways="g1 g2")
+    world = with_standbys("h7", {"east": "h1"}, gateways="g1 g2")
     world["g2"].up = False
     lose(world, "h1")
     failure = world.load(plan("b", {"east": "h7"}, drain_s=1))
@@ -383,7 +382,7 @@ def test_a_replaced_host_and_a_cut_off_gateway_hold_a_load_back():
 @pytest.mark.parametrize("kind", ["standby", "replace", "amend", "reload"])
 def test_a_move_is_made_once_whichever_journal_write_kills_the_loader(kind, lands):
     for write in count(1):
-        world = loaded()
+        world = with_standbys()
         world.crash_at = write, lands
         if kind == "replace":
             assert world.ask(op.Replace("h2", "h7")) == op.Done()
@@ -391,7 +390,7 @@ def test_a_move_is_made_once_whichever_journal_write_kills_the_loader(kind, land
             world.ask(op.Amend(plan("a", {"east": "h1 h7 h7 h3"}, "h7 h8"), PIN))
         elif kind == "reload":
             world["h2"].up = False
-            assert isinstance(world.load(plan("b", ONE, "h7 h8")), op.Settled)
+            assert isinstance(world.load(plan("b", FOUR_STAGES, "h7 h8")), op.Settled)
         else:
             lose(world, "h2", 15)
         world.run(3)

@@ -3,17 +3,18 @@
 import pytest
 
 from ringserve.protocol import operator as op
-from ringserve.protocol.control import RingState
+from tests.loader.scenes import (
+    PAIR,
+)
 from tests.loader.world import PIN, Node, World, placement, plan, why
 
-ONE = {"east": "h1 h2"}
 ELSEWHERE = {"east": "h3 h2"}
 
 
 @pytest.fixture
 def world():
     world = World(gateways="g1 g2")
-    assert world.load(plan("a", ONE)) == op.Settled(1)
+    assert world.load(plan("a", PAIR)) == op.Settled(1)
     return world
 
 
@@ -21,10 +22,6 @@ def routes_seen(world):
     seen = set()
     world.observers.append(lambda: seen.update(world.routes()))
     return seen
-
-
-def problems(world):
-    return {problem.kind: problem.text for problem in world.status().problems}
 
 
 @pytest.mark.parametrize(
@@ -46,7 +43,7 @@ def test_a_load_that_one_node_cannot_use_takes_no_traffic(world, node, fault, va
     seen = routes_seen(world)
     assert words in why(world.load(plan("b", ELSEWHERE)))
     assert seen == {(1, "east")}
-    assert world.placed() == placement(1, plan("a", ONE))
+    assert world.placed() == placement(1, plan("a", PAIR))
 
 
 @pytest.mark.parametrize(
@@ -74,7 +71,7 @@ def test_status_names_a_failed_dial_while_a_load_waits_for_it_to_mend(world):
     world["g2"].unreachable.add("h3")
     waiting = world.begin(op.Wait(world.save(plan("b", ELSEWHERE)).generation))
     assert world.answer(waiting, 10) is None
-    assert problems(world) == {
+    assert world.problems() == {
         "host_sick": "host h3 is sick: no gateway can reach it",
         "host_unreachable": "gateway g1 cannot reach host h3 at h3:1: refused; nor can node g2",
     }
@@ -95,10 +92,10 @@ def test_a_gateway_that_leaves_is_not_waited_for(world):
 def test_a_ring_that_answers_is_not_replaced_while_every_gateway_is_silent(world, strategy):
     world["g1"].up = world["g2"].up = False
     world.run(4)
-    new = plan("b", ONE, strategy=strategy)
+    new = plan("b", PAIR, strategy=strategy)
     assert "no contact with gateways g1, g2" in world.ask(op.CheckHosts(new, PIN)).refusal
     assert "no contact with gateways g1, g2" in why(world.load(new))
-    assert world.placed() == placement(1, plan("a", ONE))
+    assert world.placed() == placement(1, plan("a", PAIR))
 
 
 def test_a_cluster_with_no_gateway_loads_and_says_that_nothing_was_tried():
@@ -135,7 +132,7 @@ def test_old_rings_stay_while_a_gateway_that_joins_a_rollout_cannot_use_the_new_
 
 def test_a_swap_that_has_stopped_the_old_ring_serves_the_gateways_that_can_use_the_new(world):
     world["h1"].slow_starts.add("b")
-    waiting = world.begin(op.Wait(world.save(plan("b", ONE, strategy="swap")).generation))
+    waiting = world.begin(op.Wait(world.save(plan("b", PAIR, strategy="swap")).generation))
     assert world.answer(waiting, 2) is None
     world["g2"].unreachable.add("h1")
     world["h1"].slow_starts.clear()
@@ -149,24 +146,10 @@ def test_quick_reloads_leave_at_most_two_generations_on_a_host(world):
     most = []
     world.observers.append(lambda: most.append(len(world["h1"].running())))
     for model in "bcdefg":
-        last = world.save(plan(model, ONE, drain_s=30)).generation
+        last = world.save(plan(model, PAIR, drain_s=30)).generation
         world.run(12)
     assert world.ask(op.Wait(last)) == op.Settled(7)
     assert max(most) == 2
-
-
-def test_a_rollback_does_not_wait_for_the_last_drain_and_can_be_repeated(world):
-    world["g1"].busy = True
-    world.save(plan("b", ONE))
-    world.run(2)
-    assert world.routes(RingState.DRAINING) == {(1, "east")}
-    for joined in (False, True):
-        earlier = world.ask(op.GetLoad("previous")).load
-        assert earlier.generation == 1
-        saved = world.save(earlier.plan, force=True, rolls_back=1, if_generation=2)
-        assert saved == op.Saved(3, joined)
-        world.run(2)
-        assert world.routes() == {(3, "east")}
 
 
 def test_many_rings_and_gateways_prove_a_load_in_one_round():
