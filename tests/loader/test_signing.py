@@ -12,11 +12,9 @@ from ringserve.protocol import signing
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId, Tombstones
 from ringserve.protocol.operator import Forget, Unload
-from ringserve.protocol.usage import Run
 from tests.loader.world import World, placement, plan
 
 THIEF = signing.Signer(Ed25519PrivateKey.generate())
-FALSE_RUN = Run(2**40, "gateway", "g9", 0)
 
 
 def with_load(known, states=None, **changes):
@@ -30,7 +28,6 @@ LIES = {
     "amendment": lambda known: with_load(known, share=0.0),
     "state": lambda known: with_load(known, {"east": RingState.DRAINING}),
     "retirement": lambda known: replace(known, tombstones=Tombstones(((1, 2**53),))),
-    "run": lambda known: replace(known, runs=(FALSE_RUN,)),
     "numbers": lambda known: replace(known, term=2**53, highest_generation=2**53),
 }
 DISGUISES = {
@@ -70,7 +67,6 @@ def test_a_false_memory_changes_nothing(world, lie, disguise):
     world.run(10)
     records = [ENTRY.decode(entry).record for entry in world.disk[len(written) :]]
     assert all(isinstance(record, RunsNoted) for record in records), "only the new process is news"
-    assert FALSE_RUN.number not in world.replayed().runs
     assert world.term == term
 
 

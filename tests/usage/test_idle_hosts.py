@@ -37,7 +37,7 @@ def test_a_new_head_s_copy_of_a_request_that_waited_changes_no_closed_period(tmp
     with closing(Scribe(tmp_path, "agent", "h6", number, Disk(memory=tmp_path))) as scribe:
         steps = [
             lambda: scribe.checkpoint(0, NOW + 12, []),
-            lambda: scribe.assigned(replace(assignment(rings=("solo",)), runs=(busy,))),
+            lambda: scribe.assigned(assignment(rings=("solo",))),
         ]
         for step in steps if it_answers == "before its new ring" else reversed(steps):
             step()
@@ -45,11 +45,9 @@ def test_a_new_head_s_copy_of_a_request_that_waited_changes_no_closed_period(tmp
         assert books.export(**period) == ([], [])
         scribe.deliver(books.now, [ended(1, "completed", began=NOW + 15)])
         scribe.checkpoint(books.now + 5, books.now + 5, [])
-        books.now += 1
-        books.lose_ledger()
         books.checkpoint(5)
         book(scribe)
-    assert books.export(**period)[0] == []
+    assert books.export(**period) == ([], [])
     assert [line["completed"] for line in books.ask("tenant")[0]] == [1]
 
 

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from ringserve.loader import adoption, models, runs, staging
+from ringserve.loader import adoption, models, staging
 from ringserve.loader.live import LiveLoad, LiveRing, NodeRole
 from ringserve.loader.state import State
 from ringserve.protocol.control import AssignedLoad, Assignment, RingState
@@ -27,13 +27,12 @@ class Assignments:
             if generation not in state.live or name not in state.live[generation].rings
         )
         self._staging = staging.by_host(state)
-        self._runs = runs.by_host(state)
         self._for_gateways = self._gateway()
 
     def of(self, role: NodeRole, name: str) -> Assignment:
         if role == "gateway":
             return self._for_gateways
-        return replace(self._agent(name), runs=self._runs.get(name, ()))
+        return self._agent(name)
 
     def _gateway(self) -> Assignment:
         state = self._state

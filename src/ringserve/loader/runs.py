@@ -72,12 +72,3 @@ def _all_caught_up(state: State, fleet: Fleet, rings: list[LiveRing]) -> bool:
     nodes = [fleet.nodes["gateway"].get(name) for name in state.gateways]
     nodes += (fleet.agents.get(host) for ring in rings for host in ring.all_hosts)
     return all(node and node.has(state.sequence) for node in nodes)
-
-
-def by_host(state: State) -> dict[str, tuple[Run, ...]]:
-    """An agent is told when it had no ring, so that its log puts nothing in that time."""
-    shares: dict[str, tuple[Run, ...]] = {}
-    for run in state.runs.values():
-        if run.role == "agent":
-            shares[run.name] = (*shares.get(run.name, ()), run)
-    return shares

@@ -19,7 +19,6 @@ from ringserve.protocol.health import Neighbour
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
-from ringserve.protocol.usage import Run
 
 STATUS_S = 1.0
 SILENT_S = 3.0
@@ -123,8 +122,6 @@ class Assignment(Struct, frozen=True, tag=True):
     notices: tuple[Notice, ...] = ()
     """The proof of each tombstone."""
     seal: Seal | None = None
-    runs: tuple[Run, ...] = ()
-    """An agent's own, which say when it had no ring."""
     staging: tuple[Staging, ...] = ()
     models: tuple[str, ...] = ()
     """The name of each live model, oldest first. A request that names none gets the oldest."""

@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Report, Rings, Run, Trouble
+from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Report, Rings, Trouble
 from ringserve.usage import record, returns, streams, witness
 from ringserve.usage.log import Disk, Log
 from ringserve.usage.record import Label
@@ -76,8 +76,6 @@ class Scribe:
         self._unconfirmed_from = self._unconfirmed_end = 0
         self._ended: list[RecordReader] = []
         self._through = 0.0
-        self._journaled: Run | None = None
-        """This run, as the last assignment has it."""
         self._has_stopped = False
         self._look_back()
         with suppress(OSError):  # The node must come up on a full disk, to say so.
@@ -172,21 +170,10 @@ class Scribe:
             self._describe(0, news)
         in_use = {reader.label.ring for reader in self._records.values()}
         self._rings = {k: v for k, v in self._rings.items() if k.unplaced in in_use} | rings
-        self._journaled = next((run for run in assignment.runs if run.number == self._run), None)
-        if (through := self._past_rest(self._through)) > self._through:
-            self._through = through
-            self._append(Entry(0, through=through))
 
     def _describe(self, now: float, rings: Rings) -> None:
         models = {ring_id.generation: self._models[ring_id.generation] for ring_id, _ in rings}
         self._append(Entry(now, rings=rings, models=tuple(models.items())))
-
-    def _past_rest(self, through: float) -> float:
-        """Periods close without a host that has no ring, so its log must put nothing in them."""
-        if not (run := self._journaled) or self.clock_went_back:
-            return through
-        began, ended = run.rest
-        return ended if began <= max(through, run.since) < ended else through
 
     def new_record(self, now: float, label: Label) -> Path:
         """Make a record for one process of a stage, or raise `OSError`."""
@@ -292,7 +279,7 @@ class Scribe:
         through = (now - STEP_S - self._run % SPREAD_S) // STEP_S * STEP_S
         if last or not (self._records or running or now < self._through + IDLE_S):
             through = now
-        through = self._past_rest(max(through, asked))
+        through = max(through, asked)
         before = math.inf if everything else through if through > self._through else -math.inf
         self._unconfirmed_from = self.log.end
         self._ended = [reader for reader in self._records.values() if self._has_ended(reader)]
