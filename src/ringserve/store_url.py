@@ -29,6 +29,7 @@ def settings(url: str) -> dict[str, str]:
     except (Error, UnicodeError):
         found = None
     # Raised out here, so that no traceback has libpq's error as its context.
+    # Safeguard: the rest of a password is not dialled
     if (
         found is None
         or "@" in f"{bare.get('host')}{bare.get('dbname')}"

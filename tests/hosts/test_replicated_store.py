@@ -186,3 +186,15 @@ def test_a_replica_whose_disk_is_older_than_the_log_that_is_kept_copies_the_prim
     trial.survives("old-disk", trial.failing(replica, "old-disk"))
     assert "cannot catch up" in (trial.cluster.root / f"{replica.name}.txt").read_text()
     trial.judge()
+
+
+def test_the_whole_store_comes_back_after_all_its_members_were_killed(trial):
+    @contextmanager
+    def all_killed():
+        with ExitStack() as stack:
+            for node in trial.store.members.values():
+                stack.enter_context(trial.failing(node, "kill"))
+        yield
+
+    trial.survives("kill", all_killed())
+    trial.judge()

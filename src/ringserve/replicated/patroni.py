@@ -26,6 +26,7 @@ def stuck_at(members: list[dict[str, Any]], host: str) -> str | None:
     states = sorted(
         (member["role"], member["state"]) for member in members if member["name"] != host
     )
+    # Safeguard: a replica keeps its data unless both others have it
     if states != [("leader", "running"), ("quorum_standby", "streaming")]:
         return None
     for member in members:
