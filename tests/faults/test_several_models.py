@@ -47,6 +47,38 @@ def test_two_models_serve_side_by_side_each_with_its_own_loads_and_bills(cluster
     assert set(run.failures()) == {("refused", "model_not_found")}
 
 
+def test_commands_say_which_of_several_models_they_mean(cluster, start):
+    start(plan(cluster, "m", 1, EAST), "--spare-hosts", "h3")
+    cluster.load(plan(cluster, "small", 2, WEST))
+    chat = "chat", "hello", "--seed", 1, "--max-tokens", 8
+    oldest, m, small = (
+        cluster.run(*chat, *words).stdout for words in ([], ["--model", "m"], ["--model", "small"])
+    )
+    assert oldest == m != small
+    load = (
+        "--sessions",
+        2,
+        "--prompt-tokens",
+        4,
+        "--answer-tokens",
+        4,
+        "--warm",
+        0,
+        "--window",
+        1,
+    )
+    where = "--url", cluster.gateways[0], "--model", "small", "--weights", f"2={cluster.model(2)}"
+    cluster.run("bench", "streams", *load, *where)
+
+    third = plan(cluster, "third", 3, EAST).path
+    assert "--beside or --replace" in cluster.json("check", third)["advice"][0]
+    assert cluster.json("check", third, "--replace")["outage"] is None
+
+    cluster.run("load", plan(cluster, "m", 3, EAST).path, "--hold")
+    for command in "promote", "abort":
+        assert "generation 3 is of model 'm'" in refusal(cluster, command, 3, "--model", "small")
+
+
 def test_a_new_name_on_a_model_s_hosts_must_say_whether_that_one_stays(cluster, start):
     run = start(plan(cluster, "m", 1, EAST))
     other = plan(cluster, "other", 2, EAST).path

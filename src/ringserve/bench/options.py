@@ -155,6 +155,7 @@ def add_hosts_and_faults(parser: argparse.ArgumentParser) -> None:
 def add_running_cluster(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("a running cluster").add_argument
     add("--url", type=url, nargs="+", action="extend", help="its gateways")
+    add("--model", metavar="NAME", help="which of its models (default: the oldest)")
     add(
         "--weights",
         type=weights,
@@ -251,8 +252,9 @@ def _check(args: argparse.Namespace) -> None:
         ),
         (args.url and args.reload and not args.reload_plan, "--url reloads with --reload-plan"),
         (
-            not args.url and (sharded or args.weights or args.reload_plan or args.api_key),
-            "--shard, --weights, --reload-plan and --api-key need --url",
+            not args.url
+            and (sharded or args.model or args.weights or args.reload_plan or args.api_key),
+            "--shard, --model, --weights, --reload-plan and --api-key need --url",
         ),
         (
             sharded and (args.seed is None or not args.start_at),

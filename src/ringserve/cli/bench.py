@@ -114,6 +114,6 @@ def _running(args: argparse.Namespace, cluster: LocalCluster) -> Target:
         cluster.adopt()
     if args.url[0] not in cluster.gateways:
         cluster.nodes = []
-    model = served_model(args.url[0], args.api_key)
+    model = args.model or served_model(args.url[0], args.api_key)
     plan = args.reload_plan and args.reload_plan.resolve()
     return Target(cluster, tuple(args.url), model, tuple(args.api_key), weights, plan)

@@ -14,7 +14,6 @@ from ringserve.plan.diff import on_running_hosts
 from ringserve.plan.file import read_plan
 from ringserve.plan.parse import DAY_S
 from ringserve.plan.schema import Plan
-from ringserve.protocol.control import Load
 from ringserve.protocol.operator import (
     Fetched,
     GetHistory,
@@ -94,21 +93,21 @@ def given_plan(
     if args.keep_hosts:
         client = Client(args.cluster, patient=patient)
         # An amendment changes the newest load, which may be a canary on hosts of its own.
-        load = running_load(client, plan, "newest" if amends else "today", replace=args.replace)
-        if load is None:
+        found = running_load(client, plan, "newest" if amends else "today", replace=args.replace)
+        if found.load is None:
             raise RingserveError(f"{plan.name} has not been loaded, so there are no hosts to keep")
-        plan = on_running_hosts(plan, load.plan)
+        plan = on_running_hosts(plan, found.load.plan)
     return plan, pin
 
 
 def running_load(
     client: Client, plan: Plan, which: Literal["newest", "today"], *, replace: bool
-) -> Load | None:
+) -> Fetched:
     """Of the plan's model, or else of the only one, if the plan is to replace that."""
     fetched = client.call(GetLoad(which, plan.name), Fetched)
     if fetched.load is None and replace and len(fetched.models) == 1:
         fetched = client.call(GetLoad(which, fetched.models[0]), Fetched)
-    return fetched.load
+    return fetched
 
 
 def add_no_wait(parser: argparse.ArgumentParser) -> None:
@@ -174,6 +173,9 @@ def new_load_id() -> int:
 def held_generation(client: Client, args: argparse.Namespace, action: str) -> int:
     """The load that is held, or else the one to which `action` was the last thing done."""
     if args.generation is not None:
+        named = client.call(GetLoad(args.generation), Fetched).load if args.model else None
+        if named and named.plan.name != args.model:
+            raise RingserveError(f"generation {args.generation} is of model {named.plan.name!r}")
         return int(args.generation)
     fetched = client.call(GetLoad("newest", args.model), Fetched)
     load = fetched.load

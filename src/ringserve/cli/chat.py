@@ -25,6 +25,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     options.add_cluster(parser)
     parser.add_argument("message", nargs="*", help="ask this and exit")
     parser.add_argument("--url", help="a gateway (default: one of the cluster's)")
+    parser.add_argument("--model", metavar="NAME", help="default: the oldest that is served")
     parser.add_argument("--system", metavar="TEXT", help="a system message")
     parser.add_argument("--max-tokens", type=int, metavar="N", help="the longest answer")
     parser.add_argument("--seed", type=int, metavar="N")
@@ -41,6 +42,7 @@ def run(args: argparse.Namespace) -> None:
     for line in [" ".join(args.message)] if args.message else _lines(interactive):
         asked = [*history, {"role": "user", "content": line}]
         body = {"messages": asked, "max_tokens": args.max_tokens, "seed": args.seed, "stream": True}
+        body |= {"model": args.model} if args.model else {}
         try:
             history = [*asked, {"role": "assistant", "content": _print_answer(url, body)}]
         except (RingserveError, KeyboardInterrupt) as error:

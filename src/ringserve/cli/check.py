@@ -144,11 +144,11 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
     except RingserveError as error:  # A host's folder has no operator's credential.
         return Comparison(f"Not compared with the running plan: {error}", outage=None)
     try:
-        load = changes.running_load(client, plan, "newest", replace=replace)
+        found = changes.running_load(client, plan, "newest", replace=replace)
     except NoLoaderError as error:
         return Comparison(f"Not compared with the running plan: {error}", outage=None)
-    if load is None:
-        return Comparison(f"Nothing is loaded as {plan.name} now.")
+    if (load := found.load) is None:
+        return _as_a_new_model(plan, found.models, replace=replace)
     differences = list(diff.differences(load.plan, load.pin, plan, pin))
     if not differences:
         summary = f"It is the same as generation {load.generation}, which `load` would join."
@@ -172,6 +172,17 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
     if diff.only_hosts_differ(load.plan, plan) and diff.same_model(load.pin, pin):
         comparison.advice.append("`load --amend` would move only these stages, and cut no answer.")
     return comparison
+
+
+def _as_a_new_model(plan: Plan, live: tuple[str, ...], *, replace: bool) -> Comparison:
+    summary = f"Nothing is loaded as {plan.name} now."
+    if not (others := listed([name for name in live if name != plan.name])):
+        return Comparison(summary)
+    if replace:
+        ends = f"It would end whichever of {others} uses its hosts, and is not compared with that."
+        return Comparison(summary, outage=None, advice=[ends])
+    beside = f"It would be a further model. On a host of {others} that takes --beside or --replace."
+    return Comparison(summary, advice=[beside])
 
 
 def _placement(plan: Plan, each_stage: bool) -> list[str]:
