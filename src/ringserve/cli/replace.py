@@ -18,12 +18,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="NEW",
         help="the host that takes its stages; its agent must run, and it must have the weights",
     )
+    parser.add_argument("--beside", action="store_true", help="even if another model uses NEW")
     changes.add_no_wait(parser)
     changes.add_change(parser)
 
 
 def run(args: argparse.Namespace) -> None:
-    request = Replace(args.old, args.new, not args.no_wait, **changes.signature(args))
+    request = Replace(args.old, args.new, not args.no_wait, args.beside, **changes.signature(args))
     note = Client(args.cluster).call(request, Done).note
     news = f"{args.new} {'is taking' if args.no_wait else 'has'} the stages of {args.old}"
     show_result(

@@ -68,7 +68,8 @@ def amend(
             placements.begin(review, request, ring, hosts)
         loads.try_again(review, live)
     follows_moves = request.wait and (moving or begun)
-    if follows_moves and (progress := placements.follow(review, [ring for ring, _ in moving])):
+    unmoved = [ring for ring, _ in moving]
+    if follows_moves and (progress := placements.follow(review, unmoved, live.rings.values())):
         return progress
     return Saved(live.generation, joined=not (changed or begun), notes=notes)
 

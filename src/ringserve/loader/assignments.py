@@ -118,8 +118,10 @@ def _assigned(live: LiveLoad, rings: list[LiveRing], resting: frozenset[str]) ->
 def _models(state: State) -> tuple[str, ...]:
     """While one name replaces another, a request with no name gets the one that has settled."""
     settled = {intent.good.plan.name for intent in state.intents.values() if intent.good}
-    names = models.live(state)
-    return tuple(sorted(names, key=lambda name: (names[name], name not in settled)))
+    loads = sorted(state.live.values(), key=lambda load: (load.lineage, load.model not in settled))
+    owners = models.live(state)
+    loads.sort(key=lambda load: owners.get(load.model) != load.lineage)  # A name that only drains.
+    return tuple(dict.fromkeys(load.model for load in loads))
 
 
 def slot_host(ring: LiveRing, name: str, index: int) -> str | None:

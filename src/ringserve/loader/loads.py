@@ -24,6 +24,7 @@ from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Failure, Progress, Saved, Settled, Unloaded
 
+UNLOADED = "unloaded"
 UNLOAD_WAIT_S = 4.0
 CLOCK_LEAD_S = 2.0
 NO_SWAP_FOR_CANARIES = 'a held load runs beside the old one: use strategy "overlap"'
@@ -68,7 +69,10 @@ def examine(
     check_rings(request.plan)
     if request.share is not None and not 0 <= request.share <= 1:
         raise RingserveError(f"a share must be from 0 to 1, not {request.share}")
-    if request.share is not None and state.live and request.plan.name not in models.live(state):
+    lineage = models.live(state).get(request.plan.name, 0)
+    want = state.intents.get(lineage, Intent()).want
+    is_renamed = want.plan.name != request.plan.name if want else state.live and not lineage
+    if request.share is not None and is_renamed:
         raise RingserveError("a held load shares a model's requests, so it must keep its name")
     lineage = models.place(state, request.plan, beside=request.beside, replace=request.replaces)
     intent = state.intents.get(lineage, Intent())
@@ -329,7 +333,8 @@ def wait(
         if outlook.error:
             return Failure(f"generation {generation}: {outlook.error}")
         return outlook.settled or Progress(outlook.progress)
-    if (load.complete and not load.failed) if load else (past and past.row.complete):
+    row = load.row() if load else past.row if past else None
+    if row and row.complete and row.outcome != UNLOADED:
         return Settled(generation)
     hosts = [host for host, left in state.leftovers.items() if generation in left]
     stopping = any(host in review.fleet.agents for host in hosts)
@@ -414,7 +419,7 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
     if cleared != intent or not state.tombstones.covers_generation(generation):
         models.guard(state, request, load.lineage if load else None)
         if generation in state.live and not state.live[generation].failed:
-            review.journal.write(records.LoadStopped(generation, "unloaded"))
+            review.journal.write(records.LoadStopped(generation, UNLOADED))
         if load:
             review.journal.intend(load.lineage, cleared)
         review.journal.retire_generations(generation, generation)

@@ -20,14 +20,8 @@ from ringserve.protocol.operator import Done, HostMemory, HostsChecked, Progress
 MAX_SLOWDOWN = 1000
 
 
-def _names(state: State, model: str) -> list[str]:
-    """The chosen model's. It has two while one replaces the other."""
-    lineage = models.chosen(state, model)
-    return [name for name, key in models.known(state).items() if key == lineage]
-
-
 def _named_rings(state: State, request: operator.Drain | operator.Undrain) -> set[tuple[str, str]]:
-    names = _names(state, request.model) if request.rings else ()
+    names = models.names(state, models.chosen(state, request.model)) if request.rings else ()
     return {(model, ring) for model in names for ring in request.rings}
 
 
@@ -159,7 +153,7 @@ def accept_gap(review: Review, request: operator.AcceptGap) -> Done:
 def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress:
     state = review.state
     lineage = models.chosen(state, request.model)
-    slot = (next(iter(_names(state, request.model)), ""), request.ring, request.stage)
+    slot = (min(models.names(state, lineage), default=""), request.ring, request.stage)
     if not begun:
         models.guard(state, request, lineage)
     if not 1 <= request.factor <= MAX_SLOWDOWN:

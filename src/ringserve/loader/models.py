@@ -1,20 +1,39 @@
 """Which model a request is about, and which hosts the models share."""
 
+from collections.abc import Iterable, Iterator
+
 from ringserve.errors import RingserveError
+from ringserve.loader.intent import Intent
 from ringserve.loader.review import listed
 from ringserve.loader.state import State
-from ringserve.plan.schema import Plan
+from ringserve.plan.schema import Plan, Ring
+from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change
 
 MAX_NOTE_CHARACTERS = 1000
 
 
 def live(state: State) -> dict[str, int]:
-    """The lineage of each name that is wanted or has stages, oldest first."""
+    """The lineage of each live model's name, oldest first.
+
+    A model has the names that its intent has, and those that it still serves under. A name that
+    only drains is free again, unless it is all that is left of its model.
+    """
     found: dict[str, int] = {}
-    for load in sorted(state.live.values(), key=lambda load: load.lineage):
-        found.setdefault(load.model, load.lineage)
+    for lineage, intent in state.intents.items():
+        loads = [load for load in state.live.values() if load.lineage == lineage]
+        names = [target.plan.name for target in intent.targets()]
+        names += (load.model for load in loads if load.within(RingState.SERVING))
+        for name in names or [load.model for load in loads]:
+            found.setdefault(name, lineage)
     return found
+
+
+def names(state: State, lineage: int) -> list[str]:
+    """Every name that the model has had lately, and that no other has taken."""
+    own = {load.model for load in (state.recent | state.live).values() if load.lineage == lineage}
+    owners = live(state)
+    return [name for name in sorted(own) if owners.get(name, lineage) == lineage]
 
 
 def known(state: State) -> dict[str, int]:
@@ -27,13 +46,13 @@ def known(state: State) -> dict[str, int]:
 
 def chosen(state: State, name: str) -> int:
     """The lineage of the named model, or of the only one. It is 0 if there has been none."""
-    names = known(state) if name else live(state) or known(state)
-    if name and name not in names:
-        there = f"; it has {', '.join(map(repr, names))}" if names else ""
+    found = known(state) if name else live(state) or known(state)
+    if name and name not in found:
+        there = f"; it has {', '.join(map(repr, found))}" if found else ""
         raise RingserveError(f"the cluster has no model {name!r}{there}")
-    if not name and len(set(names.values())) > 1:
-        raise RingserveError(f"name one of {listed('model', list(names))} with --model")
-    return names[name] if name else next(iter(names.values()), 0)
+    if not name and len(set(found.values())) > 1:
+        raise RingserveError(f"name one of {listed('model', list(found))} with --model")
+    return found[name] if name else next(iter(found.values()), 0)
 
 
 def newest(state: State, lineage: int | None) -> int:
@@ -54,13 +73,36 @@ def guard(state: State, change: Change, lineage: int | None = None) -> None:
 
 def neighbours(state: State, plan: Plan, lineage: int) -> dict[int, tuple[str, str]]:
     """The other models that the plan would newly share a host with: each one's name, and a host."""
-    hosts = {host for ring in plan.rings for host in ring.hosts}
-    hosts -= {host for ring in state.rings(lineage) for host in ring.hosts}
-    found: dict[int, tuple[str, str]] = {}
-    for ring in state.rings():
-        if ring.lineage != lineage and (shared := hosts.intersection(ring.all_hosts)):
-            found.setdefault(ring.lineage, (ring.model, min(shared)))
+    stages, standbys = _hosts(plan.rings)
+    own_stages, own_standbys = _hosts(_rings(state, lineage))
+    stages -= own_stages
+    standbys -= own_stages | own_standbys
+    found = {}
+    for name, other in live(state).items():
+        theirs, their_standbys = _hosts(_rings(state, other))
+        # Models may have a standby in common, since it stands in for one host at a time.
+        shared = (stages | standbys) & theirs | (stages - own_standbys) & their_standbys
+        if other != lineage and shared:
+            found[other] = name, min(shared)
     return found
+
+
+def _rings(state: State, lineage: int) -> Iterator[Ring]:
+    """All that the model runs, is moving to, or would go back to."""
+    for ring in state.rings(lineage):
+        old = ring.outgoing.ring if ring.outgoing else None
+        yield from filter(None, (ring.ring, ring.incoming, old))
+    for target in state.intents.get(lineage, Intent()).targets():
+        yield from target.plan.rings
+
+
+def _hosts(rings: Iterable[Ring]) -> tuple[set[str], set[str]]:
+    stages: set[str] = set()
+    standbys: set[str] = set()
+    for ring in rings:
+        stages.update(ring.hosts)
+        standbys.update(ring.standby)
+    return stages, standbys
 
 
 def check_hosts(state: State, plan: Plan, lineage: int, cure: str) -> None:
@@ -71,12 +113,12 @@ def check_hosts(state: State, plan: Plan, lineage: int, cure: str) -> None:
 
 def place(state: State, plan: Plan, *, beside: bool, replace: bool) -> int:
     """The lineage that a load of the plan joins, or 0 for a new model."""
-    names = live(state)
-    lineage = names.get(plan.name, 0)
+    owners = live(state)
+    lineage = owners.get(plan.name, 0)
     if replace and not lineage:
-        others = set(neighbours(state, plan, 0) or names.values())
+        others = set(neighbours(state, plan, 0) or owners.values())
         if len(others) > 1:
-            found = listed("model", [name for name in names if names[name] in others])
+            found = listed("model", [name for name in owners if owners[name] in others])
             raise RingserveError(f"--replace could mean {found}; unload all but one of them first")
         lineage = next(iter(others), 0)
     if not beside:

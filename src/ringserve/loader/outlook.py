@@ -51,10 +51,15 @@ def outlook(checks: LoadChecks) -> Outlook:
     return Outlook(settled=settled)
 
 
+def _is_same_model(one: LiveLoad | LiveRing, other: LiveLoad) -> bool:
+    """A name can pass to a new model while its old one drains."""
+    return one.lineage == other.lineage or one.model == other.model
+
+
 def _going(state: State, live: LiveLoad) -> list[LiveRing]:
     """The rings that must be retired before the load is done. A canary replaces only its own."""
     own = {ring.id for ring in live.planned()}
-    loads = [each for each in state.live.values() if each.lineage == live.lineage]
+    loads = [each for each in state.live.values() if _is_same_model(each, live)]
     loads = [live] if live.held else [e for e in loads if e is live or not state.is_wanted(e)]
     rings = (ring for each in loads for ring in each.within(RingState.WAITING, RingState.DRAINING))
     return [ring for ring in rings if ring.id not in own]
@@ -89,9 +94,8 @@ def _complete(checks: LoadChecks) -> None:
     for low, high in pairwise([0, *kept]):
         review.journal.retire_generations(low + 1, high - 1)
     for (generation, _), ring in state.unsilenced.items():
-        is_same_model = ring.lineage == live.lineage or ring.model == live.model
         # Safeguard: a load completes once older rings are silenced
-        if generation != live.generation and is_same_model:
+        if generation != live.generation and _is_same_model(ring, live):
             gateways = listed("gateway", unfenced_gateways(review, ring))
             why = f"{ring.id} is retired but may still answer: it needs word from {gateways}"
             if hosts := witnesses(ring):

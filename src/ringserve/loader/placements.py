@@ -4,6 +4,8 @@ A plan file outlives the moves that were made since it was written. So a plan th
 host never puts stages there in silence: the answer says so, or the plan is refused.
 """
 
+from collections.abc import Iterable
+
 from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
@@ -111,7 +113,7 @@ def begin(review: Review, change: Change, ring: LiveRing, hosts: tuple[str, ...]
         review.journal.write(move)
 
 
-def follow(review: Review, unmoved: list[LiveRing]) -> Progress | None:
+def follow(review: Review, unmoved: list[LiveRing], among: Iterable[LiveRing]) -> Progress | None:
     """Say what an operator's moves wait for, or raise the reason why one was called off."""
     for ring in unmoved:
         if ring.move is None or ring.move.automatic:
@@ -120,7 +122,7 @@ def follow(review: Review, unmoved: list[LiveRing]) -> Progress | None:
             raise RingserveError(f"{ring.id} did not move: {why}{others}")
     for ring in unmoved:
         return Progress(f"{ring.id}: {review.move_progress.get(ring.id, 'moving')}")
-    for ring in review.state.rings():
+    for ring in among:
         if ring.outgoing:
             return Progress(f"{ring.id} is in force; earlier answers finish on the old hosts")
     return None
@@ -154,11 +156,16 @@ def replace_host(
         ]
         for ring, hosts in targets:
             check_new_hosts(review, ring, hosts)
+            if not request.beside:
+                plan = state.live[ring.id.generation].load.plan
+                plan = replace(plan, rings=(ring.ring.placed_on(hosts),))
+                models.check_hosts(state, plan, ring.lineage, "pass --beside to serve both there")
         for ring, hosts in targets:
             begin(review, request, ring, hosts)
     if not request.wait:
         return Done()
-    if progress := follow(review, unmoved):
+    leaving = (ring for ring in state.rings() if old in ring.all_hosts)
+    if progress := follow(review, unmoved, leaving):
         return progress
     for ring in state.rings():
         if new in ring.hosts and ring.state >= RingState.SERVING and not review.fleet.healthy(ring):

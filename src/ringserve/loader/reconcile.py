@@ -80,11 +80,15 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
         if missing := tuple(ring for ring in target.plan.rings if ring.name not in present):
             return Add(target.generation, missing)
     unwanted = [r for r in rings if r.state <= RingState.SERVING and not room.is_wanted(r)]
+    canary = intent.canary.generation if intent.canary else 0
+    withdrawn = {ring.generation for ring in unwanted if ring.held} - {canary}
     if going := [
         ring
         for ring in unwanted
+        if ring.state < RingState.SERVING
+        or ring.generation in withdrawn
         # Safeguard: rings that were rolled back drain
-        if ring.state < RingState.SERVING or ring.held or ring.generation < intent.floor
+        or ring.generation < intent.floor
     ]:
         return Advance(going, RingState.DRAINING)
     # Safeguard: a rollback that serves raises the floor
@@ -97,7 +101,7 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
             # Safeguard: a load that fails returns to the last good one
             if target is intent.want and intent.pending:
                 return _fall_back(intent, rings)
-            if target is intent.canary and not rollout.within(RingState.SERVING):
+            if target is intent.canary and not (rollout.within(RingState.SERVING) or rollout.old):
                 return DropCanary()
         if step:
             return step
@@ -130,7 +134,9 @@ class _Rollout:
         self.held = target is intent.canary
         self.pending = intent.pending and not self.held
         own = [r for r in rings if r.generation == target.generation and room.is_wanted(r)]
-        self.old = [r for r in rings if r.state == RingState.SERVING and not room.is_wanted(r)]
+        serving = [r for r in rings if r.state == RingState.SERVING and r.held == self.held]
+        self.old = [ring for ring in serving if not room.is_wanted(ring)]
+        """What it is to replace. For a canary, that is only what an amendment has removed."""
         good = intent.good
         amends = self.pending and good and good.generation == target.generation
         self.kept = set(good.ring_names) if good and amends else set()
@@ -165,7 +171,7 @@ class _Rollout:
             return Advance(starting, RingState.PLACING)
         if ready and not self._must_wait_for_the_rest(ready):
             return Advance(ready, RingState.SERVING)
-        going = self._succeeded() or (not self.held and self._displaced())
+        going = self._succeeded() or self._displaced()
         return Advance(going, RingState.DRAINING) if going else None
 
     def _is_whole(self) -> bool:
@@ -234,7 +240,11 @@ class _Rollout:
 
     def _succeeded(self) -> list[Seen]:
         """The old rings whose successors answer."""
-        if self.held or not self.old or (self.at_once and self.pending):
+        if self.held:
+            serving = self.within(RingState.SERVING)
+            is_placed = len(serving) >= min(self.width, len(self.undrained))
+            return self.old if is_placed and any(ring.healthy for ring in serving) else []
+        if not self.old or (self.at_once and self.pending):
             return []
         return [
             old
@@ -251,12 +261,13 @@ class _Rollout:
         out = [
             ring
             for ring in self.own
-            if not (ring.answers or ring.drained)
+            if not (ring.answers or ring.drained or ring.held)
             and not any(each.answers for each in blockers.get(ring.id, ()))
         ]
         turns = self.width - len(out)
         for ring in waiting:
-            if not (going := blockers[ring.id]):
+            going = blockers[ring.id]
+            if not going or (self.held and not all(each.held for each in going)):
                 continue
             if self._may_displace(ring, going, turns):
                 return going

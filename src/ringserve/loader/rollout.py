@@ -21,11 +21,11 @@ def advance(review: Review) -> dict[int, Outlook]:
     state = review.state
     outlooks: dict[int, Outlook] = {}
     for lineage in list(state.intents):
-        if lineage not in state.intents or not any(state.intents[lineage].targets()):
+        if lineage not in state.intents:  # Its last load has just been forgotten.
             continue
         _renew(review, lineage)
         while True:
-            intent = state.intents[lineage]
+            intent = state.intents.get(lineage, Intent())
             checks = Checks(review, intent)
             step = reconcile(intent, list(map(review.see, state.rings(lineage))), checks)
             if step is None:

@@ -77,6 +77,7 @@ class Replace(Change, frozen=True):
     old: str
     new: str
     wait: bool = True
+    beside: bool = False
 
 
 class Saved(Struct, frozen=True, tag=True):
