@@ -8,6 +8,7 @@ from ringserve.protocol import operator as op
 from tests.loader.scenes import (
     BOTH,
     EAST,
+    TWO,
     begin,
     loaded,
     serving,
@@ -118,3 +119,25 @@ def test_a_ring_that_is_on_its_way_out_cannot_come_back_with_other_slices():
     assert (1, "west") in world.routes()
     again = op.Amend(plan("a", {"west": "h2 h3", "north": "h5"}), PIN)
     assert "cannot change the stages of ring west" in why(world.ask(again))
+
+
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+@pytest.mark.parametrize("hosts", ["h2", "h2 h3"])
+@pytest.mark.parametrize("still_drains", [False, True])
+def test_the_name_of_a_removed_ring_can_be_used_again(strategy, hosts, still_drains):
+    world = loaded("a", TWO, strategy=strategy)
+    world["g1"].busy = still_drains
+    world.ask(op.Amend(plan("a", EAST, strategy=strategy), PIN))
+    world.run(2)
+    [removed] = [ring.id for ring in world.core.state.live[1].rings.values() if ring.name == "west"]
+    again = plan("a", EAST | {"west": hosts}, strategy=strategy)
+    assert world.ask(op.Amend(again, PIN)) == op.Saved(1)
+    world.run(2)
+    world["g1"].busy = False
+    assert world.ask(op.Wait(1)) == op.Settled(1)
+    assert world.routes() == {(1, "east"), (1, "west~2")}
+    assert world["h2"].known.tombstones.covers(removed)
+    assert [row.ring for row in world.status().rings] == ["east", "west"]
+    assert world.save(again) == op.Saved(1, joined=True)
+    assert world.ask(op.Drain(rings=("west",))) == op.Done()
+    assert serving(world) == {("a", "h1")}

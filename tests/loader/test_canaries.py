@@ -14,6 +14,7 @@ from tests.loader.scenes import (
     fail_a_swap,
     loaded,
     previous,
+    roll_back,
     serving,
 )
 from tests.loader.world import PIN, placement, plan, why
@@ -49,7 +50,7 @@ def test_promoting_a_broken_canary_leaves_the_old_load_serving(world):
     world.load(plan("b", {"east": "h5"}), share=0.05)
     world["h5"].crashing_models.add("b")
     world.run(1)
-    world.ask(op.Promote(2))
+    assert world.ask(op.Promote(2, force=True)) == op.Saved(2)
     assert isinstance(world.ask(op.Wait(2)), op.Failure)
     assert world.routes() >= BOTH
 
@@ -174,3 +175,36 @@ def test_a_canary_waits_for_a_load_that_is_being_placed_on_its_hosts():
     world["h1"].slow_models.clear()
     assert world.answer(holding) == op.Saved(3) and world.ask(op.Wait(3)).held
     assert sorted(world["h1"].running().values()) == ["b", "c"]
+
+
+def test_a_promotion_shrinks_the_fleet_only_by_force(world):
+    world.load(plan("b", {"north": "h5"}), share=0.05)
+    assert "has 1 of today's 2 rings" in why(world.ask(op.Promote(2)))
+    assert world.status().loads[-1].share == 0.05 and world.routes() >= BOTH
+    assert world.ask(op.Promote(2, force=True)) == op.Saved(2)
+    assert world.ask(op.Wait(2)) == op.Settled(2)
+    assert world.routes() == {(2, "north")}
+
+
+def test_a_canary_that_is_amended_to_as_many_rings_needs_no_force(world):
+    world.load(plan("b", {"north": "h5"}), share=0.05)
+    world.ask(op.Amend(plan("b", {"north": "h5", "west": "h3 h4"}), PIN))
+    assert world.ask(op.Promote(2)) == op.Saved(2)
+    assert world.ask(op.Wait(2)) == op.Settled(2)
+    assert world.routes() == {(2, "north"), (2, "west")}
+
+
+@pytest.mark.parametrize("rollback", ["succeeds", "fails"])
+def test_a_hold_takes_no_room_from_a_rollback(rollback):
+    world = loaded("ab")
+    world["h1"].slow_starts.add("a")
+    roll_back(world)
+    holding = world.begin(op.Save(99, plan("c", EAST), PIN, share=0.05))
+    assert world.answer(holding, 5) is None
+    if rollback == "succeeds":
+        world["h1"].slow_starts.clear()
+        assert world.answer(holding) == op.Saved(4) and world.ask(op.Wait(4)).held
+        assert serving(world) == {("a", "h1"), ("c", "h1")}
+    else:
+        assert "nothing was saved" in why(world.answer(holding))
+        assert max(world.states()) == 3
