@@ -117,6 +117,7 @@ class LoadChecks:
         unstaged = self._unstaged
         if not self.can_fail:  # The others need not wait for a ring that may never start.
             unstaged = unstaged - (self.errors.keys() - {ring.id})
+        # Safeguard: a swap stages its weights first
         ready = [self._gateways_ready, self._standbys_ready(ring), not unstaged]
         if findings.error or obstacle or not all(ready):
             return False
