@@ -17,7 +17,7 @@ from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.marks import TERM_STEP
-from ringserve.protocol.operator import Amend, Failure, Saved, Settled, Unload, Unloaded, Wait
+from ringserve.protocol.operator import Amend, Failure, Save, Saved, Settled, Unload, Unloaded, Wait
 from tests.loader.world import PIN, SIGNER, UNIX_TIME, World, plan
 
 
@@ -158,3 +158,11 @@ def test_a_load_waits_for_word_if_only_a_new_machine_has_the_fence():
     world, waiting = cut_off_during_a_reload("g2", "h1", "h2")
     world["h1"].port, world["h1"].up = 2, True
     assert world.answer(waiting, within_s=40) is None
+
+
+def test_the_first_assignment_with_a_load_has_its_rings_under_way(world):
+    gateway = world["g1"]
+    world.begin(Save(99, plan("b"), PIN))
+    while gateway.known.highest_generation < 2:
+        world.step()
+    assert world.routes(RingState.PLACING) == {(2, "east"), (2, "west")}
