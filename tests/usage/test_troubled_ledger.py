@@ -62,6 +62,30 @@ def test_details_expire_while_nothing_can_be_booked(story, monkeypatch):
     story(tell)
 
 
+@pytest.mark.parametrize("store", ["is full", "was away"])
+def test_only_a_ledger_that_writes_and_cannot_book_goes_without_confirmations(
+    story, monkeypatch, store
+):
+    async def tell(world):
+        forced, follow = [], Ledger.follow_journal
+
+        def fail(*words):
+            if store == "is full" or not forced:
+                raise StoreError("no")
+            return follow(*words)
+
+        monkeypatch.setattr(Ledger, "follow_journal", fail)
+        monkeypatch.setattr(
+            Ledger, "advance", lambda *_, is_full=False: forced.append(is_full) or 0
+        )
+        monkeypatch.setattr(service, "EXPIRE_AFTER_S", 0)
+        async with world.loader():
+            await until(lambda: forced[1:])
+        assert forced[:2] == [False, store == "is full"]
+
+    story(tell)
+
+
 def test_a_report_may_compute_for_longer_than_a_paused_leader_is_waited_for(request, monkeypatch):
     url = request.getfixturevalue("postgres").database()
     ledger = Leadership(fleet.World().core, 1, url)._ledger

@@ -190,7 +190,7 @@ class LedgerService:
     async def _expire(self) -> None:
         if self._may_expire and not await self._call(self._ledger.expire):
             await self._share()  # So that every gateway which has heard a horizon is awaited.
-            self._horizon = await self._call(partial(self._ledger.advance, self._now()))
+            self._horizon = await self._call(lambda: self._ledger.advance(self._now()))
             self._expire_at = clock.now() + EXPIRE_S
 
     async def _relieve(self) -> None:
