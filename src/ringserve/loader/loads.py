@@ -334,7 +334,7 @@ def wait(
             return Failure(f"generation {generation}: {outlook.error}")
         return outlook.settled or Progress(outlook.progress)
     row = load.row() if load else past.row if past else None
-    if row and row.complete and row.outcome != UNLOADED:
+    if row and row.complete and row.state != "failed" and row.outcome != UNLOADED:
         return Settled(generation)
     hosts = [host for host, left in state.leftovers.items() if generation in left]
     stopping = any(host in review.fleet.agents for host in hosts)
