@@ -109,6 +109,7 @@ def test_a_removed_ring_comes_back_under_its_name_and_promote_keeps_the_fleet(cl
     assert answered_by(run, "m") == [1]
     cluster.run("undrain", "--ring", "east")
     assert {line["ring"] for line in cluster.json("usage")["stages"]} == {"east", "west"}
+    assert not [log for log in cluster.folder.rglob("node.log") if "west~" in log.read_text()]
 
     cluster.run("load", plan(cluster, "m", 2, EAST).path, "--hold")
     assert "1 of today's 2 rings, so 1 would go" in refusal(cluster, "promote")

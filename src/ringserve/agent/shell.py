@@ -40,6 +40,7 @@ from ringserve.protocol.control import (
     LoaderToAgent,
     Verify,
 )
+from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, serve, stay_with_loader
 from ringserve.protocol.sessions import GatewayToHead
@@ -292,7 +293,10 @@ class Shell:
             case do.KillStage():
                 self.stages.kill(order.ring, order.index)
             case do.Log():
-                fields = {"generation": order.ring.generation, "ring": order.ring.ring}
+                fields = {
+                    "generation": order.ring.generation,
+                    "ring": written_name(order.ring.ring),
+                }
                 stage = {} if order.stage is None else {"stage": order.stage}
                 log.info("%s", order.text, extra=fields | stage)
             case _:

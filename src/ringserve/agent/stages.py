@@ -18,7 +18,7 @@ from ringserve.agent.pool import Pool
 from ringserve.agent.supervisor import wanted
 from ringserve.keeper.holdings import ADOPT_S, StageId
 from ringserve.protocol.control import Assignment
-from ringserve.protocol.fence import RingId
+from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.handshake import Identity
 from ringserve.stage.blocks import Blocks
 from ringserve.stage.flags import ReadyFlags
@@ -194,8 +194,8 @@ class Stages:
                 message = Failed(f"cannot start the stage: {error}")
             else:
                 self._keeping.ready(stage, started.memory, started.process, layout)
-                ring = stage.ring
-                fields = {"generation": ring.generation, "ring": ring.ring, "stage": stage.index}
+                generation, name = stage.ring.generation, written_name(stage.ring.ring)
+                fields = {"generation": generation, "ring": name, "stage": stage.index}
                 took = clock.now() - started.at, _HOW[started.source]
                 log.info("a stage is ready after %.2f s: %s", *took, extra=fields)
         self._core.stage_said(stage.ring, stage.index, message, clock.now())

@@ -22,6 +22,7 @@ from ringserve.loader.keys import KeyService
 from ringserve.loader.review import listed
 from ringserve.loader.store import DeposedError, Store
 from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Join, KeyPage, Leave
+from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.marks import Mark
@@ -292,7 +293,7 @@ def _log(record: records.Record) -> None:
         case records.LoadSaved(load):
             log.info("the load is saved", extra={"generation": load.generation})
         case records.RingsMoved(generation, rings, state):
-            what = f"{listed('ring', rings)} now {state.name.lower()}"
+            what = f"{listed('ring', list(map(written_name, rings)))} now {state.name.lower()}"
             log.info("%s", what, extra={"generation": generation})
         case records.LoadCompleted(generation):
             log.info("the load is complete", extra={"generation": generation})
@@ -302,10 +303,12 @@ def _log(record: records.Record) -> None:
         case records.AmendmentUndone(generation, why) if why:
             log.error("the amendment is undone: %s", why, extra={"generation": generation})
         case records.MoveBegan(generation, ring, hosts):
-            text = f"ring {ring} is to move to {', '.join(dict.fromkeys(hosts))}: {record.reason}"
+            where = ", ".join(dict.fromkeys(hosts))
+            text = f"ring {written_name(ring)} is to move to {where}: {record.reason}"
             log.info("%s", text.rstrip(": "), extra={"generation": generation})
         case records.MoveCalledOff(generation, ring, why):
-            log.info("ring %s does not move: %s", ring, why, extra={"generation": generation})
+            name = written_name(ring)
+            log.info("ring %s does not move: %s", name, why, extra={"generation": generation})
         case records.Noted(event) if event.action == "move":
             log.warning("moved %s", event.detail, extra={"generation": event.generation})
         case records.Halted(why):
