@@ -50,6 +50,9 @@ busy machine; the worst were 1.4 and 0.2). We kept the single path.
 | Read the answer a token at a time | Exact, but 0.8 µs a token would all fall due at the answer's end, while other streams wait. |
 | **Find each event's text in the body and in the answer** (`gateway/cut_bodies.py`) | Chosen. It needs only the tokens' lengths, which a draft holds anyway. A text that occurs twice can only lower the count. |
 
+We first looked for each text in the whole body. On a running gateway a one-word thought was then found at the far end of the content,
+and nothing was billed. So the encoder now gives a part for each kind of event.
+
 ## Which field
 
 vLLM's manual has moved from `reasoning_content` to `reasoning`, and clients read one or the other, so both are sent.

@@ -65,3 +65,8 @@ def test_text_after_a_call_is_not_billed_ahead_of_the_call_that_it_overtakes():
     found = bills([OPENING, *["#"] * 1500, CLOSING, *["later"] * 300], CALLS)
     assert found[0] == (0, 0) and found[-1][0] > 1000
     assert all(billed == got + bool(got) for got, billed in found if got < 1500)
+
+
+def test_a_short_thought_that_recurs_in_the_answer_does_not_put_off_the_bill():
+    found = bills(["#", "</think>", *["#"] * 2000], THINKS)
+    assert found and all(billed == got + 1 for got, billed in found)

@@ -32,15 +32,15 @@ class Heading(Struct, frozen=True):
 
 
 class Body(Struct, frozen=True):
-    """A whole answer, in three parts, so that a body that is cut can be billed for what it held."""
+    """A whole answer, in parts, so that a body that is cut can be billed for what it held."""
 
     before: bytes
-    said: bytes
-    """What the model wrote, in about the order in which it did."""
+    said: dict[type[Event], bytes]
+    """In order, the part that holds the texts of each kind of event."""
     after: bytes
 
     def __bytes__(self) -> bytes:
-        return self.before + self.said + self.after
+        return b"".join((self.before, *self.said.values(), self.after))
 
 
 def finish_reason(finish: int) -> str:
@@ -152,7 +152,7 @@ class CompletionEncoder(_ChoiceEncoder):
         return b'"text":' + encode(_text(events, Content))
 
     def _message(self, events: list[Event]) -> Body:
-        return Body(b'"text":', encode(_text(events, Content)), b"")
+        return Body(b'"text":', {Content: encode(_text(events, Content))}, b"")
 
 
 class ChatEncoder(_ChoiceEncoder):
@@ -175,18 +175,15 @@ class ChatEncoder(_ChoiceEncoder):
         return b'"delta":' + encode(delta)
 
     def _message(self, events: list[Event]) -> Body:
-        before = b'"message":{"role":"assistant",'
-        said = encode(self._content(events))
+        said: dict[type[Event], bytes] = {}
         after: dict[str, Any] = {"refusal": None}
         if reasoning := _text(events, Reasoning):
-            before += b'"reasoning":'
-            said = b'%b,"content":%b' % (encode(reasoning), said)
+            said[Reasoning] = b'"reasoning":%b,' % encode(reasoning)
             after["reasoning_content"] = reasoning
-        else:
-            before += b'"content":'
+        said[Content] = b'"content":' + encode(self._content(events))
         if calls := _calls(events):
-            said += b',"tool_calls":' + encode(list(calls.values()))
-        return Body(before, said, b",%b}" % _fields(after))
+            said[Arguments] = b',"tool_calls":' + encode(list(calls.values()))
+        return Body(b'"message":{"role":"assistant",', said, b",%b}" % _fields(after))
 
     def _content(self, events: list[Event]) -> str | None:
         """As at OpenAI, an answer that is only calls has null for its content."""

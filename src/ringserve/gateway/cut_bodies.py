@@ -46,11 +46,13 @@ def tokens_held(
 def _runs(body: Body, events: list[Event], answer: bytes) -> Iterator[_Run]:
     """Where a text occurs twice, the place is taken that bills less."""
     texts = [(type(e), _escaped(e.text)) for e in events if isinstance(e, _Text)]
+    offsets = accumulate(map(len, body.said.values()), initial=len(body.before))
+    starts = dict(zip(body.said, offsets, strict=False))
     places: list[int] = []
     earliest: dict[type, int] = {}
-    for kind, text in reversed(texts):  # A body keeps the order within each kind of event.
-        earliest[kind] = body.said.rindex(text, 0, earliest.get(kind))
-        places.append(len(body.before) + earliest[kind])
+    for kind, text in reversed(texts):
+        earliest[kind] = body.said[kind].rindex(text, 0, earliest.get(kind))
+        places.append(starts[kind] + earliest[kind])
     at = 0
     for _, text in texts:
         at = max(at, answer.find(text, at))
