@@ -19,6 +19,7 @@ from ringserve.backends.reference import Reference
 from ringserve.backends.registry import adapted, renewed
 from ringserve.backends.stand_in.backend import StandIn
 from ringserve.backends.stand_in.weights import write_model
+from ringserve.migrate.pins import as_earlier_written
 from ringserve.plan.diff import same_model
 from tests.backends.models import edit_tensors, tiny_model
 
@@ -51,6 +52,12 @@ def test_a_renewed_pin_serves_the_same_folder_and_no_other(folder, release):
 
 def test_a_renewed_pin_of_0_7_0_is_the_one_that_a_load_would_make(folder):
     assert renewed(PINS["10161ba"]) == Llama().pin(folder, {})
+
+
+@pytest.mark.parametrize("release", PINS)
+def test_an_earlier_pin_is_known_again_from_today_s_and_its_neighbour_s(folder, release):
+    neighbour = replace(PINS["0.6.0"], digests={})
+    assert PINS[release] in as_earlier_written(Llama().pin(folder, {}), neighbour)
 
 
 def test_a_pin_that_lost_its_probe_still_holds_hosts_to_its_engine(folder):

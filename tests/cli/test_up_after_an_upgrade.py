@@ -16,6 +16,8 @@ from ringserve.proof.plans import ring
 from ringserve.protocol import operator as op
 from tests.backends.models import tiny_model
 
+CALM = SimpleNamespace(nodes=(), problems=())
+
 
 class LoadsAnewError(Exception):
     pass
@@ -38,11 +40,13 @@ def as_of(version, pin):
     return replace(pin, arithmetic=arithmetic, digests=digests, rules=UNSET)
 
 
-def resumes(given, first, newest):
+def resumes(given, first, newest, dropped=False):
     """`up` loaded the pin `first` as generation 1, and `newest` has replaced it."""
-    loads = {1: first, "newest": newest}
+    loads = {1: None if dropped else first, "newest": newest}
 
     async def ask(request, _):
+        if isinstance(request, op.GetStatus):
+            return CALM
         if isinstance(request, op.GetLoad):
             pin = loads[request.which]
             return op.Fetched(pin and SimpleNamespace(generation=2, pin=pin, plan=given[0]))
@@ -52,7 +56,7 @@ def resumes(given, first, newest):
 
     stored = next(_digests(given[0], first))
     memory = SimpleNamespace(example=False, plan=stored, write=lambda folder: None)
-    client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None))
+    client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None), highest_generation=2)
     try:
         asyncio.run(load_or_resume(client, memory, given, []))
     except LoadsAnewError:
@@ -65,6 +69,17 @@ def resumes(given, first, newest):
 def test_the_same_plan_does_not_bring_back_replaced_weights(given, version):
     first = as_of(version, given[1])
     assert resumes(given, first, replace(first, arithmetic="of another model", digests={}))
+
+
+@pytest.mark.parametrize(
+    ("version", "other"), [(1, {}), (5, {}), (5, {"arithmetic": "of another model"})]
+)
+def test_nor_does_it_once_the_journal_has_dropped_the_first_load(given, version, other):
+    first = as_of(version, given[1])
+    newest = replace(first, digests={}, **other)
+    assert resumes(given, first, newest, dropped=True)
+    changed = replace(first, digests=first.digests | {"x": "y"})
+    assert not resumes(given, changed, newest, dropped=True)
 
 
 def test_other_weights_are_loaded_and_so_is_what_this_machine_computes_differently(given):
@@ -81,8 +96,8 @@ def test_the_example_is_not_loaded_over_other_weights_that_have_gone(given, caps
     )
 
     async def ask(request, _):
-        assert isinstance(request, op.GetLoad)
-        return op.Fetched(live)
+        assert isinstance(request, op.GetLoad | op.GetStatus)
+        return op.Fetched(live) if isinstance(request, op.GetLoad) else CALM
 
     memory = SimpleNamespace(example=True, plan="", write=lambda folder: None)
     client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None))

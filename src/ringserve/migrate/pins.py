@@ -1,14 +1,32 @@
 """The pins of releases before 0.8.0, which wrote the version of their rules into other fields."""
 
 import re
+from collections.abc import Iterator
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ringserve.backends.features import RULES
+from ringserve.backends.folder import CONFIG
 from ringserve.backends.interface import Pin
 
 _MARK = " under the rules of version "
 """It followed the digest of a configuration, or a plug-in's arithmetic."""
+
+
+def as_earlier_written(pin: Pin, neighbour: Pin) -> Iterator[Pin]:
+    """What earlier releases may have pinned for the same files.
+
+    The probe of 0.6.0 and before cannot be made again. `neighbour`, another pin of the same
+    cluster, has it if that is as old and its model has the same shape.
+    """
+    plain = replace(pin, rules=UNSET)
+    yield plain
+    yield replace(plain, arithmetic=neighbour.arithmetic)
+    yield replace(plain, arithmetic=f"{pin.arithmetic}{_MARK}5")
+    config = f"{pin.digests.get(CONFIG)}{_MARK}5 (upgrade a node that lacks them)"
+    arithmetic = pin.arithmetic.replace("llama,", "llama 5,", 1)
+    yield replace(plain, arithmetic=arithmetic, digests=pin.digests | {CONFIG: config})
 
 
 def renewed(pin: Pin) -> Pin:

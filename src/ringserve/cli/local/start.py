@@ -111,7 +111,7 @@ async def load_or_resume(
     memory.write(client.cluster.folder)  # Only now, so that a mistyped --store is not remembered.
     await _wait_for_nodes(client, nodes)
     live, models = await _newest(client, given[0].name if given else "")
-    if given and live and await _has_other_pin(client, memory, *given):
+    if given and live and await _has_other_pin(client, memory, *given, live):
         memory.plan = next(_digests(*given))
         memory.write(client.cluster.folder)
     if given is None or (live and _stays(live, memory, *given)):
@@ -181,17 +181,23 @@ def _has_moved(load: Load) -> bool:
     return not Path(load.plan.model).exists()
 
 
-async def _has_other_pin(client: Client, memory: Memory, plan: Plan, pin: Pin) -> bool:
+async def _has_other_pin(client: Client, memory: Memory, plan: Plan, pin: Pin, live: Load) -> bool:
     """Whether `up` last loaded this plan and these weights, under a pin that has been renewed."""
     if not memory.plan or memory.plan in _digests(plan, pin):
         return False
     own = [row for row in (await client.ask(GetHistory(), History)).loads if row.reason == REASON]
     load = (await client.ask(GetLoad(own[-1].generation), Fetched)).load if own else None
-    return bool(
-        load
-        and memory.plan in _digests(plan, load.pin)
-        and same_model(load.pin, pin)
-        and has_arithmetic(renewed(load.pin), pin.arithmetic)
+    if load:
+        pins = [load.pin]
+    else:  # The journal keeps only its newest loads.
+        from ringserve.migrate.pins import as_earlier_written
+
+        pins = list(as_earlier_written(pin, live.pin))
+    return any(
+        memory.plan in _digests(plan, each)
+        and same_model(each, pin)
+        and has_arithmetic(renewed(each), pin.arithmetic)
+        for each in pins
     )
 
 
