@@ -84,7 +84,7 @@ def test_a_grammar_holds_just_the_calls_that_are_returned(call_format, opened, t
         copy, data = matcher.deep_copy(), list(text.encode())
         return copy.try_consume_tokens(data) == len(data) and copy.is_accepting()
 
-    for _ in range(750):
+    for _ in range(1500):
         text = "".join(random.choices(words, k=random.randint(1, 9)))
         assert takes(text + right), text
         is_held = not takes(text + right.replace("1", '"x"'))
@@ -124,7 +124,7 @@ def test_thinking_that_the_prompt_opened_comes_back_apart(tmp_path):
 @pytest.mark.parametrize("strict", [False, True])
 @pytest.mark.parametrize("special", [False, True])
 @pytest.mark.parametrize("opened", [False, True])
-@pytest.mark.parametrize("tags", [THINK_TAGS[0], THINK_TAGS[-1]])
+@pytest.mark.parametrize("tags", [TAGS[0], THINK_TAGS[-1]])
 def test_a_draft_in_the_thinking_is_not_the_call(tmp_path, tags, opened, special, strict):
     call = f'{OPENING}{{"city": "Oslo"}}}}</tool_call>'
     script = ["<asked>", tags[0], DRAFT, tags[1], call]
@@ -144,6 +144,8 @@ def test_a_draft_in_the_thinking_is_not_the_call(tmp_path, tags, opened, special
     [
         "See `<think>`.",
         "See `<think>...</think>`.",
+        'See "<think>".',
+        "Voilà (<think>).",
         "See the <think> tag.",
         "First <think> must go.",
         "It has a stray <think>",

@@ -58,6 +58,12 @@ def parsed(call_format, pieces, one_call=False, or_json=False, opened=False):
         ),
         ("hermes", f"a <think><tool_call>{CALL}", "a <think>", [F]),
         ("hermes", f"<think></think><think><tool_call>{CALL}", "<think></think><think>", [F]),
+        (
+            "hermes",
+            'a <think> <tool_call>{"name": "f", "arguments": {"find": "</think>"}}</tool_call>',
+            "a <think>",
+            [("f", '{"find": "</think>"}')],
+        ),
         ("hermes", f"a <think>b</think> <tool_call>{CALL}", "a <think>b</think>", [F]),
         (
             "hermes",
