@@ -58,7 +58,12 @@ MUST_BE_REACHED = [
     "abort unloaded",
     "rollback saved",
     "request after a rollback",
-    "load failed, and something answers",
+    "load failed",
+    "good weights loaded again",
+    "ring returned",
+    "loader halted",
+    "recovered with loads",
+    "recovered with none",
     "agent fenced by a peer",
     "output held for want of a lease",
     "step announced",
@@ -95,34 +100,6 @@ def test_every_fault_and_fence_is_reached(models):
         if all(reached[name] for name in MUST_BE_REACHED):
             break
     assert [name for name in MUST_BE_REACHED if not reached[name]] == []
-
-
-ONCE_BROKEN = {
-    "a keyed answer whose gateway died": 168211136858,
-    "a cancelled request that a head began late": 427994245070,
-    "a silent host of a placement that the ledger never saw": 592864608222,
-    "silent hosts after a lost journal": 774235330382,
-    "a clock that seemed to run back": 558515502544,
-    "a preempted prompt that found more of itself cached": 154607005912,
-    "a replaced host that served a late gateway": 210530731273,
-    "a complete report with 271 of 642 rows": 989914555638,
-    "a complete report that lacked rows, 1": 337846676595,
-    "a complete report that lacked rows, 2": 326857008150,
-    "a complete report that lacked rows, 3": 78642107065,
-    "a stage on two hosts": 844101770200,
-    "an unreported request in two generations": 76768331103,
-    "a load that failed on an earlier load's bad read": 861661030458,
-    "a new head's copy in a period that had closed without it": 911725859459,
-}
-
-
-@pytest.mark.parametrize("case", ONCE_BROKEN)
-def test_rare_runs(case, models):
-    assert not simulate(ONCE_BROKEN[case], models).failure
-
-
-def test_an_unload_in_the_commit_of_a_failure_is_not_held_against_the_failed_load(models):
-    assert not simulate(373408817989, models).failure
 
 
 def _is_hash(line):

@@ -26,6 +26,7 @@ Injected = tuple[Role, str, Action] | None
 LENGTHS_S = (0.05, 0.5, 1.5, 3, 6, 20)
 MOVE_WRITES = 5
 """The most records that one move journals."""
+LOST_JOURNAL = "old or lost journal"
 LOST_HOST = "lost host"
 LOST_S = 26
 """Long enough for a standby to take over, and then for the host to wake 20 s late."""
@@ -86,7 +87,7 @@ class Faults:
         }
         # What only the lost journal and the lost agents knew is gone, so a run loses just one kind.
         if random.random() < 0.3:
-            kinds["old or lost journal"] = self._lose_journal
+            kinds[LOST_JOURNAL] = self._lose_journal
         else:
             kinds["empty disk"] = partial(self._kill_agent, disk="empty")
             kinds["old disk"] = partial(self._kill_agent, disk="old")
@@ -96,6 +97,8 @@ class Faults:
         # Runs that each leave out some kinds reach states that a run with all of them rarely does.
         self._kinds = random.sample(list(kinds.items()), random.randint(3, len(kinds)))
         self._kinds += [("load", self._load)] * random.randint(0, 2)
+        self._losses = [(kind, how) for kind, how in kinds.items() if kind == LOST_JOURNAL]
+        self._kinds += self._losses * random.randint(0, 3)
         if only_resets:
             self._kinds = [("reset", self._reset)]
 
@@ -104,6 +107,8 @@ class Faults:
         kinds = [(kind, self._all_kinds[kind]) for kind in IN_ROLLOUTS]
         kinds.append(("ambush of a load", self._ambush_load))
         self._kinds = kinds + [("load", self._load), ("rollback", self._all_kinds["rollback"])] * 3
+        self._kinds += [("amend", self._all_kinds["amend"])] * self._random.choice([0, 6])
+        self._kinds += self._losses
 
     def _ambush_load(self) -> Injected:
         """Lose a host just as stages are to start, when a swap has stopped the old ones."""
@@ -345,7 +350,7 @@ class Faults:
             return None
         for loader in cluster.loaders.values():
             loader.kill()
-        lost = self._world.chance(0.5)
+        lost = self._world.chance(0.3)
         cluster.store.put_back(cluster.store.recovered() if lost else self._old_journal)
         now = self._world.now
         copied_at = 0 if lost else self._copied_at

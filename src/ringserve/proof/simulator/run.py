@@ -25,7 +25,7 @@ from ringserve.protocol.operator import Drain, Undrain
 SETTLE_S = 150
 """Longer than a placement, a stall, a hang and a back-off in a row."""
 ONLY_RESETS_SHARE = 0.08
-ROLLBACKS_SHARE = 0.5
+ROLLBACKS_SHARE = 0.8
 MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1)
 
 
