@@ -383,3 +383,20 @@ def test_a_load_retires_only_its_own_models_generations(two_models):
 def test_a_request_is_answered_by_the_model_that_it_names(two_models):
     two_models["a"] = replace(two_models["a"], body=BODY | {"model": "b"})
     assert rules(two_models) == {(1, "wrong model")}
+
+
+def test_a_ring_may_start_anew_only_whole_and_after_a_later_load(honest, models):
+    anew = tuple(replace(stage, pid=stage.pid + 10) for stage in NEW)
+    honest["late list"] = Processes(50, anew)
+    assert rules(honest) == {(2, "healthy stage disturbed")}
+    honest["swap"] = LoadCommand(20, 30, models[1], RINGS, 3, False, "it failed")
+    assert rules(honest) == set()
+    honest["late list"] = Processes(50, (NEW[0], anew[1]))
+    assert rules(honest) == {(2, "healthy stage disturbed")}
+
+
+def test_a_load_that_failed_leaves_the_good_one_whole(honest, models):
+    both = (*RINGS, ring("west", "h3", 4))
+    honest["load 2"] = replace(honest["load 2"], rings=both)
+    honest["swap"] = LoadCommand(20, 30, models[1], both, 3, False, "it failed")
+    assert (3, "missing stage") in rules(honest)

@@ -1,5 +1,7 @@
 """Promise 2, as far as the process list shows it: retired stages go, and current ones stay."""
 
+import math
+
 from ringserve.proof.check.facts import Facts
 from ringserve.proof.check.verdict import Verdict
 from ringserve.proof.history import Processes, StageProcess
@@ -64,12 +66,32 @@ def _current_stages_stay(facts: Facts, verdict: Verdict) -> None:
                 or was_replaced
                 or _moved_away_and_back(facts, stage.host, then.at, listing.at)
                 or _move_called_off(facts, stage, then.at)
+                or _ring_returned(facts, stage, then, listing)
             )
             if not (moved or had_fault):
                 why = f"{earlier} was replaced by pid {stage.pid}, with no fault on its host"
                 verdict.convict(2, "healthy stage disturbed", why, then, listing)
     if last:
         verdict.evidence[2]["current stages"] = len(last)
+
+
+def _ring_returned(facts: Facts, stage: StageProcess, then: Processes, now: Processes) -> bool:
+    """Whether an amendment or a later load may have stopped the ring, which is now wanted again."""
+    before, after = (
+        {
+            each.pid
+            for each in listing.stages
+            if each.ring == stage.ring and each.generation == stage.generation
+        }
+        for listing in (then, now)
+    )
+    return before.isdisjoint(after) and any(
+        load.amends or not load.rings
+        if load.generation == stage.generation
+        else (load.generation or math.inf) > stage.generation
+        for load in facts.loads
+        if load.at <= now.at and facts.is_of(stage.generation, load.name)
+    )
 
 
 def _moved_away_and_back(facts: Facts, host: str, since: float, until: float) -> bool:

@@ -171,9 +171,12 @@ def _converged(facts: Facts, verdict: Verdict, settled: Settled) -> None:
 
 
 def _was_given_up(facts: Facts, load: LoadCommand) -> bool:
-    """With no good load to go back to, such a load keeps the rings that answer, and no more."""
+    """It has failed, or its successor was unloaded. If no good load is left to go back to, such a
+    one keeps the rings that answer, and no more."""
     own = [each for each in facts.loads if each.generation == load.generation]
-    return any(each.error for each in own) and not any(each.complete for each in own)
+    later = (each.generation for each in facts.unloads if each.generation > (load.generation or 0))
+    has_failed = any(each.error for each in own) and not any(each.complete for each in own)
+    return has_failed or any(facts.is_of(generation, load.name) for generation in later)
 
 
 def _latest_plan(facts: Facts, number: int, settled: Settled) -> LoadCommand | None:
