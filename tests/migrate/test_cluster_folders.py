@@ -7,12 +7,17 @@ from collections import Counter
 
 import pytest
 
+from ringserve.backends.registry import backend_for
+from ringserve.backends.stand_in import write_model
+from ringserve.cli.local.layout import Memory
+from ringserve.cli.local.start import _digests
+from ringserve.plan.schema import Plan
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.plans import ring
 from tests.cli import clients
 from tests.migrate import folders
-from tests.migrate.write import LINES, complete
+from tests.migrate.write import LINES, WEST, complete
 
 DAY_S = 86_400
 BILLED = ("prompt_tokens", "completion_tokens")
@@ -152,3 +157,14 @@ def test_a_cluster_with_no_old_data_never_imports_a_reader_of_it(cluster):
     imported = cluster.logs(lines=100_000)
     assert "ringserve.loader.store" in imported
     assert "ringserve.migrate" not in imported
+
+
+@pytest.mark.parametrize("release", folders.RELEASES)
+def test_up_knows_the_plan_that_it_loaded_before_the_upgrade(tmp_path, release):
+    """Or it would load that plan again, over the weights that have replaced it since."""
+    first = folders.unpack(release, tmp_path)["history"]["loads"][0]
+    write_model(model := tmp_path / "model", 4, 1)
+    plan = Plan("m", first["model"], (ring("east", "h1 h2", 4), WEST))
+    assert Memory.read(tmp_path / "cluster").plan in _digests(
+        plan, backend_for(model).pin(model, {})
+    )
