@@ -52,6 +52,7 @@ HELD = {"halted": ["recover"], "awaiting_marks": ["forget", "ROLE", "NAME"]}
 REASON = "ringserve up"
 DRAIN_S_OF_050 = 180
 LOST_S_OF_050 = 5
+MIRROR_ROWS_OF_060 = 600_000
 
 
 def lock_folder(folder: Path) -> None:
@@ -202,7 +203,7 @@ async def _has_other_pin(client: Client, memory: Memory, plan: Plan, pin: Pin, l
 
 
 def _digests(plan: Plan, pin: Pin) -> Iterator[str]:
-    """The digest to store, and then those that 0.5.0 may have stored for the same file.
+    """The digest to store, and then those that 0.5.0 or 0.6.0 may have stored for the same file.
 
     They leave out the date, and optional settings that are not in use.
     """
@@ -229,6 +230,8 @@ def _digests(plan: Plan, pin: Pin) -> Iterator[str]:
         yield digest(lost_s=lost_s)
         if lost_s in (Limits().lost_s, LOST_S_OF_050):
             yield digest()
+        of_060 = {"spare_after_s": Limits().spare_after_s, "mirror_rows": MIRROR_ROWS_OF_060}
+        yield digest(**of_060) if lost_s == Limits().lost_s else digest(**of_060, lost_s=lost_s)
 
 
 def _all_joined(status: Status, nodes: list[Node]) -> bool:
