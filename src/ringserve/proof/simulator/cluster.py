@@ -103,15 +103,11 @@ class Cluster:
             return "nodes have not joined the loader"
         if any(ring.state != "serving" or not ring.healthy for ring in status.rings):
             return f"rings are not serving: {status.rings}"
-        live = [
-            load
-            for load in status.loads
-            if any(load.generation == r.generation for r in status.rings)
-        ]
-        # A load that was given up with no good one to go back to keeps the rings that answer.
-        for load in (load for load in live if not load.outcome):
-            if not load.complete or sum(each.name == load.name for each in live) > 1:
-                return f"generation {load.generation} has not replaced the others: {live}"
+        state = next(loader.core.state for loader in self.loaders.values() if loader.core)
+        # Where failures and unloads have left no load wanted, the rings that answer stay.
+        for load in filter(state.is_wanted, state.live.values()):
+            if not load.complete or sum(e.model == load.model for e in state.live.values()) > 1:
+                return f"generation {load.generation} has not replaced the others: {status.loads}"
         transient = ("incoming", "outgoing", "stopping")
         if moving := [row for row in status.stages if row.state in transient]:
             return f"stages are still moving: {moving}"
