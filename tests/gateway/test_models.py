@@ -183,3 +183,20 @@ def test_two_models_on_one_host_take_turns_on_a_device_and_a_rollback_bars_only_
     for ring in (RING, second):
         leader.call("from_gateway", GATEWAY, Open(ring, 1, bytes(16), "t", bytes(8), Options(2)))
     assert [(each.ring, each.why) for each in leader.take(Ended)] == [(second, ROLLED_BACK)]
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "connections",
+        "held_bytes",
+        "replays_total",
+        "restarts_total",
+        "warmed_rows_total",
+        "stale_messages_total",
+        "errors_total",
+    ],
+)
+def test_what_the_whole_gateway_counts_is_given_once_under_the_oldest_model(name):
+    rig = serving(load(1, a=SERVING), other(2, b=SERVING))
+    assert {labels[-1] for labels in lines(rig, f"ringserve_gateway_{name}")} == {"m"}

@@ -121,18 +121,27 @@ class _Page:
         yield self._gauge(f"{own}_healthy", "1 while some ring can answer.", core.serves)
         text = "Requests with no working ring."
         yield self._gauge(f"{own}_requests_without_ring", text, self._ringless.__getitem__)
-        yield GaugeMetricFamily(f"{own}_connections", "Open HTTP connections.", self._connections)
-        yield GaugeMetricFamily(f"{own}_held_bytes", "Charged to requests.", self._held_bytes)
+        # These count the whole gateway, and dashboards select every series by a model's name.
+        oldest = next(iter(self._models))
+        for name, text, value in (
+            ("connections", "Open HTTP connections.", self._connections),
+            ("held_bytes", "Memory charged to requests.", self._held_bytes),
+        ):
+            gauge = GaugeMetricFamily(f"{own}_{name}", text, labels=[MODEL])
+            gauge.add_metric([oldest], value)
+            yield gauge
         for name, text, value in (
             ("replays", "Answers continued in a new session.", tally.replays),
             ("restarts", "Unsent answers begun again on another generation.", tally.restarts),
             ("warmed_rows", "Rows computed to warm a new generation's cache.", core.warming.rows),
             ("stale_messages", "Tokens refused by the fence.", tally.stale_messages),
         ):
-            yield CounterMetricFamily(f"{own}_{name}", text, value)
-        errors = CounterMetricFamily(f"{own}_errors", "Errors sent.", labels=["code"])
+            counter = CounterMetricFamily(f"{own}_{name}", text, labels=[MODEL])
+            counter.add_metric([oldest], value)
+            yield counter
+        errors = CounterMetricFamily(f"{own}_errors", "Errors sent.", labels=[MODEL, "code"])
         for code, count in {"overloaded": 0, "no_ring": 0, "stalled": 0, **tally.errors}.items():
-            errors.add_metric([code], count)
+            errors.add_metric([oldest, code], count)
         yield errors
         refusals = CounterMetricFamily(
             "ringserve_gateway_refusals", "Errors sent before any token.", labels=("tenant", "code")
