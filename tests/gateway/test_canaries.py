@@ -1,6 +1,7 @@
 """Which side of a canary each request takes."""
 
 from collections import Counter
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -9,7 +10,9 @@ from ringserve.agent.written import RECENT_ANSWERS
 from ringserve.answer import Finish
 from ringserve.gateway.conversation import answer_key
 from ringserve.gateway.core import TICK_S
-from ringserve.protocol.sessions import Wrote
+from ringserve.gateway.instructions import Text
+from ringserve.gateway.reply import Reply
+from ringserve.protocol.sessions import RingReport, Wrote
 from tests.gateway.rig import SERVING, Rig, load, ring_id
 from tests.safeguards.rig import GATEWAY, RING, Leader
 
@@ -198,6 +201,18 @@ def test_an_unknown_answer_is_waited_for_once_and_only_where_it_could_decide():
     assert len(rig.opens) == 5
 
 
+def test_only_a_gateway_that_has_others_to_hear_from_waits_for_news():
+    leader, rig = Leader(), Rig(*beside(0.5))
+    for gateways in 1, 2:
+        leader.take(RingReport)
+        while not (reports := leader.take(RingReport)):
+            leader.tick()
+        rig.report(2, "b", gateways=reports[-1].gateways)
+        rig.ask(f"example {gateways}", "its answer", "one")
+        assert len(rig.opens) == 1
+        leader.call("gateway_joined", GATEWAY + 1)
+
+
 def test_a_request_that_waits_for_news_may_hang_up_and_is_told_of_a_stop():
     rig = Rig(*beside(0.5))
     gone, left = (rig.ask(topic, "answer", "more") for topic in "ab")
@@ -242,6 +257,43 @@ def test_an_answer_is_known_as_clients_send_it_back(given, sent_back, is_known):
     rig = Rig(*beside(TINY))
     turn(rig, given[0], answer=given[1], generation=2)
     assert turn(rig, *sent_back, "more") == (2 if is_known else 1)
+
+
+def chat(*texts):
+    """Messages, each from the first letter of its role and its text."""
+    roles = {role[0]: role for role in ("system", "developer", "user", "assistant")}
+    return [{"role": roles[text[0]], "content": text[2:]} for text in texts]
+
+
+@pytest.mark.parametrize(
+    ("asked", "answer", "sent_back"),
+    [
+        (["u Hello"], LONG, [f"a {LONG}"]),
+        (["s Be kind", "u Hello"], LONG, ["s Be kind", f"a {LONG}"]),
+        (["s It is 9:00", "u Hello"], "Hi", ["s It is 9:01", "u Hello", "a Hi"]),
+        (["u Hello", "d It is 9:00"], "Hi", ["u Hello", "a Hi"]),
+        (["u Think hard"], "", ["u Think hard", "a "]),
+    ],
+    ids=["window", "window with rules", "new rules", "dropped rules", "only thinking"],
+)
+def test_a_conversation_keeps_its_side_when_its_client_edits_the_history(asked, answer, sent_back):
+    rig = Rig(*beside(TINY))
+    client = rig.ask(messages=chat(*asked), generation=2)
+    arrival = rig.core.answers.requests[client.number].arrival
+    rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
+    reply = Reply(Mock(), arrival, Mock(), lambda _: True)
+    reply.begin(client.heading)
+    reply.add(Text(client.number, answer, 1, Finish.LENGTH))
+    rig.call("answered", 2, reply.answer)
+    rig.ask(messages=chat(*sent_back, "u more"))
+    assert [each.ring.generation for each in rig.opens] == [2, 2]
+
+
+def test_a_resend_by_completion_id_waits_for_no_news():
+    one, other = Rig(*beside(0.5)), Rig(*beside(0.5))
+    turn(one, "an example", "its answer", "one")
+    other.ask("an example", "its answer", "one", key=str(one.clients[1].heading.id))
+    assert [each.ring for each in other.opens] == [one.opens[0].ring]
 
 
 def test_an_answer_with_calls_is_known_by_the_first_one_s_id():

@@ -516,7 +516,7 @@ class AgentCore:
         changed = member.health != (leased, head.serving)
         if changed or report:
             member.health = (leased, head.serving)
-            news = head.announce(leased, now)
+            news = replace(head.announce(leased, now), gateways=len(self._gateways))
             self.out += (do.ToGateway(gateway, news) for gateway in self._gateways)
         if changed:
             self.send_status(now)

@@ -5,7 +5,8 @@
 - Any other request draws: on its `session_id` if it has one, and otherwise at random. So does one
   whose last answer both sides have written.
 - The next turn can reach another gateway before that news does. So a request whose last answer is
-  unknown waits `NEWS_S` first. It is not waited for again, so shared examples cost one wait.
+  unknown waits `NEWS_S` first, unless this is the only gateway. It is not waited for again, so
+  shared examples cost one wait.
 - A canary with no share gets nothing, not even the conversations that it began.
 """
 
@@ -13,6 +14,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from ringserve.api.ids import parse_completion_id
 from ringserve.gateway.conversation import recognise
 from ringserve.gateway.recent import Recent
 from ringserve.gateway.requests import Arrival, Request
@@ -47,8 +49,10 @@ class Canaries:
     def holds(self, now: float, arrival: Arrival) -> bool:
         """Whether the request must wait for news. If so, `release` gives it back."""
         ask = arrival.ask
-        is_free = arrival.generation is None and not ask.session
-        if not (is_free and self.of(self._rings.model_for(ask.model))):
+        canary = self.of(self._rings.model_for(ask.model))
+        if not canary or all(ring.report.gateways == 1 for ring in canary.rings):
+            return False
+        if arrival.generation is not None or ask.session or parse_completion_id(arrival.key or ""):
             return False
         answer = recognise(arrival.tenant, ask).last_answer
         if not answer or self._authors.find(answer):

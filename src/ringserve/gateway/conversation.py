@@ -21,6 +21,7 @@ ENDING_SIZE = 256
 """An answer is known by this many characters up to its end. A long one is thus found in a history
 that the client has cut or changed. A short one, such as "Yes", needs what came before it too."""
 ENDING_MESSAGES = 4
+INSTRUCTING = "system", "developer"
 TAIL_SIZE = 4 * ENDING_SIZE
 """How much of a message's end is read for those characters, since white space does not count."""
 
@@ -40,9 +41,10 @@ class Conversation(Struct, frozen=True, gc=False):
 
 def recognise(tenant: str, ask: Ask) -> Conversation:
     roles = [role for role, _ in ask.messages]
-    # A greeting by the assistant may precede the user's first message, and is no answer.
+    said = [at for at, role in enumerate(roles) if role == "assistant"]
+    # A greeting by the assistant may precede the user's first message, and ends no opening.
     asked = roles.index("user") if "user" in roles else len(roles)
-    answers = [at for at in range(asked, len(roles)) if roles[at] == "assistant"]
+    answers = [at for at in said if at > asked]
     opening = ask.messages[: answers[0]] if answers else ask.messages
     history = ask.messages[: answers[-1] + 1] if answers else ()
     # Joined, since an encoded length ahead of the text would hide a shared prefix.
@@ -53,7 +55,7 @@ def recognise(tenant: str, ask: Ask) -> Conversation:
         xxh3_64_intdigest(text),
         xxh3_64_intdigest(text[:PREFIX_BYTES]),
         earlier // CHARACTERS_A_TOKEN,
-        _key_of_message(tenant, ask, answers[-1]) if answers else 0,
+        _key_of_message(tenant, ask, said[-1]) if said else 0,
         _hash(tenant, ask.session.hex()) if ask.session else None,
     )
 
@@ -61,12 +63,13 @@ def recognise(tenant: str, ask: Ask) -> Conversation:
 def answer_key(tenant: str, before: Sequence[tuple[str, str]], content: str, call_id: str) -> int:
     """The same for an answer as it is given, and as a client sends it back.
 
-    Clients trim white space, drop reasoning and spell a call's arguments afresh. So none of those
-    count, and an answer with calls is known by the id of the first.
+    Clients trim white space, drop reasoning, and write their instructions and a call's arguments
+    afresh. So none of those count, and an answer with calls is known by the id of the first.
     """
     if call_id:
         return _hash(tenant, "", call_id)
-    texts = [*(text for _, text in before[-ENDING_MESSAGES:]), content]
+    turns = (text for role, text in before[-ENDING_MESSAGES:] if role not in INSTRUCTING)
+    texts = [*turns, content]
     words = (word for text in texts for word in text[-TAIL_SIZE:].split(THOUGHT)[-1].split())
     return _hash(tenant, "".join(words)[-ENDING_SIZE:])
 

@@ -105,7 +105,7 @@ class Reply:
     def answer(self) -> int | None:
         """The key of what the client has been given, if a later turn could bring that back."""
         ask = self.arrival.ask
-        if not (ask.chat and (self._tail or self._call_id)):
+        if not ask.chat:
             return None
         return answer_key(self.arrival.tenant, ask.messages, self._tail, self._call_id)
 

@@ -154,6 +154,8 @@ class RingReport(Struct, frozen=True, tag=True):
     """Finished answers that missed the target for the first token or for the mean gap."""
     preempted: int = 0
     """Times that a full cache made a running answer pause."""
+    gateways: int = 0
+    """How many are linked to the head. Only its periodic reports to them say so."""
     decode_tokens: int = 0
     rows_done: int = 0
     """All sessions' rows that have returned."""
