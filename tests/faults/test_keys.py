@@ -1,5 +1,8 @@
 """A key of the client's own, while the loader is away or its store is lost."""
 
+import sqlite3
+from contextlib import closing
+
 import pytest
 from msgspec.structs import replace
 
@@ -102,3 +105,20 @@ def test_a_gateway_that_has_restarted_learns_the_horizon_from_the_ledger(cluster
     assert born_earlier(0).completion == first.completion
     assert born_earlier(1).outcome == "complete"
     assert born_earlier(8).error == "resend_expired"
+
+
+def test_a_store_that_loses_only_the_key_that_its_dying_loader_has_just_bound_is_noticed(
+    cluster, start
+):
+    run = start(cluster.plan(EAST, **TABLES))
+    wait_for(lambda: run.ask(completion(seed=1), key="first").generation, "keys to be bound")
+    path, old = cluster.node("loader").state_dir / "keys.sqlite", sqlite3.connect(":memory:")
+    with closing(sqlite3.connect(path)) as store:
+        store.backup(old)
+    assert run.ask(completion(max_tokens=1), key="k").generation == 1
+    cluster.kill("loader")
+    with closing(old), closing(sqlite3.connect(path)) as store:
+        old.backup(store)
+    cluster.restart("loader")
+    wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
+    assert "the key store lacks commits that gateway gw1" in cluster.run("status").stdout

@@ -7,6 +7,7 @@ import threading
 import time
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
@@ -18,6 +19,8 @@ from ringserve.loader.keys import KeyService
 from ringserve.protocol.control import SILENT_S, Bind, Bound, KeyPage, SendKeys
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import PAGE, RETENTION_S
+from ringserve.protocol.marks import Mark
+from tests.loader.world import World, plan
 
 COUNT, AT = 2 * PAGE + 7, 1.8e9
 
@@ -45,6 +48,9 @@ class Core:
 
     def counted(self, part, commits):
         self.counts.append(commits)
+
+    def signed_mark(self):
+        return Mark(1, 1, self.counts[-1])
 
     def recover(self, *gateways):
         at = AT + len(self.state.recoveries)
@@ -265,6 +271,26 @@ def test_a_store_that_is_emptied_while_in_use_tells_the_loader_before_it_binds(t
             assert counts[-1] == 0 and not g1.answers
 
     asyncio.run(main())
+
+
+def test_a_gateway_that_has_been_told_of_a_key_halts_a_store_that_lacks_it(tmp_path):
+    world, link = World(), Mock()
+    world.load(plan())
+
+    async def main():
+        service = KeyService(tmp_path, world.core)
+        async with running(service.run()):
+            service.ask(link, Bind(1, bytes(16), bytes(16), 1))
+            await until(lambda: link.send.called)
+
+    asyncio.run(main())
+    marked, bound = (call.args[0] for call in link.send.call_args_list)
+    assert (marked.mark.keys, bound.generation) == (1, 1)
+    world["g1"].mark = marked.mark
+    world.restart()
+    world.core.counted("keys", 0)
+    world.run(5)
+    assert world.core.state.halted == "the key store lacks commits that gateway g1 has seen"
 
 
 def test_keys_are_dated_on_the_cluster_s_clock_whatever_the_machine_s_says(tmp_path):

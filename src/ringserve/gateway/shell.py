@@ -70,6 +70,7 @@ from ringserve.protocol.link import (
     stay_with_loader,
     try_dials,
 )
+from ringserve.protocol.marks import Marked
 from ringserve.protocol.sessions import HeadToGateway
 from ringserve.protocol.usage import Delivered
 from ringserve.state_file import StateFile
@@ -85,9 +86,8 @@ FLUSH_S = 2.0
 """How long a gateway that is leaving waits for its last words to be sent."""
 
 _FROM_HEAD: Decoder[HeadToGateway] = Decoder(HeadToGateway)
-_FROM_LOADER: Decoder[LoaderToGateway | SendKeys | Verify] = Decoder(
-    LoaderToGateway | SendKeys | Verify
-)
+_FromLoader = LoaderToGateway | Marked | SendKeys | Verify
+_FROM_LOADER: Decoder[_FromLoader] = Decoder(_FromLoader)
 log = logging.getLogger(__name__)
 
 
@@ -297,6 +297,8 @@ class Shell:
                 message = await link.receive(_FROM_LOADER, SILENT_S)
                 if isinstance(message, Bound):
                     self._keeper.keep(message)
+                elif isinstance(message, Marked):
+                    self._settings.state.keep_mark(message.mark)
                 elif isinstance(message, SendKeys):
                     self._keeper.send_page(link.send, message)
                 elif isinstance(message, Verify):

@@ -12,9 +12,11 @@ A new leader commands nothing until the nodes' marks have shown that its store i
 
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import cache
 from typing import assert_never
 
 import msgspec
+from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
 from ringserve.loader import (
@@ -245,9 +247,20 @@ class Loader:
         self.durable = self._mark
         is_acting = self.sure and not self._listening
         self.runs_known_at = self.unix_time(self._review.now) if is_acting else 0
-        self.out += [Send(link, message) for link, message in self._review.messages]
+        # Marks are made as they leave, so that a node's last one is its newest.
+        mark = cache(self.signed_mark)
+        for link, message in self._review.messages:
+            if isinstance(message, control.Current):
+                message = replace(message, mark=mark())
+            self.out.append(Send(link, message))
         self._review.messages = []
         self._requests = {link: r for link, r in self._requests.items() if not r.answered}
+
+    def signed_mark(self) -> Mark:
+        """It covers every commit of the store that has been reported."""
+        saved = self.durable or Mark(0, 0)
+        newest = replace(self.marks.newest(), term=saved.term, journal=saved.journal)
+        return self._signer.mark(newest)
 
     def unix_time(self, now: float) -> float:
         """The cluster's time. No step of this machine's clock moves it."""
@@ -422,12 +435,10 @@ class Loader:
             self._assign(due)
         recovering = moves.recovering(review)
         unix_time = self.unix_time(review.now)
-        asking = [node for node in nodes if node.asked_at is not None]
-        mark = self._signer.mark(self.marks.newest()) if asking else None
-        for node in asking:
+        for node in nodes:
             if node.asked_at is not None:
                 rings = recovering if node.role == "gateway" else ()
-                current = control.Current(node.asked_at, rings, unix_time, mark)
+                current = control.Current(node.asked_at, rings, unix_time)
                 review.messages.append((node.link, current))
                 node.asked_at = None
 

@@ -18,6 +18,7 @@ from ringserve.protocol.control import SILENT_S, Bind, KeyPage, SendKeys
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import PAGE, RETENTION_S, ends_whole_log
 from ringserve.protocol.link import Link
+from ringserve.protocol.marks import Marked
 from ringserve.protocol.operator import Problem
 from ringserve.sql import FileGoneError, StoreError
 from ringserve.sql_worker import Worker
@@ -177,8 +178,14 @@ class KeyService:
             self._waiting.extendleft(reversed(batch))
             raise
         self._error = ""
+        if not self._core.sure:
+            return
+        marked = Marked(self._core.signed_mark())
+        for link in dict.fromkeys(link for _, _, link in batch):
+            # Safeguard: a key comes with its mark
+            link.send(marked)
         for (_, _, link), bound in zip(batch, answers, strict=True):
-            if bound and self._core.sure:
+            if bound:
                 link.send(bound)
 
     async def _call(self, worker: Worker, transaction: Callable[[float], T]) -> T:

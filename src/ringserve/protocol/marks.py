@@ -24,3 +24,9 @@ class Mark(Struct, frozen=True):
     keys: int = 0
     ledger: int = 0
     signature: bytes = b""
+
+
+class Marked(Struct, frozen=True, tag=True):
+    """Goes ahead of the keys that a gateway is told of, so that no answer outruns its mark."""
+
+    mark: Mark
