@@ -136,6 +136,14 @@ def test_a_long_answer_keeps_the_rows_of_a_later_attempt(books):
     assert (books.bill(), books.gaps()) == ([(30, 3, 0)], "")
 
 
+def test_a_request_that_waited_long_for_a_ring_keeps_its_tokens(books):
+    """It is born when it finds one, and no earlier than the horizon."""
+    books.pass_minutes(20)
+    books.deliver(ended(1, "completed", began=NOW, born=books.horizon))
+    books.checkpoint(1)
+    assert (books.bill(), books.gaps()) == ([(0, 3, 1)], "")
+
+
 def test_a_stream_of_a_gateway_that_stood_still_is_billed_once(books):
     books.deliver(ended(1, "unknown"))
     books.now += 1200

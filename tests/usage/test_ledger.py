@@ -1,5 +1,5 @@
 import itertools
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from hypothesis import HealthCheck, given, settings
@@ -12,6 +12,7 @@ from ringserve.protocol.usage import NEVER, Closed
 from ringserve.sql import Database, StoreError
 from ringserve.usage import booking, search
 from ringserve.usage.log import DAY_S
+from ringserve.usage.tables import put_generations, put_ring, transaction
 from tests.usage.books import NOW, Books, ended, replace_time
 from tests.usage.model import RINGS, counted, expected, histories, part, request_id, ring_id
 
@@ -397,3 +398,19 @@ def test_the_journal_drops_a_run_once_no_more_of_its_log_is_awaited(books):
     books.accept_all()
     books.share()
     assert set(books.journal) == set(books.runs.values())
+
+
+@pytest.mark.parametrize("table", ["generations", "rings"])
+def test_a_table_that_a_dump_has_yet_to_index_takes_no_row_twice(postgres, table):
+    def write():
+        with transaction(db) as head:
+            put_generations(db, head, [(1, "m", 0)])
+            put_ring(db, ring_id("solo"), RINGS["solo"])
+
+    with closing(Database(postgres.database(), "ledger")) as db:
+        write()
+        with db.transaction():
+            db.execute(f"ALTER TABLE usage_{table} DROP CONSTRAINT usage_{table}_pkey")
+        with suppress(StoreError):
+            write()
+        assert Books(db, nodes=()).size(table) == 1

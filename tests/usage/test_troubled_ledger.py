@@ -116,7 +116,9 @@ def test_a_report_is_sent_no_faster_than_it_is_read(story, monkeypatch):
     story(tell)
 
 
-def test_a_damaged_total_fails_the_backup_and_stays_in_status_once_a_report_has_met_it(story):
+def test_a_damaged_total_fails_the_backup_and_stays_in_status_once_a_report_has_met_it(
+    story, monkeypatch
+):
     async def tell(world):
         path = world.folder / "store" / "ledger.sqlite"
         async with world.agent() as reporter, world.loader():
@@ -127,6 +129,7 @@ def test_a_damaged_total_fails_the_backup_and_stays_in_status_once_a_report_has_
             file.execute("UPDATE usage_totals SET amount = amount + 64")
         with pytest.raises(sqlite3.DatabaseError, match="stamp"):
             backup._copy(path)
+        monkeypatch.setattr(service, "COLLECT_S", 0)  # The agent has gone.
         async with world.loader() as ledger:
             with pytest.raises(RingserveError, match="damaged row"):
                 await world.usage()

@@ -91,7 +91,7 @@ class _News(msgspec.Struct, gc=False):
     first: float
     latest: float
     born: float
-    """The earliest time that any of these attempts and sendings shows the request to have had."""
+    """Its birth, or when one of these attempts began if that is earlier."""
     ranges: list[tuple[int, str, int, float, int, int, float]] = []
     """As `Request.learn` takes them."""
     claims: list[Claim] = []
@@ -253,7 +253,7 @@ class Booking:
         if at < named_at:
             self._tenants[delivery.tenant] = tenant, at
         born = delivery.born or began
-        news = self._about((delivery.request, delivery.generation), tenant, min(born, began), at)
+        news = self._about((delivery.request, delivery.generation), tenant, born, at)
         # Safeguard: details outlast a birth that a faster clock gave
         news.latest = max(news.latest, min(born, now + RETENTION_S))
         news.claims.append(claim_of(at, delivery))
