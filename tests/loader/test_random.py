@@ -3,8 +3,10 @@
 from random import Random
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
+from ringserve.protocol.fence import written_name
 from tests.loader.world import PIN, World, placement, plan
 
 HOSTS = ["h1", "h2", "h3", "h4", "h5", "h6"]
@@ -108,3 +110,62 @@ def test_a_last_load_converges_and_every_request_is_answered(seed):
         for old, new in ring.substitutions(placed.stage_hosts).items():
             assert old in given_up and new in ring.standby, "only a host given up is left out"
     assert world.replayed() == world.core.state
+
+
+MODEL_FAULTS = ("bad_models", "crashing_models", "slow_starts")
+
+
+def any_change_of_two_models(random, newest):
+    new, load_id = replace(any_plan(random), name=random.choice("mmn")), random.getrandbits(62)
+    share, replaces = random.choice([None, None, 0.1]), random.random() < 0.3
+    earlier = random.choice([0, 0, random.randint(0, newest)])
+    return random.choice(
+        [
+            *[op.Save(load_id, new, PIN, share=share, beside=True, replaces=replaces)] * 4,
+            *[op.Rollback(load_id, earlier, new.name, old_hosts=random.random() < 0.3)] * 3,
+            *[op.Amend(new, PIN, beside=True)] * 2,
+            op.Replace(*random.sample(HOSTS, 2)),
+            op.Promote(newest, force=True),
+            op.Unload(max(1, newest - random.randrange(3))),
+            op.Drain(hosts=(random.choice(HOSTS),), force=True),
+        ]
+    )
+
+
+def could_answer(world, target):
+    def is_fit(node):
+        faulty = any(target.plan.model in getattr(node, fault) for fault in MODEL_FAULTS)
+        return node.up and not faulty and node.name not in world.core.state.resting_hosts
+
+    return any(all(is_fit(world[host]) for host in ring.hosts) for ring in target.plan.rings)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_model_answers_if_its_way_back_could_and_is_whole_once_the_faults_end(seed):
+    random, world = Random(seed), World(" ".join(HOSTS))
+    state = world.core.state
+    for _ in range(20):
+        node = world[random.choice(HOSTS)]
+        if random.random() < 0.7:
+            world.begin(any_change_of_two_models(random, state.highest_generation))
+        elif random.random() < 0.3:
+            node.up = not node.up
+        else:
+            getattr(node, random.choice(MODEL_FAULTS)).symmetric_difference_update("b")
+        world.run(random.choice([0.06, 0.3, 1, 4]))
+    world.run(30)
+    for lineage, intent in state.intents.items():
+        if intent.good and could_answer(world, intent.good):
+            assert any(map(world.core.fleet.healthy, state.answering(lineage)))
+    for node in world.nodes.values():
+        node.up = True
+        for fault in MODEL_FAULTS:
+            getattr(node, fault).clear()
+    world.ask(op.Undrain(hosts=tuple(HOSTS)))
+    world.run(12)
+    wanted = [intent.want for intent in state.intents.values() if intent.want]
+    assert len({target.plan.name for target in wanted}) == len(wanted)
+    for target in wanted:
+        assert isinstance(world.ask(op.Wait(target.generation, goes_back=True)), op.Settled)
+        placed = {(g, written_name(ring), host) for g, ring, host in world.placed()}
+        assert placement(target.generation, target.plan) <= placed
