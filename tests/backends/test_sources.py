@@ -176,6 +176,12 @@ def with_bare_names(folder):
     safetensors.numpy.save_file(bare, folder / WEIGHTS)
 
 
+def with_stale_bare_copies(folder):
+    tensors = safetensors.numpy.load_file(folder / WEIGHTS)
+    stale = {name.removeprefix("model."): each + each for name, each in tensors.items()}
+    safetensors.numpy.save_file(stale | tensors, folder / WEIGHTS)
+
+
 def with_unused_weights(folder):
     for name in ("consolidated.safetensors", "model.fp16.safetensors", "pytorch_model.bin"):
         (folder / name).write_text("unused")
@@ -187,6 +193,7 @@ LAYOUTS = {
     "shards beside their copy": [with_shards_named("model-{}.safetensors")],
     "no prefix": [with_bare_names],
     "no prefix in shards": [with_bare_names, with_shards_named("{}.st"), without_single_file],
+    "stale tensors with no prefix": [with_stale_bare_copies],
     "other formats too": [with_unused_weights],
 }
 

@@ -233,7 +233,8 @@ def _whole_name(stored: str) -> str:
 
 def _stored_name(file: Any, name: str) -> str:
     bare = name.removeprefix("model.")
-    return bare if bare in file.keys() else name  # noqa: SIM118  (it is no dictionary)
+    stored = file.keys()
+    return bare if bare in stored and name not in stored else name
 
 
 def _check_sound(path: Path, name: str, tensor: Tensor) -> None:
