@@ -108,7 +108,10 @@ def test_slices_are_read_two_at_a_time_and_a_failure_is_reported_and_tried_later
     assert (shelf.status, shelf.host_bytes) == ((), 0)
 
 
-@pytest.mark.parametrize("change", [{"generation": 8, "load_id": 99}, {"revision": 1}])
+@pytest.mark.parametrize(
+    "change",
+    [{"generation": 8, "load_id": 99}, {"plan": replace(STAGING.load.plan, model="elsewhere")}],
+)
 @pytest.mark.parametrize("ends_late", [False, True])
 def test_a_failed_read_is_not_held_against_a_later_load_of_the_same_weights(change, ends_late):
     earlier = replace(STAGING, slices=((0, 2),))
