@@ -33,3 +33,28 @@ def test_a_canary_keeps_its_ring_if_an_amendment_s_ring_fails():
     world.ask(op.Amend(plan("b", {"west": "h3 h4"}), PIN))
     assert "bad bytes" in why(world.ask(op.Wait(2)))
     assert world.routes() == {(1, "east"), (2, "east")}
+
+
+def failing_rollback():
+    world = World()
+    for model in "ab":
+        world.load(plan(model, EAST))
+    world["h1"].bad_models.add("a")
+    assert "bad bytes" in why(world.ask(op.Wait(world.roll_back().generation)))
+    return world
+
+
+def test_weights_that_serve_on_after_their_rollback_is_unloaded_are_a_problem_until_named():
+    world = failing_rollback()
+    world.ask(op.Unload(3))
+    assert "generation 2 serves, but was given up" in world.problems()["load_failed"]
+    assert world.ask(op.GetLoad("newest")).load.generation == 2
+    assert world.ask(op.Wait(world.roll_back(2).generation)) == op.Settled(4)
+    assert world.problems() == {}
+
+
+def test_a_load_that_fails_beside_a_failing_rollback_puts_nothing_back():
+    world = failing_rollback()
+    world["h1"].bad_models.add("c")
+    failure = world.load(plan("c", EAST))
+    assert "bad bytes" in why(failure) and not failure.restores

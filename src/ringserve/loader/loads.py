@@ -93,7 +93,9 @@ def examine(
     if request.share is not None and plan.reload.strategy == "swap":
         raise RingserveError(NO_SWAP_FOR_CANARIES)
     if request.share is not None and not intent.want:
-        raise RingserveError("no load is serving, so there is none to hold this one beside")
+        raise RingserveError(
+            "no load is serving that a canary could be held beside; see `ringserve status`"
+        )
     generations.check_limits(state, lineage, plan, request.pin)
     return lineage, plan, notes, None
 
@@ -467,5 +469,7 @@ def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
             load = _way_back(state, lineage)
         elif target := intent.newest if request.which == "newest" else intent.layout or intent.want:
             load = state.load(target.generation)
+        elif serving := state.answering(lineage):  # It was given up, with nothing in its place.
+            load = state.live[serving[-1].id.generation]
     fetched = replace(load.load, plan=(target or load.target).plan) if load else None
     return operator.Fetched(fetched, tuple(names))

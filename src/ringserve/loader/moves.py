@@ -40,7 +40,11 @@ BROKEN_S = 1.0
 def advance(review: Review) -> None:
     """Begin, finish or call off every move that is due."""
     suspects.find(review)
-    for live in review.state.live.values():
+    state = review.state
+    # If a standby has room for only some, it goes to the load that is to take the requests.
+    for live in sorted(
+        state.live.values(), key=lambda live: live.held or not state.is_wanted(live)
+    ):
         standbys = Standbys(review, live)
         for ring in live.within(RingState.WAITING, RingState.DRAINING):
             for host in missed_hosts(review, ring):

@@ -84,11 +84,13 @@ def stranded_answers(review: Review, lineage: int, plan: Plan) -> tuple[str, ...
     )
 
 
-def check_new_hosts(review: Review, ring: LiveRing, hosts: tuple[str, ...]) -> None:
+def check_new_hosts(
+    review: Review, ring: LiveRing, hosts: tuple[str, ...], *, with_all: bool = False
+) -> None:
     for old, host in ring.ring.substitutions(hosts).items():
         if host not in review.fleet.agents:
             raise RingserveError(f"{review.why_silent(host)}; nothing was changed")
-        if not review.fits_moved(ring, old, host):
+        if not review.fits_moved(ring, old, host, with_all=with_all):
             raise RingserveError(
                 f"host {host} has no room for {ring.id} until its other stages of that model have "
                 "stopped; nothing was changed"
@@ -155,7 +157,7 @@ def replace_host(
             for ring in unmoved
         ]
         for ring, hosts in targets:
-            check_new_hosts(review, ring, hosts)
+            check_new_hosts(review, ring, hosts, with_all=True)
             if not request.beside:
                 plan = state.live[ring.id.generation].load.plan
                 plan = replace(plan, rings=(ring.ring.placed_on(hosts),))

@@ -118,10 +118,10 @@ class Review:
             dead=silent and self.waited("silent", ring.id) >= DEAD_S,
         )  # fmt: skip
 
-    def fits_moved(self, ring: LiveRing, old: str, new: str) -> bool:
+    def fits_moved(self, ring: LiveRing, old: str, new: str, *, with_all: bool = False) -> bool:
         """Whether the new host has room for the ring's stages on the old one."""
         room = Room(self.state.intent(ring), map(self.see, self.state.rings(ring.lineage)))
-        return room.fits_moved(self.see(ring), old, new)
+        return room.fits_moved(self.see(ring), old, new, with_all=with_all)
 
     def why_silent(self, host: str) -> str:
         if host in self.state.agents:

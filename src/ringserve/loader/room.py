@@ -70,10 +70,13 @@ class Room:
     def fits(self, ring: Seen) -> bool:
         return all(self._fits(ring, self._on(host)) for host in ring.hosts)
 
-    def fits_moved(self, ring: Seen, old: str, new: str) -> bool:
-        """Rings that share the old host fitted there together, so they fit on the new one too."""
-        others = [each for each in self._on(new) if old not in each.hosts]
-        return not ring.state.has_stages or self._fits(ring, others)
+    def fits_moved(self, ring: Seen, old: str, new: str, *, with_all: bool = False) -> bool:
+        """Whether it can go from one host to another, alone or `with_all` that the old one has."""
+        # Rings that share the old host fitted there together, so they fit on the new one too.
+        if not ring.state.has_stages or all(old in each.hosts for each in self._on(new)):
+            return True
+        others = [*self._on(new), *(self._on(old) if with_all else ())]
+        return self._fits(ring, [each for each in others if each.id != ring.id])
 
     def blockers(self, ring: Seen) -> list[Seen]:
         """The fewest rings that must go before it fits. Those that matter least go first."""

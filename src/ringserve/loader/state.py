@@ -102,6 +102,11 @@ class State(Struct):
             if lineage in (None, live.lineage):
                 yield from live.within(RingState.WAITING, RingState.DRAINING)
 
+    def standing_in(self, *, but_for: int) -> set[str]:
+        """The standbys that have taken stages of any model but that one."""
+        rings = (ring for ring in self.rings() if ring.lineage != but_for)
+        return {host for ring in rings for host in ring.ring.standby if host in ring.hosts}
+
     def rests(self, ring: LiveRing) -> bool:
         named = (ring.model, ring.name) in self.resting_rings
         return named or not self.resting_hosts.isdisjoint(ring.hosts)

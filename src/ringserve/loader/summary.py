@@ -230,9 +230,18 @@ def _load_problems(review: Review, outlooks: dict[int, Outlook]) -> Iterator[Pro
         if why := _why_none_answers(review, lineage):
             yield Problem("no_ring", f"model {name}: {why}" if len(names) > 1 else why)
     yield from (_failure(live) for live in state.live.values() if live.failed)
+    for live in state.live.values():
+        if live.within(RingState.SERVING) and not (
+            live.failed or live.held or state.intent(live).want
+        ):
+            number = live.generation
+            text = (
+                f"generation {number} serves, but was given up, so no failure can lead back to it"
+            )
+            yield Problem("load_failed", f"{text}; `ringserve rollback {number}` keeps its weights")
     for generation, outlook in outlooks.items():
-        live = state.live.get(generation)
-        if live and outlook.error and live.within(RingState.WAITING, RingState.PLACING):
+        wanted = state.live.get(generation)
+        if wanted and outlook.error and wanted.within(RingState.WAITING, RingState.PLACING):
             text = f"generation {generation} is not whole, and the loader keeps trying"
             yield Problem("load_failed", f"{text}: {outlook.error}")
 
