@@ -62,7 +62,7 @@ The loader's 15 s before it gives up a call looked too long, and does not matter
 |---|---|---|
 | The primary is back on an old disk while its lock lasts | Patroni made it the primary again. No replica could follow, so no commit returned. | `primary_start_timeout: 0` |
 | An etcd member is wiped | It exits: "already been bootstrapped". | A member that the others do not need always joins as a new one. No test for an old disk is needed. |
-| A replica's disk is older than the log that the primary has | It retried for 120 s, until the test gave up. Three failovers were enough: a file of the timelines' history was gone. | After 30 s with no progress it copies the primary, if both others have every commit. |
+| A replica's disk is older than the log that the primary has, or holds half a copy | The old one retried for 120 s, until the test gave up. Three failovers were enough: a file of the timelines' history was gone. | After 30 s with no progress it copies the primary, if both others have every commit. |
 | Patroni hangs and its server runs on | Loaders stayed on the deposed primary: 42 to 44 s, with the member ended after 40. Commits could also be confirmed in the moment before the second replica turns away, though three runs lost none. | The member ends after 12 s of silence, in place of a watchdog that resets the machine. |
 
 A primary that wakes from a pause just as another is promoted has the same moment. The nodes' marks would then halt the store.

@@ -141,5 +141,6 @@ def test_writing_again_keeps_the_certificates(cluster):
 def test_a_replica_gives_up_its_data_only_while_both_others_have_it(own, leader, other, stuck):
     rows = [("a", "replica", own), ("b", "leader", leader), ("c", *other)]
     listed = [dict(zip(("name", "role", "state"), row, strict=True)) for row in rows]
-    assert bool(patroni.stuck_at(listed, "a")) == stuck
-    assert not patroni.stuck_at(listed, "b")
+    assert bool(patroni.stuck_at({"members": listed}, "a")) == stuck
+    assert not patroni.stuck_at({"members": listed}, "b")
+    assert not patroni.stuck_at({"members": listed, "pause": True}, "a")

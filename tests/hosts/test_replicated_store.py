@@ -59,7 +59,7 @@ class Trial:
 
     def copy_disks(self):
         nodes = [*self.store.members.values(), *self.cluster.role("loader")]
-        self._old_disks = {node: self.cluster.copy_disk(node) for node in nodes}
+        self.old_disks = {node: self.cluster.copy_disk(node) for node in nodes}
 
     @contextmanager
     def failing(self, node, fault):
@@ -78,7 +78,7 @@ class Trial:
             yield
             self._restart(node)
         else:
-            cluster.wipe(node, self._old_disks[node] if fault == "old-disk" else None)
+            cluster.wipe(node, self.old_disks[node] if fault == "old-disk" else None)
             self._restart(node)
             yield
 
@@ -179,12 +179,15 @@ def test_the_primary_is_replaced_when_only_its_patroni_or_only_its_server_fails(
     trial.judge()
 
 
-def test_a_replica_whose_disk_is_older_than_the_log_that_is_kept_copies_the_primary(trial):
+def test_a_replica_that_is_too_old_or_half_copied_copies_the_primary(trial):
     trial.copy_disks()
     trial.store.forget_old_log()
     [replica] = trial.victims("replica")
     trial.survives("old-disk", trial.failing(replica, "old-disk"))
-    assert "cannot catch up" in (trial.cluster.root / f"{replica.name}.txt").read_text()
+    # A copy of the primary gets this file last.
+    (trial.old_disks[replica] / "data" / "global" / "pg_control").unlink()
+    trial.survives("half a copy", trial.failing(replica, "old-disk"))
+    assert (trial.cluster.root / f"{replica.name}.txt").read_text().count("cannot catch up") == 2
     trial.judge()
 
 

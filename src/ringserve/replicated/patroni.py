@@ -2,8 +2,8 @@
 
 - A primary whose Patroni hangs goes on confirming commits while another is being promoted. Patroni
   would have a watchdog device reset the machine. Here only the member ends.
-- A replica that has been away for longer than the primary keeps its log never catches up, so it is
-  told to copy the primary afresh.
+- A replica never catches up if it has been away for longer than the primary keeps its log, or was
+  killed while it copied the primary. So it is told to copy the primary afresh.
 
 Looks are counted, and not seconds, so a pause of the whole machine is no reason for either.
 """
@@ -19,10 +19,13 @@ from ringserve.replicated.folders import PATRONI_PORT
 SILENT_LOOKS = 6
 """That is 12 s. The primary's lock lasts for 20."""
 STUCK_LOOKS = 15
+IDLE = ("running", "stopped", "crashed", "start failed")
+"""Patroni refuses to begin a copy while it is itself repairing the server."""
 
 
-def stuck_at(members: list[dict[str, Any]], host: str) -> str | None:
+def stuck_at(cluster: dict[str, Any], host: str) -> str | None:
     """Where this replica's log ends, if it gets no more while the other two have every commit."""
+    members = [] if cluster.get("pause") else cluster["members"]  # An operator is at work.
     states = sorted(
         (member["role"], member["state"]) for member in members if member["name"] != host
     )
@@ -30,7 +33,7 @@ def stuck_at(members: list[dict[str, Any]], host: str) -> str | None:
     if states != [("leader", "running"), ("quorum_standby", "streaming")]:
         return None
     for member in members:
-        if member["name"] == host and member["state"] == "running":
+        if member["name"] == host and member["state"] in IDLE:
             return str(member.get("replay_lsn"))
     return None
 
@@ -50,9 +53,9 @@ def watch(asker: Asker, host: str) -> None:
             continue
         silent = 0
         with suppress(NoAnswerError):
-            place = stuck_at(asker.ask(host, PATRONI_PORT, "/cluster")["members"], host)
+            place = stuck_at(asker.ask(host, PATRONI_PORT, "/cluster"), host)
             stuck = [*(each for each in stuck if each == place), place] if place else []
             if len(stuck) >= STUCK_LOOKS:
-                print("this replica cannot catch up, so it copies the primary", file=sys.stderr)
-                asker.ask(host, PATRONI_PORT, "/reinitialize", {})
                 stuck = []
+                asker.ask(host, PATRONI_PORT, "/reinitialize", {})
+                print("this replica cannot catch up, so it copies the primary", file=sys.stderr)
