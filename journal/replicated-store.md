@@ -30,6 +30,7 @@ Seconds from the fault until `load` was saved. Each figure is one run, with thre
 | 1. `failsafe_mode`, and etcd's elections of 1 s | 21.8, 25.9, 26.7 | 26.4, 27.5, 26.4 | 28.6 |
 | 2. No `failsafe_mode`, and elections of 0.5 s | 24.1, 25.4, 27.6 | 25.7, 25.2, 25.8 | 28.5 |
 | 3. And all servers dialled at once, and a claim 1 s after an outage | 21.9, 23.7, 24.8 | 22.9, 25.8, 25.1 | 25.3 |
+| 3 again, with four clusters on the four cores | 21.8, 23.8, 25.2 | 23.9, 26.6, 26.0 | 25.6 |
 
 The changes in a row were not timed apart, but the log of the 28.5 s shows each part:
 
@@ -50,7 +51,7 @@ The other faults, with the settings of row 3:
 | Only its Patroni is killed, or paused | 23.7, 23.6 |
 | Any fault of the leading loader | 2.9 to 6.2 |
 | Any fault of a replica, an etcd member or a standby loader | 0.4 to 1.2 |
-| All six members are killed and started again | 10.1 |
+| All six members are killed and started again | 10.1, and with four clusters 15.0 |
 
 **Wrong guesses.** We took the 2 s of asking for a cost of `failsafe_mode`, but it also comes without. We first dialled
 the server that had failed last, last. That spares later connections, but not the one that is waiting for the promotion.
