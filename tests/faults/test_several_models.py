@@ -135,3 +135,14 @@ def test_a_swap_that_fails_part_way_returns_wholly_to_what_served(cluster, start
     assert cluster.json("rollback")["generation"] == 1, "the loader has rolled back already"
     run.traffic.finish()
     assert not run.failures()
+
+
+def test_up_names_every_model_that_it_resumes_and_no_canary(cluster):
+    first = plan(cluster, "m", 1, EAST)
+    cluster.up(first, "--spare-hosts", "h3")
+    cluster.load(plan(cluster, "small", 2, WEST))
+    cluster.run("load", plan(cluster, "m", 3, EAST).path, "--hold")
+    cluster.down()
+    told = cluster.spawn(cluster.argv("up", first, "--port", 0)).stdout
+    assert told.readline().startswith("Generation 1 of m is serving at")
+    assert told.readline() == "So is generation 2 of small.\n"

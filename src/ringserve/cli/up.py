@@ -202,8 +202,11 @@ def _announce(
     if not serving:
         show_result(args.json, listing, "Nothing is loaded: `ringserve load PLAN` starts a model.")
         return
+    # A model's newest generation speaks for it, but a canary only if it is alone.
+    serving.sort(key=lambda row: row.share is None)
+    first, *others = {row.name: row for row in serving}.values()
     body = {
-        "model": serving[-1].name,
+        "model": first.name,
         "messages": [{"role": "user", "content": "Hello"}],
         "max_tokens": 16,
     }
@@ -211,8 +214,9 @@ def _announce(
     show_result(
         args.json,
         listing,
-        f"Generation {serving[-1].generation} of {serving[-1].name} is serving at "
-        f"{', '.join(urls)}. Ctrl-C stops everything.",
+        f"Generation {first.generation} of {first.name} is serving at {', '.join(urls)}. "
+        "Ctrl-C stops everything.",
+        *(f"So is generation {row.generation} of {row.name}." for row in others),
         *_page(nodes, status),
         f"Try it, with a KEY from {memory.api_keys}:" if key else "Try it:",
         "",
