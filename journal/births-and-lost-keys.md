@@ -47,6 +47,9 @@ gateway, and so accepts the loss knowingly.
 Two rules replaced the corrections of restored keys' times. The later of two bindings wins, and nothing expires for a
 day after a recovery.
 
+Marks first went out only once a second, so a store that lost just its last keys went unnoticed. Now a mark goes ahead of
+each batch of answers to a gateway, at one signature for each commit. A field in `Bound` would have repeated it for every key.
+
 ## What stays a limit
 
 **A key that was bound but never answered.** The binding must be durable before the first token leaves, so a failure

@@ -37,5 +37,12 @@ Holding the answer's last token until the head had relayed it was not built: a g
 waiting, and may still read the client's first. So the receiver waits, 0.1 s and then until its next tick. It remembers an answer that
 never came, so a few-shot prompt waits once at each gateway. A client that rewrites every answer waits each turn, unless it sends a `session_id`.
 
+With new examples in every prompt, one-token requests took 252 ms beside a canary, against 13 ms with none. A lone gateway has nobody to
+hear from, so heads now say how many are linked, and it does not wait.
+
+**Edited histories.** Three ordinary cases drew again: a window that begins with the answer, which passed for a greeting; a system
+message with the time in it, ahead of a short answer; and an answer that was all thinking. So any assistant message counts, even an empty
+one, and instructions do not. With the stock client on two gateways, none of 192 conversations of eight kinds then changed sides.
+
 **Caches.** A home now also keeps the conversation's last ring in another generation. That replaces the second homes, and serves two
 models that get the same text too.

@@ -1,5 +1,7 @@
 """A resend with another body is refused."""
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
@@ -69,3 +71,34 @@ def test_an_earlier_release_s_key_gets_its_answer_even_if_the_request_had_begun(
 def test_an_id_with_a_birth_holds_the_hash_of_the_labels_too():
     key = str(replace(earlier_id(), born=1))
     assert Rig(load(1, a=SERVING)).ask("hello", key=key).code == "idempotency_key_reused"
+
+
+SCHEMA = {"type": "object", "properties": {"a": {"type": "integer"}}}
+TOOLS = [{"type": "function", "function": {"name": "f", "parameters": SCHEMA}}]
+HI = {"role": "user", "content": "hi"}
+RELEASED = {
+    "3189f28227c7655496ecd89ac2aba51a": {"tools": TOOLS},
+    "2f00b6f025c6ca67b8bcbb0fb74564c6": {"response_format": {"type": "json_object"}},
+    "7edef8e3146bcf819bed20687e076aea": {
+        "response_format": {"type": "json_schema", "json_schema": {"name": "x", "schema": SCHEMA}}
+    },
+    "451aa8a6cd761789470c1f8fb4d66524": {"logprobs": True, "top_logprobs": 2},
+    "aeef601f77187d4d5e5e6f408fa2bbd1": {"presence_penalty": 0.5, "top_k": 4},
+    "b8dbd49db923f836c25dd9a7418e676f": {"chat_template_kwargs": {"enable_thinking": False}},
+    "0d17b195ee3da7393882844812d56cfb": {"cache_salt": "s"},
+    "a8dcd43d2afbdbf6b8d22e4309fac0ba": {"user": "u", "metadata": {"a": "b"}},
+    "754a3843062641e7febea009fc53e60d": {
+        "messages": [HI | {"content": [{"type": "text", "text": text} for text in "ab"]}]
+    },
+    "c61ff9b1c0cd14166055cd4515a1b775": {"messages": [HI | {"content": "a", "name": "n"}]},
+    "89a3df8eb6f3d12e95229247372abe07": {
+        "messages": [HI, {"role": "assistant", "content": "b", "reasoning_content": "r"}, HI]
+    },
+}
+
+
+@pytest.mark.parametrize("stored", RELEASED)
+def test_a_chat_with_extra_fields_has_the_hash_that_0_7_0_gave_it(stored):
+    """Keys and ids hold it, so another would refuse their resends."""
+    ask = parse(json.dumps({"messages": [HI]} | RELEASED[stored]).encode(), chat=True)
+    assert ask.body_hash(ask.input_hash("t")).hex() == stored

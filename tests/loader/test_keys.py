@@ -19,7 +19,7 @@ from ringserve.loader.keys import KeyService
 from ringserve.protocol.control import SILENT_S, Bind, Bound, KeyPage, SendKeys
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import PAGE, RETENTION_S
-from ringserve.protocol.marks import Mark
+from ringserve.protocol.marks import Mark, Marked
 from tests.loader.world import World, plan
 
 COUNT, AT = 2 * PAGE + 7, 1.8e9
@@ -228,6 +228,20 @@ def test_a_log_that_cannot_be_read_is_not_taken_for_a_whole_one(tmp_path, monkey
     asyncio.run(main())
 
 
+def test_a_log_that_a_power_loss_has_ended_with_zeros_gives_back_every_key_around_them(tmp_path):
+    async def main():
+        async with cluster(tmp_path) as c:
+            with max((tmp_path / "g1" / "keys").glob("*.v3")).open("ab") as file:
+                file.write(bytes(200))
+            KeyLog(tmp_path / "g1").add(logged(COUNT))
+            c.core.recover("g1")
+            c.link("g1")
+            await until(lambda: not c.service.awaited())
+            assert await c.ask(*range(COUNT + 2)) == [1] * (COUNT + 1) + [9]
+
+    asyncio.run(main())
+
+
 def test_a_page_that_is_too_long_ends_the_link(tmp_path):
     with pytest.raises(LinkError):
         KeyService(tmp_path, Core()).take_page(None, KeyPage(AT, (logged(0),) * (PAGE + 1), 0))
@@ -284,9 +298,9 @@ def test_a_gateway_that_has_been_told_of_a_key_halts_a_store_that_lacks_it(tmp_p
             await until(lambda: link.send.called)
 
     asyncio.run(main())
-    marked, bound = (call.args[0] for call in link.send.call_args_list)
-    assert (marked.mark.keys, bound.generation) == (1, 1)
-    world["g1"].mark = marked.mark
+    sent = [call.args[0] for call in link.send.call_args_list]
+    assert list(map(type, sent)) == [Marked, Bound]
+    world["g1"].mark = sent[0].mark
     world.restart()
     world.core.counted("keys", 0)
     world.run(5)
