@@ -17,10 +17,10 @@ import shutil
 import sys
 import tempfile
 import tomllib
-from collections import ChainMap, Counter
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from functools import cache, partial
+from functools import cache
 from pathlib import Path
 from queue import SimpleQueue
 from xml.etree import ElementTree
@@ -34,6 +34,7 @@ TABLES = sorted(Path(__file__).with_name("table").glob("*.toml"))
 HANG_S = 180
 MARKER = re.compile(r"# Safeguard: (.+)\n")
 REACH_LINES = 12
+PART_SIZE = 8
 ASSERTIONS = ("assert ", "AssertionError", "Failed: DID NOT RAISE")
 
 # Starting Python and importing these would cost several times as much as most of the tests do.
@@ -100,6 +101,12 @@ def read(table):
     return [Safeguard(name, **entry) for name, entry in tomllib.loads(table.read_text()).items()]
 
 
+def parts(safeguards):
+    """Split the work so that it spreads evenly. Safeguards that share a test stay side by side."""
+    ordered = sorted(safeguards, key=lambda safeguard: safeguard.test)
+    return [ordered[first : first + PART_SIZE] for first in range(0, len(ordered), PART_SIZE)]
+
+
 class Copy:
     """The package in a temporary folder, for one run of tests at a time."""
 
@@ -108,18 +115,23 @@ class Copy:
         shutil.copytree(PACKAGE, self._package, ignore=shutil.ignore_patterns("__pycache__"))
         self._times = itertools.count(1)
 
-    def objections(self, tests):
+    def verdicts(self, safeguards):
+        """Pair each safeguard with its verdict."""
+        objections = self._objections(sorted({safeguard.test for safeguard in safeguards}))
+        return [(each, objections.get(each.test) or self._judge(each)) for each in safeguards]
+
+    def _objections(self, tests):
         """Run tests on the unchanged copy, and give a verdict for each that does not pass."""
         ending, why = self._run(tests)
         if ending == "passed":
             return {}
         if half := len(tests) // 2:
-            return self.objections(tests[:half]) | self.objections(tests[half:])
+            return self._objections(tests[:half]) | self._objections(tests[half:])
         if ending == "skipped":
             return {tests[0]: Verdict("skipped", why)}
         return {tests[0]: Verdict("broken", f"{tests[0]} fails with nothing taken out: {why}")}
 
-    def judge(self, safeguard):
+    def _judge(self, safeguard):
         try:
             file, changed = safeguard.removed()
             compile(changed, file, "exec")
@@ -187,27 +199,21 @@ def _run_pytest(folder, report, tests):
     sys.exit(pytest.main([*argv, *(f"tests/{test}" for test in tests)]))
 
 
-def verdicts(safeguards, jobs=1):
-    """Yield each safeguard with its verdict, in order."""
+def verdicts(safeguards, jobs):
+    """Yield each safeguard with its verdict, from `jobs` copies at once."""
     copies = SimpleQueue()
 
-    def on_a_copy(method, argument):
+    def on_a_copy(part):
         copy = copies.get()
         try:
-            return method(copy, argument)
+            return copy.verdicts(part)
         finally:
             copies.put(copy)
 
-    def judge(safeguard):
-        return objections.get(safeguard.test) or on_a_copy(Copy.judge, safeguard)
-
-    tests = sorted({safeguard.test for safeguard in safeguards})
-    by_file = [list(group) for _, group in itertools.groupby(tests, lambda t: t.split("::")[0])]
     with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor(jobs) as pool:
         for number in range(jobs):
             copies.put(Copy(Path(folder, str(number))))
-        objections = ChainMap(*pool.map(partial(on_a_copy, Copy.objections), by_file))
-        yield from zip(safeguards, pool.map(judge, safeguards), strict=True)
+        yield from itertools.chain.from_iterable(pool.map(on_a_copy, parts(safeguards)))
 
 
 def main():

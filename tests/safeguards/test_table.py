@@ -4,14 +4,26 @@ from dataclasses import replace
 
 import pytest
 
-from tests.safeguards.runner import TABLES, markers, read, verdicts
+from tests.safeguards.runner import TABLES, Copy, markers, parts, read
+
+PARTS = {
+    f"{table.stem}-{number}": part
+    for table in TABLES
+    for number, part in enumerate(parts(read(table)), 1)
+}
 
 
-@pytest.mark.parametrize("table", TABLES, ids=lambda table: table.stem)
-def test_taking_out_any_safeguard_makes_a_test_fail(table):
+@pytest.fixture(scope="session")
+def package_copy(tmp_path_factory):
+    """One for each worker, since a new copy must compile all that it imports."""
+    return Copy(tmp_path_factory.mktemp("p"))
+
+
+@pytest.mark.parametrize("part", PARTS)
+def test_taking_out_any_safeguard_makes_a_test_fail(package_copy, part):
     faults = [
         f"{verdict.word}: {safeguard}: {verdict.why}"
-        for safeguard, verdict in verdicts(read(table))
+        for safeguard, verdict in package_copy.verdicts(PARTS[part])
         if verdict.word not in ("caught", "skipped")
     ]
     assert not faults, "\n".join(["To try one again: scripts/safeguards 'ITS NAME'", *faults])
@@ -21,7 +33,7 @@ def test_every_marker_has_one_entry():
     assert sorted(each.name for table in TABLES for each in read(table)) == sorted(markers())
 
 
-def test_only_a_failed_assertion_counts_as_a_catch():
+def test_only_a_failed_assertion_counts_as_a_catch(package_copy):
     in_stages = read(next(table for table in TABLES if table.stem == "stage"))
     real = next(each for each in in_stages if each.without == "if False:")
     cases = {
@@ -34,4 +46,4 @@ def test_only_a_failed_assertion_counts_as_a_catch():
         replace(real, name="no such marker"): "broken",
         replace(real, test="agent/test_stage.py::test_that_is_gone"): "broken",
     }
-    assert {case: verdict.word for case, verdict in verdicts(list(cases))} == cases
+    assert {case: verdict.word for case, verdict in package_copy.verdicts(cases)} == cases
