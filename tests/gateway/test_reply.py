@@ -55,9 +55,10 @@ def test_a_cut_body_is_billed_for_the_thinking_that_it_holds():
     assert all(billed == min(3001, got + (got > 1000)) for got, billed in found)
 
 
-def test_hidden_thinking_is_billed_with_the_first_text_after_it():
+@pytest.mark.parametrize("thought", [["hm"] * 1000, ["##"] * 1000], ids=["other", "the answer"])
+def test_hidden_thinking_is_billed_with_the_first_text_after_it(thought):
     style = Style(Thinking(opened=True, shown="hidden"))
-    found = bills(["hm"] * 1000 + ["</think>"] + ["#"] * 2000, style)
+    found = bills(thought + ["</think>"] + ["#"] * 2000, style)
     assert found and all(billed == 1001 + got for got, billed in found)
 
 

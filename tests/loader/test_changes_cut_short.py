@@ -51,10 +51,3 @@ def test_weights_that_serve_on_after_their_rollback_is_unloaded_are_a_problem_un
     assert world.ask(op.GetLoad("newest")).load.generation == 2
     assert world.ask(op.Wait(world.roll_back(2).generation)) == op.Settled(4)
     assert world.problems() == {}
-
-
-def test_a_load_that_fails_beside_a_failing_rollback_puts_nothing_back():
-    world = failing_rollback()
-    world["h1"].bad_models.add("c")
-    failure = world.load(plan("c", EAST))
-    assert "bad bytes" in why(failure) and not failure.restores

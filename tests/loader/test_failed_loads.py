@@ -351,3 +351,14 @@ def test_a_load_that_fails_after_another_has_stopped_the_last_ring_is_undone():
     assert "bad bytes" in why(world.load(plan("c", EAST)))
     world.run(2)
     assert serving(world) == {("a", "h1")}
+
+
+def test_a_first_load_that_fails_part_way_can_be_amended_and_is_a_way_back():
+    world = World()
+    assert "h33" in why(world.load(plan("a", {"east": "h1", "west": "h33"})))
+    assert "keeps trying" in world.problems()["load_failed"]
+    world["h1"].crashing_models.add("b")
+    assert "no memory" in why(world.load(plan("b", {"east": "h1"}, strategy="swap")))
+    world.ask(op.Amend(plan("a", {"east": "h1", "west": "h3"}), PIN))
+    assert isinstance(world.ask(op.Wait(3)), op.Settled)
+    assert serving(world) == {("a", "h1"), ("a", "h3")}

@@ -197,3 +197,16 @@ def test_a_loader_that_is_cut_off_puts_no_third_generation_on_a_host(cut):
             world[name].cut_from_loader = is_cut
         world.run(seconds)
     assert {generation for generation, *_ in world.placed()} == {1, 2}
+
+
+def test_a_load_that_mends_an_outage_does_not_wait_for_an_older_drain():
+    world = World()
+    world.load(plan("a", {"east": "h1 h2"}))
+    world["g1"].busy = world["h1"].busy = True
+    world.save(plan("b", {"east": "h1 h3"}))
+    world.run(2)
+    world.hang_up("h3")
+    world.set_up(False, "h3")
+    world.save(plan("b", {"east": "h1 h2"}))
+    world.run(20)
+    assert world.states() == {1: "draining", 2: "retired", 3: "serving"}

@@ -17,18 +17,22 @@ class Style(Struct, frozen=True):
 
 
 class Reader:
-    __slots__ = ("_calls", "_shown", "_thoughts")
+    __slots__ = ("_calls", "_shown", "_thoughts", "hidden")
 
     def __init__(self, style: Style) -> None:
         self._thoughts = ThoughtParser(style.thinking) if style.thinking else None
         self._shown = style.thinking.shown if style.thinking else None
         self._calls = CallParser(style.calling) if style.calling else None
+        self.hidden = 0
+        """How many characters at the answer's start are thinking that no event shows."""
 
     def read(self, text: str, finish: int) -> list[Event]:
         """Take more text, and the `Finish` of its last token. Return the events that it settles."""
         events: list[Event] = []
         if self._thoughts:
+            given = len(text)
             thought, text = self._thoughts.feed(text, finish != 0)
+            self.hidden += (given - len(text)) * (self._shown == "hidden")
             if thought and self._shown != "hidden":
                 events.append(Reasoning(thought) if self._shown == "apart" else Content(thought))
         if self._calls:

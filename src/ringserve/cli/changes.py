@@ -216,7 +216,7 @@ def see_through(client: Client, args: argparse.Namespace, saved: Saved, done: st
     except RefusedError as error:
         if not error.restores:
             raise
-        say(f"{error}; what served before is being put back")
+        say(f"{error}; going back to the last load or rollback before it")
         outcome = _follow_way_back(client, args, error.restores)
         raise RingserveError(f"{error}; {outcome}") from error
     lines = [f"{name} is serving"]

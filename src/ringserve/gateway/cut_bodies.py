@@ -27,11 +27,15 @@ class _Run(NamedTuple):
 
 
 def tokens_held(
-    body: Body, events: list[Event], by_token: Sequence[str], lengths: Iterable[int]
+    body: Body, events: list[Event], by_token: Sequence[str], hidden: int, lengths: Iterable[int]
 ) -> Iterator[int]:
-    """Yield the count for each of these rising lengths of the body's start."""
+    """Yield the count for each of these rising lengths of the body's start.
+
+    The first `hidden` characters of what the model wrote are in no event.
+    """
     token_ends = [0, *accumulate(len(each) - 2 for each in map(encode, by_token))]
-    runs = _runs(body, events, _escaped("".join(by_token)))
+    answer = "".join(by_token)
+    runs = _runs(body, events, _escaped(answer), len(_escaped(answer[:hidden])))
     run, reached = next(runs, None), 0
     for length in lengths:
         while run and length > run.in_body:
@@ -43,7 +47,7 @@ def tokens_held(
         yield bisect_left(token_ends, token_ends[bisect_right(token_ends, reached) - 1])
 
 
-def _runs(body: Body, events: list[Event], answer: bytes) -> Iterator[_Run]:
+def _runs(body: Body, events: list[Event], answer: bytes, at: int) -> Iterator[_Run]:
     """Where a text occurs twice, the place is taken that bills less."""
     texts = [(type(e), _escaped(e.text)) for e in events if isinstance(e, _Text)]
     offsets = accumulate(map(len, body.said.values()), initial=len(body.before))
@@ -53,7 +57,6 @@ def _runs(body: Body, events: list[Event], answer: bytes) -> Iterator[_Run]:
     for kind, text in reversed(texts):
         earliest[kind] = body.said[kind].rindex(text, 0, earliest.get(kind))
         places.append(starts[kind] + earliest[kind])
-    at = 0
     for _, text in texts:
         at = max(at, answer.find(text, at))
         yield _Run(places.pop(), at, len(text))

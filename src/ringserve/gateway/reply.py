@@ -161,7 +161,8 @@ class Reply:
         body = bytes(parts)
         self.connection.begin_response(JSON + _names(self.heading.id), len(body))
         ends = range(BODY_PIECE_BYTES, len(body), BODY_PIECE_BYTES)
-        for end, tokens in zip(ends, tokens_held(parts, events, text.by_token, ends), strict=False):
+        held = tokens_held(parts, events, text.by_token, self._reader.hidden, ends)
+        for end, tokens in zip(ends, held, strict=False):
             self._waiting.add(_Piece(body[end - BODY_PIECE_BYTES : end], tokens))
         self._waiting.add(_Piece(body[len(ends) * BODY_PIECE_BYTES :], text.tokens, text.finish))
 

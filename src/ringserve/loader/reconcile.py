@@ -98,6 +98,9 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
         rollout = _Rollout(intent, target, rings, room, checks)
         step = rollout.step()
         if checks.failed(target.generation):
+            # With nothing to go back to, the rings that serve are the best that there is.
+            if target is intent.want and not intent.good and rollout.within(RingState.SERVING):
+                return settle(intent)
             # Safeguard: a load that fails returns to the last good one
             if target is intent.want and intent.pending:
                 return _fall_back(intent, rings)

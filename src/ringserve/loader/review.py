@@ -109,6 +109,7 @@ class Review:
         fleet = self.fleet
         heard_well = fleet.healthy(ring)
         silent = not heard_well and bool(fleet.silent(ring.hosts))
+        stages = [] if heard_well else fleet.stages(ring)
         return Seen(
             ring.id, frozenset(ring.all_hosts), ring.state,
             held=self.state.live[ring.id.generation].held,
@@ -116,6 +117,7 @@ class Review:
             # It may be the loader that is cut off from the head, so a gateway's word counts too.
             healthy=heard_well or any(ring.id in node.healthy for node in fleet.gateways.values()),
             dead=silent and self.waited("silent", ring.id) >= DEAD_S,
+            crashed=any(stage and cannot_start(stage) for stage in stages),
         )  # fmt: skip
 
     def fits_moved(self, ring: LiveRing, old: str, new: str, *, with_all: bool = False) -> bool:

@@ -64,15 +64,13 @@ def _fall_back(review: Review, lineage: int, step: FallBack, checks: Checks) -> 
     intent = review.state.intents[lineage]
     want, good = intent.want, intent.good
     number = good.generation if good else 0
-    earlier = review.state.load(number)
-    had_served = earlier and any(ring.served for ring in earlier.rings.values())
     if good and step.renumber:
         why = f"generation {want.generation} failed" if want else "its successor was unloaded"
         number = _save_again(review, lineage, good, f"rollback to generation {number}: {why}")
     journal.intend(lineage, intents.fall_back(intent, number, disturbed=step.disturbed))
     if want:
         error = checks.loads[want.generation].error
-        restores = number if step.disturbed and had_served else 0
+        restores = number if step.disturbed else 0
         if want.generation == number:
             journal.write(records.AmendmentUndone(number, error, restores))
             generations.note(review, Change(by=BY_LOADER, reason=error), "amend", number, "undone")

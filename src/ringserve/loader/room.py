@@ -29,6 +29,8 @@ class Seen:
     healthy: bool = False
     dead: bool = False
     """One of its hosts has been silent for some time."""
+    crashed: bool = False
+    """One of its stages cannot start again."""
 
     @property
     def generation(self) -> int:
@@ -79,7 +81,7 @@ class Room:
         return self._fits(ring, [each for each in others if each.id != ring.id])
 
     def blockers(self, ring: Seen) -> list[Seen]:
-        """The fewest rings that must go before it fits. Those that matter least go first."""
+        """The rings that must go before it fits. Those that matter least go first."""
         going: dict[RingId, Seen] = {}
         for host in sorted(ring.hosts):
             staying = [each for each in self._on(host) if each.state != RingState.DRAINING]
@@ -88,6 +90,9 @@ class Room:
             for generation in sorted(generations, key=partial(self._worth, unwanted)):
                 if not self._fits(ring, [each for each in staying if each.id not in going]):
                     going |= {each.id: each for each in unwanted if each.generation == generation}
+            # A drain would make room in the end, but a ring that cannot answer need not be kept.
+            if not self._fits(ring, self._on(host)):
+                going |= {each.id: each for each in unwanted if each.dead or each.crashed}
         return list(going.values())
 
     def _worth(self, rings: list[Seen], generation: int) -> tuple[bool, bool, int]:

@@ -297,7 +297,8 @@ class State(Struct):
                 share = intent.share if is_canary else None
             load_now = replace(live.load, plan=plans.get(live.generation, live.load.plan))
             if (load_now := replace(load_now, share=share)) != live.load:
-                live.load, live.sequence = load_now, self.sequence
+                live.load = replace(load_now, revision=live.load.revision + 1)
+                live.sequence = self.sequence
                 self._follow_plan(live)
 
     def _follow_plan(self, live: LiveLoad) -> None:
