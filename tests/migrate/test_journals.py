@@ -73,6 +73,7 @@ def rolled_back(world, **options):
         ("move_begun", {"b": BOTH | {"east": ("h1", "h5")}}, "a"),
         ("move_handed_over", {"b": BOTH | {"east": ("h1", "h5")}}, "a"),
         ("host_given_up", {"b": BOTH | {"east": ("h1", "h5")}}, "a"),
+        ("superseded_after_it_took_over", {"b": {"east": BOTH["east"]}}, "a"),
         ("second_model", {"b": BOTH}, "a"),
         ("second_model_under_way", {"b": BOTH}, "a"),
     ],
@@ -108,6 +109,10 @@ def test_a_ring_that_was_removed_for_good_can_return():
     world = upgraded("ring_removed")
     assert isinstance(world.ask(op.Amend(plan("b"), PIN)), op.Saved)
     assert at_rest(world) == {"b": BOTH}
+
+
+def test_the_ring_that_was_left_after_an_unloaded_rollback_serves_on():
+    assert at_rest(upgraded("rollback_unloaded_part_way"))["b"]["west"] == BOTH["west"]
 
 
 def test_a_canary_keeps_its_share_and_can_be_promoted():

@@ -15,6 +15,7 @@ from ringserve.loader.store import Store
 from ringserve.sql import Database
 from ringserve.usage.ledger import Ledger
 from tests.migrate import folders
+from tests.postgres import postgres  # noqa: F401
 
 KILLED = 9
 
@@ -93,3 +94,20 @@ def test_the_next_loader_finds_all_that_an_unbroken_migration_does(tmp_path, rel
         assert opened(folder, cluster_id, now) == whole, statement
         shutil.rmtree(folder)
     assert statement > 8
+
+
+def test_so_does_the_next_loader_of_a_journal_in_postgres(tmp_path, postgres):  # noqa: F811
+    """Both kinds of store had the same tables, so the rows are copied from the SQLite file."""
+    now = folders.unpack("0.7.0", tmp_path)["at"]
+    cluster_id = Cluster(tmp_path / "cluster").id
+    folder, url = tmp_path / "cluster" / "loader-loader", postgres.database()
+    with closing(sqlite3.connect(folder / "journal.sqlite")) as old:
+        with closing(Database(url, "journal")) as new, new.transaction():
+            for table in "leader", "journal", "snapshots":
+                sql = "SELECT sql FROM sqlite_master WHERE name = ?"
+                new.execute(old.execute(sql, (table,)).fetchone()[0])
+                for row in old.execute(f"SELECT * FROM {table}"):
+                    new.execute(f"INSERT INTO {table} VALUES ({', '.join('?' * len(row))})", row)
+    work = partial(open_journal, url, cluster_id, now)
+    assert next(n for n in count() if not dies_before_statement(n, work)) > 8
+    assert work() == open_journal(folder, cluster_id, now)

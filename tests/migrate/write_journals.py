@@ -12,7 +12,9 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from ringserve.loader.records import LoadStopped
 from ringserve.protocol import operator as op
+from ringserve.protocol.control import RingState
 from tests.loader import world as worlds
 from tests.loader.world import World, plan
 
@@ -110,6 +112,32 @@ def load_after_an_unload():
     return world
 
 
+def rollback_unloaded_part_way():
+    """As 0.6.0 did it, which left the older rings serving until their turn came."""
+    world = loaded("ab", strategy="swap")
+    world["h1"].slow_starts.add("a")
+    world.save(plan("a", strategy="swap"), rolls_back=1)
+    world.run(3)
+    journal = world.core._journal
+    journal.move([world.core.state.live[3].rings["east"]], RingState.SERVING)
+    journal.write(LoadStopped(3, "unloaded"))
+    journal.retire_generations(3, 3)
+    world.run(3)
+    return world
+
+
+def superseded_after_it_took_over():
+    """As 0.6.0 did it, if the next load came while the one before still drained."""
+    world = loaded("a", rings=EAST)
+    world["g1"].busy = True
+    world.save(plan("b", EAST))
+    world.run(3)
+    world.core._journal.write(LoadStopped(2, "superseded by generation 3"))
+    world["h3"].bad_models.add("c")
+    world.load(plan("c", {"east": "h3"}))
+    return world
+
+
 def canary():
     world = loaded("ab")
     world.load(plan("c"), share=0.25)
@@ -192,7 +220,8 @@ CASES = (
     swap_that_left_nothing, rollback_under_way, rollback_that_failed,
     load_over_a_rollback_under_way, unloaded, load_after_an_unload, canary, amendment_under_way,
     ring_removed, move_begun, move_handed_over, host_given_up, host_drained, second_model,
-    second_model_under_way, lost_and_in_doubt, lost_and_caught_up,
+    second_model_under_way, lost_and_in_doubt, lost_and_caught_up, rollback_unloaded_part_way,
+    superseded_after_it_took_over,
 )  # fmt: skip
 
 if __name__ == "__main__":
