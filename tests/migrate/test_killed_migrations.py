@@ -101,13 +101,13 @@ def test_so_does_the_next_loader_of_a_journal_in_postgres(tmp_path, postgres):  
     now = folders.unpack("0.7.0", tmp_path)["at"]
     cluster_id = Cluster(tmp_path / "cluster").id
     folder, url = tmp_path / "cluster" / "loader-loader", postgres.database()
-    with closing(sqlite3.connect(folder / "journal.sqlite")) as old:
-        with closing(Database(url, "journal")) as new, new.transaction():
-            for table in "leader", "journal", "snapshots":
-                sql = "SELECT sql FROM sqlite_master WHERE name = ?"
-                new.execute(old.execute(sql, (table,)).fetchone()[0])
-                for row in old.execute(f"SELECT * FROM {table}"):
-                    new.execute(f"INSERT INTO {table} VALUES ({', '.join('?' * len(row))})", row)
+    old = sqlite3.connect(folder / "journal.sqlite")
+    with closing(old), closing(Database(url, "journal")) as new, new.transaction():
+        for table in "leader", "journal", "snapshots":
+            sql = "SELECT sql FROM sqlite_master WHERE name = ?"
+            new.execute(old.execute(sql, (table,)).fetchone()[0])
+            for row in old.execute(f"SELECT * FROM {table}"):
+                new.execute(f"INSERT INTO {table} VALUES ({', '.join('?' * len(row))})", row)
     work = partial(open_journal, url, cluster_id, now)
     assert next(n for n in count() if not dies_before_statement(n, work)) > 8
     assert work() == open_journal(folder, cluster_id, now)
