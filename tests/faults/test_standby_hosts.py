@@ -37,7 +37,8 @@ def test_a_standby_takes_over_from_a_killed_host_and_no_stream_is_lost(cluster, 
     assert run.across(killed_at)
     assert moves(cluster) == [f"ring east from {victim} to h7, as placement 1"]
     assert {stage for stage in cluster.stages() if stage.host != "h7"} == staying
-    assert "runs as placement 1 on" in cluster.run("check", plan(cluster)).stdout
+    checked = cluster.run("check", plan(cluster)).stdout
+    assert "runs as placement 1 on" in checked and "which `load` would join" in checked
     cluster.restart(victim)
     run.judge()
     run.assert_exact_usage()

@@ -150,9 +150,14 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
     if (load := found.load) is None:
         return _as_a_new_model(plan, found.models, replace=replace)
     differences = list(diff.differences(load.plan, load.pin, plan, pin))
-    if not differences:
+    moves = [
+        f"Ring {ring.name} has moved, and runs as placement {placement} on {listed(ring.hosts)}."
+        for ring in load.plan.rings
+        if (placement := load.placements.get(ring.name))
+    ]
+    if not differences or (plan, pin) == (found.written, load.pin):
         summary = f"It is the same as generation {load.generation}, which `load` would join."
-        return Comparison(summary, load.generation)
+        return Comparison(summary, load.generation, advice=moves)
     cause = diff.outage(load.plan, plan)
     summary = f"Compared with generation {load.generation}:"
     comparison = Comparison(summary, load.generation, differences, bool(cause), cause)
@@ -163,12 +168,7 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
             f"No ring will answer for about {SWITCH_S:.0f} s. A request that could outlast the "
             f"running answers also waits for those{limit}."
         )
-    for ring in load.plan.rings:
-        if placement := load.placements.get(ring.name):
-            comparison.advice.append(
-                f"Ring {ring.name} has moved, and runs as placement {placement} on "
-                f"{listed(ring.hosts)}. --keep-hosts stays there."
-            )
+    comparison.advice += [f"{move} --keep-hosts stays there." for move in moves]
     if diff.only_hosts_differ(load.plan, plan) and diff.same_model(load.pin, pin):
         comparison.advice.append("`load --amend` would move only these stages, and cut no answer.")
     return comparison

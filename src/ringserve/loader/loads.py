@@ -471,5 +471,9 @@ def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
             load = state.load(target.generation)
         elif serving := state.answering(lineage):  # It was given up, with nothing in its place.
             load = state.live[serving[-1].id.generation]
-    fetched = replace(load.load, plan=(target or load.target).plan) if load else None
-    return operator.Fetched(fetched, tuple(names))
+    if load is None:
+        return operator.Fetched(None, tuple(names))
+    target = target or load.target
+    moved = {ring.name: ring.id.placement for ring in load.planned() if ring.id.placement}
+    fetched = replace(load.load, plan=target.plan, placements=moved)
+    return operator.Fetched(fetched, tuple(names), target.written)

@@ -245,6 +245,8 @@ class Fetched(Struct, frozen=True, tag=True):
     """None if there is no such load."""
     models: tuple[str, ...] = ()
     """The live ones, oldest first."""
+    written: Plan | None = None
+    """The load's plan as the operator wrote it, before any of its stages moved."""
 
 
 class GetOffer(Struct, frozen=True, tag=True):
