@@ -61,6 +61,7 @@ class Marks:
             for part in PARTS
         }
         """The most that each part is known to have held."""
+        self._seen_by = dict.fromkeys(PARTS, "a loader")
         self._highest_term = 0
         self.chance: random.Random = random.SystemRandom()
         """For the term of a recovery. The simulator seeds it."""
@@ -109,10 +110,11 @@ class Marks:
         return [f"{role} {name}" for role, name in sorted(enrolled - heard.keys())]
 
     def _owe(self, part: Part, commits: int, who: str) -> None:
-        self._owed[part] = max(self._owed[part], commits)
+        if commits > self._owed[part]:
+            self._owed[part], self._seen_by[part] = commits, who
         # Safeguard: the keys and the ledger hold what was marked
         if part in self._counts and self._counts[part] < self._owed[part]:
-            self._halt(part, who)
+            self._halt(part, self._seen_by[part])
 
     def _halt(self, part: str, who: str) -> None:
         journal = self._journal
