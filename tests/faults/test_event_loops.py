@@ -11,6 +11,7 @@ from pathlib import Path
 
 import httpx
 
+from ringserve import key_log
 from ringserve.cli.local.ports import reserve
 from ringserve.proof.local import HANG_S, RINGSERVE, wait_for
 from ringserve.proof.plans import ring
@@ -107,8 +108,8 @@ def test_a_gateway_serves_and_exits_with_its_log_and_its_files_blocked(cluster, 
         # Opening a named pipe that has no other end hangs, as on a mount that has stopped.
         os.mkfifo(hung := tmp_path / "hung")
         hung.rename(keys)
-        (state / "keys").mkdir()
-        os.mkfifo(state / "keys" / f"{int(time.time() // 3600) + 1}.v2")
+        wait_for((state / "keys").exists, "the gateway to begin its log of keys")
+        os.mkfifo(state / "keys" / f"{int(time.time() // 3600) + 1}{key_log.SUFFIX}")
         body = {"prompt": "hello", "max_tokens": 4}
         headers = {"Authorization": "Bearer k", "Idempotency-Key": "a key"}
         keyed = httpx.post(
