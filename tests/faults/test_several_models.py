@@ -3,6 +3,8 @@
 import json
 import urllib.request
 
+import pytest
+
 from ringserve.proof.plans import ring
 from tests.faults.scenario import BRISK, completion
 
@@ -119,10 +121,11 @@ def test_a_removed_ring_comes_back_under_its_name_and_promote_keeps_the_fleet(cl
     assert not run.failures()
 
 
-def test_a_swap_that_fails_part_way_returns_wholly_to_what_served(cluster, start):
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+def test_a_load_that_fails_part_way_returns_wholly_to_what_served(cluster, start, strategy):
     run = start(plan(cluster, "m", 1, EAST, WEST))
     run.load_up(6)
-    reload = {"strategy": "swap", "place_s": 5}
+    reload = {"strategy": strategy, "rings_at_a_time": 1, "place_s": 5}
     typo = plan(cluster, "m", 2, EAST, ring("west", "h3 h33", 12), reload=reload)
     result = cluster.run("load", typo.path, "--json", check=False)
     failure = json.loads(result.stdout)

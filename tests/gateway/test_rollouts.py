@@ -14,7 +14,9 @@ def generations(rig, conversations=40):
 
 def test_the_one_ring_of_a_failed_rollout_shares_the_traffic_with_the_old_ones():
     failed = replace(load(2, a=SERVING), ring_names=("a", "b", "c"))
-    assert generations(Rig(load(1, b=SERVING, c=SERVING), failed)) == {1, 2}
+    rig = Rig(load(1, b=SERVING, c=SERVING), failed)
+    assert generations(rig) == {1, 2}
+    assert sum(opened.ring.generation == 1 for opened in rig.opens) > len(rig.opens) / 2
 
 
 def test_a_rollback_on_a_drained_ring_closes_nothing():
