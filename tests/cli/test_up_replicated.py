@@ -1,6 +1,7 @@
 """`up --replicated`, and what the shipped store lets in."""
 
 import http.client
+import shutil
 import ssl
 from contextlib import closing
 
@@ -17,6 +18,15 @@ from tests.cli.clients import answered_by, unharmed_traffic
 from tests.postgres import need_replicated_store
 
 EAST = ring("east", "h1", 12)
+
+
+@pytest.fixture
+def cluster(cluster):
+    """The members' data takes most of a gigabyte, and pytest keeps its folders."""
+    yield cluster
+    assert cluster.down() == []
+    for data in cluster.folder.glob("*/data"):
+        shutil.rmtree(data)
 
 
 def url(cluster):

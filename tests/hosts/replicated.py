@@ -1,5 +1,6 @@
 """The shipped store, as the deployment guide sets it up: three machines, and three loaders."""
 
+import shutil
 import signal
 import time
 from contextlib import suppress
@@ -109,5 +110,9 @@ class ReplicatedStore:
     def close(self):
         for node in self.members.values():
             send_signal(node.family(), signal.SIGKILL)
+        # These take gigabytes, and pytest keeps its folders.
+        root = self._cluster.root
+        for data in [*root.glob("*/data"), *root.glob("disk-*")]:
+            shutil.rmtree(data, ignore_errors=True)
         for log in sorted(self._cluster.root.glob("*-db?.txt")):
             print(f"--- {log}", *log.read_text().splitlines()[-30:], sep="\n")
