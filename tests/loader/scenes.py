@@ -85,7 +85,7 @@ def lose(world, host, seconds=9):
 def pause(world, host, seconds=5):
     lose(world, host, seconds)
     world[host].up = True
-    world.run(3)
+    world.run(1)
 
 
 def always(world, holds):

@@ -5,6 +5,10 @@ passes, a host fails or returns, a standby takes over, an operator gives a comma
 event the reconciler runs until it has no step, as in one commit. So a loader's crash between any
 two commits is covered too.
 
+`take` and `commands` stand in for `loader.rollout` and `loader.loads`, and are laxer: a command is
+never refused or joined. All plans of one run have one `[reload]` table, and no stage that has
+started crashes. The tests on `world.World` cover those.
+
 To go further than the tests do:
 
     python -m tests.loader.small_world STRATEGY COMMANDS FAULTS [DEAD_RINGS RINGS_AT_A_TIME]
@@ -62,6 +66,8 @@ class World(NamedTuple):
     barred: frozenset[int] = frozenset()
     """Releases that the operator has rolled back or unloaded."""
     stands_in_for: str = ""
+    previous: Target | None = None
+    """What `intent.previous` names, which the real state keeps among its ended loads."""
 
     def is_up(self, ring):
         return self.down.isdisjoint(ring.hosts)
@@ -134,7 +140,9 @@ def reconciled(world, late=0):
             return world
         after = take(world, step, rings)
         check_step(world, after, step, rings)
-        world = after
+        known = filter(None, (world.previous, *world.intent.targets(), *after.intent.targets()))
+        named = {target.generation: target for target in known}
+        world = after._replace(previous=named.get(after.intent.previous))
     raise AssertionError("the reconciler's steps undo each other")
 
 
@@ -162,10 +170,13 @@ def take(world, step, rings):
 
 
 def check_step(before, after, step, rings):
+    assert after.intent.floor >= before.intent.floor, "the floor falls"
+    if before.intent.pending and after.intent.good == before.intent.want and before.intent.good:
+        check_settling(before)
     if not isinstance(step, Advance):
         return
     moved = [rings[seen] for seen in step.rings]
-    if step.state == PLACING:
+    if step.state in (PLACING, SERVING):
         assert before.barred.isdisjoint(ring.release for ring in moved), "rejected weights start"
     if step.state == SERVING:
         assert all(ring.started and before.is_up(ring) for ring in moved), "an unproven ring serves"
@@ -173,6 +184,22 @@ def check_step(before, after, step, rings):
     stopped = [ring for ring in in_service if ring.generation >= before.intent.floor]
     if step.state == DRAINING and stopped:
         check_stop(before, after, stopped)
+
+
+def new_rings(world):
+    """The wanted load's rings, but for those that an amendment keeps."""
+    want, good = world.intent.want, world.intent.good
+    amends = world.intent.pending and good and good.generation == want.generation
+    names = set(want.ring_names).difference(good.ring_names if amends else ())
+    own = (r for r in world.rings if r.generation == want.generation and r.state < DRAINING)
+    return [ring for ring in own if ring.name in names]
+
+
+def check_settling(world):
+    """The way back is given up only for a change whose rings answer."""
+    out = [r for r in new_rings(world) if not (world.answers(r) or world.is_drained(r))]
+    assert not any(map(world.is_up, out)), "a change settles before its rings answer"
+    assert len(out) <= world.intent.want.plan.reload.dead_rings, "it settles with too many dead"
 
 
 def check_stop(before, after, stopped):
@@ -191,13 +218,7 @@ def check_stop(before, after, stopped):
 
     out = [ring for ring in own if not (before.answers(ring) or before.is_drained(ring))]
     dead = sum(not before.is_up(ring) for ring in out)
-    good = before.intent.good
-    kept = (
-        good.ring_names
-        if before.intent.pending and good and good.generation == want.generation
-        else ()
-    )
-    required = [ring for ring in out if ring.name not in kept]
+    required = [ring for ring in new_rings(before) if ring in out]
     is_whole = len(required) <= spared and not any(map(before.is_up, required))
     if (is_whole and any(map(before.answers, own))) or all(map(is_succeeded, stopped)):
         return
@@ -211,6 +232,8 @@ def check_stop(before, after, stopped):
         empty = [r for r in out if r.state != WAITING or not any(share(r, c) for c in covers)]
         width = want.plan.reload.rings_at_a_time if before.intent.pending or want.swaps else 0
         assert not width or len(empty) - min(spared, dead) < width, "too many rings are out"
+        broken = [ring for ring in required if ring.state == SERVING]
+        assert not before.intent.pending or len(broken) <= spared, "a ring stops in vain"
         assert want.swaps or any(map(after.answers, after.rings)), "an overlap stops the last ring"
 
 
@@ -303,7 +326,7 @@ def plan(layout, reload):
     return schema.Plan("m", "", rings, reload, settings=NoSettings())
 
 
-def commands(world, reload, previous):
+def commands(world, reload):
     intent, number = world.intent, world.number
     counted = world._replace(number=number + 1)
     for layout in range(len(LAYOUTS)):
@@ -326,7 +349,7 @@ def commands(world, reload, previous):
         promoted = world.put(own, [ring._replace(held=False) for ring in own])
         yield "promote", promoted._replace(intent=intents.promote(intent))
         yield "abort", world._replace(intent=intents.abort(intent))
-    yield from rollbacks(counted, previous)
+    yield from rollbacks(counted)
     for generation in {
         *(r.generation for r in world.rings),
         *(t.generation for t in intent.targets()),
@@ -339,18 +362,21 @@ def commands(world, reload, previous):
     yield "drain or undrain 1", world._replace(drained=world.drained ^ {"1"})
 
 
-def rollbacks(world, previous):
+def rollbacks(world):
     intent = world.intent
-    generation = intents.way_back(intent)
-    known = {1: previous, 2: replace(previous, generation=2, release=2)}
-    known |= {t.generation: t for t in (intent.layout, *intent.targets()) if t}
-    if earlier := known.get(generation):
-        assert earlier.release not in world.barred, "rejected weights are the default of rollback"
-        target = intents.restored(intent, earlier, world.number - 1, old_hosts=False)
+    if not (generation := intents.way_back(intent)):
+        return
+    known = {t.generation: t for t in (world.previous, *intent.targets()) if t}
+    assert generation in known, "the default of rollback is forgotten"
+    earlier = known[generation]
+    assert earlier.release not in world.barred, "rejected weights are the default of rollback"
+    for old_hosts in False, True:
+        target = intents.restored(intent, earlier, world.number - 1, old_hosts=old_hosts)
         after = intents.roll_back(intent, target)
         assert intents.way_back(after) == target.generation, "a repeated rollback goes further"
-        rejected = {each.release for each in intent.targets()} - {target.release}
-        yield "rollback", world._replace(intent=after, barred=world.barred | rejected)
+        barred = world.barred | {each.release for each in intent.targets()} - {target.release}
+        name = "rollback" + " to the old hosts" * old_hosts
+        yield name, world._replace(intent=after, barred=barred, previous=target)
 
 
 def is_at_rest(world):
@@ -366,8 +392,8 @@ def is_at_rest(world):
     )
 
 
-def events(world, reload, previous):
-    for name, after in commands(world, reload, previous) if world.commands else ():
+def events(world, reload):
+    for name, after in commands(world, reload) if world.commands else ():
         yield name, after._replace(commands=world.commands - 1)
     for host in sorted(world.down):
         yield f"{host} returns", world._replace(down=world.down - {host})
@@ -385,6 +411,7 @@ def explore(reload, commands, faults):
     previous, now = Target(1, 1, layout, layout), Target(2, 2, layout, layout)
     rings = frozenset(Ring(2, r.name, SERVING, r.stage_hosts, 2, False, True) for r in layout.rings)
     start = World(Intent(now, now, previous=1, layout=now), rings, 3, commands, faults)
+    start = start._replace(previous=previous)
     numbers, worlds, parents = {start: 0}, [start], [None]
     follows, reached = {}, Counter()
     for index, world in enumerate(worlds):
@@ -395,7 +422,7 @@ def explore(reload, commands, faults):
             if not own:
                 check_rest(world)
             others = []
-            for name, after in events(world, reload, previous):
+            for name, after in events(world, reload):
                 others.append((name, reconciled(after)))
             for name, after in own + others:
                 check_room(world, after, reload.strategy == "swap")

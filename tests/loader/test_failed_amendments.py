@@ -19,6 +19,14 @@ from tests.loader.scenes import (
 from tests.loader.world import PIN, World, placement, plan, why
 
 
+def assert_that_a_pause_changes_no_ring(world, host, *rings):
+    """An amendment is undone within its generation, so only the rings' names would show it."""
+    routes = {(1, ring) for ring in rings}
+    always(world, lambda: world.routes() == routes)
+    pause(world, host, 40)
+    assert world.states() == {1: "serving"}
+
+
 def test_an_added_ring_can_be_tried_again_once_its_host_has_the_weights():
     world = loaded("a", TWO, strategy="swap")
     world["h3"].bad_models.add("a")
@@ -110,10 +118,7 @@ def test_an_amendment_that_ended_long_ago_is_no_reason_to_undo_a_later_one():
     for rings in {"west": "h1"}, {"west": "h1", "north": "late"}:
         world.ask(op.Amend(plan("a", rings, strategy="swap", place_s=5), PIN))
         world.run(10)
-    for up, seconds in (False, 40), (True, 3):
-        world["h1"].up = up
-        world.run(seconds)
-    assert world.states() == {1: "serving"}
+    assert_that_a_pause_changes_no_ring(world, "h1", "west")
 
 
 def test_a_swap_by_amendment_is_undone_beside_a_ring_that_the_load_went_on_without():
@@ -128,16 +133,14 @@ def test_a_swap_by_amendment_is_undone_beside_a_ring_that_the_load_went_on_witho
 
 
 @pytest.mark.parametrize("restart", [False, True])
-def test_a_pause_undoes_no_amendment_of_which_one_new_ring_has_served(restart):
+@pytest.mark.parametrize(("added", "left"), [({}, "west"), ({"north": "late"}, "east~2")])
+def test_a_pause_changes_nothing_once_an_amendment_has_settled_or_failed(added, left, restart):
     world = loaded("a", strategy="swap")
-    amend(world, {"west": "h1", "north": "late"})
+    amend(world, {"west": "h1"} | added)
     assert serving(world) == {("a", "h1")}
     if restart:
         world.restart()
-    for up, seconds in (False, 40), (True, 3):
-        world["h1"].up = up
-        world.run(seconds)
-    assert world.states() == {1: "serving"}
+    assert_that_a_pause_changes_no_ring(world, "h1", left)
 
 
 @pytest.mark.parametrize(
@@ -216,17 +219,16 @@ def test_a_pause_undoes_no_removal_beside_a_ring_that_the_load_went_on_without()
     amend(world, kept | {"south": "late"})
     world["g1"].busy = world["h1"].busy = False
     world.run(10)
-    pause(world, "h2", 40)
-    assert world.states() == {1: "serving"}
+    assert_that_a_pause_changes_no_ring(world, "h2", "west")
 
 
-def test_a_pause_undoes_no_amendment_for_a_ring_that_was_drained():
+def test_a_pause_changes_nothing_after_a_failed_amendment_of_a_drained_ring():
     world = loaded("a", {"east": "h1", "west": "h2"}, strategy="swap")
     world.ask(op.Drain((), rings=("east",)))
     world["h3"].crashing_models.add("a")
     amend(world, {"east2": "h1 h3", "west": "h2"})
-    pause(world, "h2", 40)
-    assert world.states() == {1: "serving"}
+    assert_that_a_pause_changes_no_ring(world, "h2", "east~2", "west")
+    assert serving(world) == {("a", "h2")}
 
 
 @pytest.mark.parametrize("draining", [False, True])
@@ -285,8 +287,8 @@ def test_a_lost_journal_undoes_no_amendment_whose_ring_starts_after_all():
     world.run(20)
     world["h2"].slow_starts.clear()
     world.run(5)
-    pause(world, "h2", 40)
-    assert world.states() == {1: "serving"} and serving(world) == {("a", "h1", "h2")}
+    assert_that_a_pause_changes_no_ring(world, "h2", "west")
+    assert serving(world) == {("a", "h1", "h2")}
 
 
 def half_amended(**reload):
@@ -302,8 +304,9 @@ def half_amended(**reload):
 
 
 @pytest.mark.parametrize("west", ["returns", "is amended away", "stays away"])
-def test_a_swap_keeps_the_last_ring_that_answers_until_the_broken_one_is_dealt_with(west):
-    world = half_amended()
+@pytest.mark.parametrize("width", [1, 2])
+def test_a_swap_keeps_the_last_ring_that_answers_until_the_broken_one_is_dealt_with(width, west):
+    world = half_amended(rings_at_a_time=width)
     lose(world, "h2", 6)
     world["h3"].slow_models.clear()
     world.run(8)
@@ -318,17 +321,6 @@ def test_a_swap_keeps_the_last_ring_that_answers_until_the_broken_one_is_dealt_w
         amend(world, {"east2": "h1 h3"})
     assert isinstance(world.ask(op.Wait(1)), op.Settled)
     assert ("a", "h1", "h3") in serving(world)
-
-
-def test_with_two_rings_at_a_time_it_stops_that_ring_and_then_is_undone():
-    world = half_amended(rings_at_a_time=2)
-    lose(world, "h2", 6)
-    world["h3"].slow_models.clear()
-    world.run(2)
-    assert ("a", "h1", "h3") in serving(world)
-    assert "west" in why(world.ask(op.Wait(1)))
-    world.run(2)
-    assert serving(world) == {("a", "h1")}
 
 
 @pytest.mark.parametrize("north", ["drained", "dead"])
@@ -350,7 +342,7 @@ def test_dead_rings_excuses_no_swap_that_ends_with_nothing_to_answer(request_, n
 
 @pytest.mark.parametrize("fails", [False, True])
 def test_with_dead_rings_it_goes_on_and_keeps_a_way_back(fails):
-    world = half_amended(dead_rings=1)
+    world = half_amended(dead_rings=1, rings_at_a_time=2)
     world["h2"].up = False
     world.run(6)
     world["h3"].slow_models.clear()
@@ -361,7 +353,7 @@ def test_with_dead_rings_it_goes_on_and_keeps_a_way_back(fails):
 
 
 def test_an_amendment_is_undone_if_its_one_good_ring_is_lost_after_the_swap():
-    world = half_amended()
+    world = half_amended(rings_at_a_time=2)
     world["h3"].slow_starts.add("a")
     world["h3"].slow_models.clear()
     world.run(2)

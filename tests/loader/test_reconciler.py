@@ -21,6 +21,13 @@ def test_no_two_commands_and_a_fault_break_a_promise(name):
     assert set(reached) == set(KINDS) - of_canaries and states > 50_000
 
 
+@pytest.mark.parametrize("dead_rings", [0, 1])
+def test_nor_do_two_faults_in_a_swap_of_two_rings_at_a_time(dead_rings):
+    reload = Reload("swap", rings_at_a_time=2, dead_rings=dead_rings)
+    states, _ = explore(reload, commands=1, faults=2)
+    assert states > 1000
+
+
 @pytest.mark.parametrize("name", ["swap", "overlap by turns"])
 @pytest.mark.parametrize(("commands", "faults"), [(1, 1), (2, 0)])
 def test_nor_do_fewer(name, commands, faults):

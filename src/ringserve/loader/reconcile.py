@@ -268,6 +268,11 @@ class _Rollout:
             and not any(each.answers for each in blockers.get(ring.id, ()))
         ]
         turns = self.width - len(out)
+        broken = [ring for ring in out if ring.state == RingState.SERVING]
+        # A change cannot settle until its broken ring is mended, so a further stop may be in vain.
+        # Safeguard: a broken new ring holds a change up
+        if self.pending and any(ring.name not in self.kept for ring in broken):
+            turns = 0
         for ring in waiting:
             going = blockers[ring.id]
             if not going or (self.held and not all(each.held for each in going)):
@@ -277,10 +282,8 @@ class _Rollout:
             # A ring that is being verified keeps its turn, so that hosts read for few at a time.
             costs_a_turn = not ring.drained and any(each.answers for each in going)
             turns -= costs_a_turn and not self.checks.failed(ring.generation, ring)
-        if any(blockers.values()):
-            for ring in out:
-                if ring.state == RingState.SERVING:
-                    self.checks.stuck(ring, "no other ring gives way while this one is out")
+        for ring in broken if any(blockers.values()) else ():
+            self.checks.stuck(ring, "no other ring gives way while this one is out")
         return []
 
     def _may_displace(self, ring: Seen, going: list[Seen], turns: int) -> bool:
