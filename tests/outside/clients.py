@@ -16,6 +16,8 @@ import time
 TENANTS = {name: f"sk-{name}-0123456789abcdef0123456789" for name in ("big", "mid", "small")}
 SILENCE_S = {True: 120, False: 400}
 """How long a streamed and a whole answer may be silent before that counts as a hang."""
+EARLY_200_S = 40
+"""A stream that has waited so long gets its 200, which may lack the id and the generation."""
 # Median, sigma and maximum of a message and of an answer; mean turns; median pause.
 MIXES = {
     "mixed": ((40, 1.3, 3000), (25, 0.9, 300), 2.0, 1),
@@ -181,6 +183,9 @@ class Clients:
         except Exception as error:
             seen["how"] = f"unreadable: {error!r}"
         seen["end"] = time.time()
+        if seen["names"] and not seen["id"] and seen["first"] - seen["sent"] >= EARLY_200_S:
+            seen["id"], fingerprint = seen["names"][0]
+            seen["generation"] = int(fingerprint.removeprefix("generation-"))
         print(json.dumps(seen), file=self.record, flush=True)
         return seen
 

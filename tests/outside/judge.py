@@ -27,6 +27,8 @@ LAYERS = 12
 SYLLABLES = [c + v for c in "bdfghjklmnprstvz" for v in "aeio"]
 VECTORS = Path(__file__).parents[1] / "backends/stand-in-vectors.json"
 STARTING_S = 15
+EARLY_200_S = 40
+"""A stream that has waited so long gets its 200, which may lack the id and the generation."""
 REFUSALS = {410, 422, 429, 503}
 
 
@@ -125,6 +127,10 @@ def judge_exchange(seen):
         sound = code in (None, "overloaded", "gateway_stopping") or status in (410, 422)
         require(sound and not (status == 200 and (error or how == "broken")), "4: failed", brief)
     if status != 200:
+        return
+    if not seen["id"]:
+        is_early = seen["first"] - seen["sent"] >= EARLY_200_S
+        require(is_early and not seen["names"] and not seen.get("done"), "1: no name", brief)
         return
     counts["streams cut after a token"] += how != "left" and not seen.get("done")
     generation, (text, finish, prompt, count) = seen["generation"], seen["reference"]
@@ -382,7 +388,7 @@ if __name__ == "__main__":
     folder, broken, counts = Path(sys.argv[1]), defaultdict(list), Counter()
     record, changes, events = read("clients.jsonl"), read("operator.jsonl"), read("node-*.jsonl")
     loads = {op["generation"]: op for op in changes if "weights" in op}
-    answered = [seen for seen in record if seen.get("status") == 200]
+    answered = [seen for seen in record if seen.get("status") == 200 and seen["id"]]
     jobs = [(load_of(s["generation"])["weights"], json.dumps(s["body"])) for s in answered]
     with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
         for seen, answer in zip(answered, pool.map(reference, jobs, 20), strict=True):
