@@ -91,9 +91,8 @@ def _seen(ring, up, drained):
     # A ring that returns within its generation has another internal name.
     name = ring.name + "~2" * (ring.state < DRAINING)
     at = RingId(ring.generation, 0, name)
-    return Seen(
-        at, frozenset(ring.hosts), ring.state, ring.held, drained, up and ring.started, not up
-    )
+    hosts, healthy = frozenset(ring.hosts), up and ring.started
+    return Seen(at, hosts, ring.state, ring.held, drained, healthy, dead=not up, broken=not up)
 
 
 def see(world):

@@ -210,3 +210,27 @@ def test_a_load_that_mends_an_outage_does_not_wait_for_an_older_drain():
     world.save(plan("b", {"east": "h1 h2"}))
     world.run(20)
     assert world.states() == {1: "draining", 2: "retired", 3: "serving"}
+
+
+def test_a_load_that_mends_a_cut_link_does_not_wait_for_an_older_drain():
+    world = World()
+    world.load(plan("a", {"east": "h1 h2"}))
+    world["g1"].busy = world["h1"].busy = True
+    world.save(plan("b", {"east": "h1 h3"}))
+    world.run(2)
+    world["h1"].unreachable.add("h3")
+    world.save(plan("b", {"east": "h1 h2"}))
+    world.run(35)
+    assert world.states()[2] != "serving"
+
+
+def test_a_swap_stops_no_ring_while_an_older_drain_keeps_its_room_anyway():
+    world = World()
+    world.load(plan("a", {"east": "h1"}))
+    world["g1"].busy = world["h1"].busy = True
+    for model, strategy in ("b", "overlap"), ("c", "swap"):
+        world.save(plan(model, {"east": "h1"}, strategy=strategy))
+        world.run(10)
+    assert world.states() == {1: "draining", 2: "serving", 3: "placing"}
+    world["g1"].busy = world["h1"].busy = False
+    assert isinstance(world.ask(op.Wait(3)), op.Settled)

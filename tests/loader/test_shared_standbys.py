@@ -29,3 +29,12 @@ def test_a_standby_stays_taken_when_the_host_that_it_replaced_gets_other_work():
     world.set_up(False, "h4")
     world.run(5)
     assert not hosts_of(world, 1) & hosts_of(world, 2)
+
+
+def test_a_standby_stays_taken_when_a_plan_makes_it_a_host():
+    world = taken_by_one_of_two()
+    world.set_up(True, "h2")
+    assert world.load(named("a", "h2 h5", "new")) == op.Settled(3)
+    world.set_up(False, "h4")
+    world.run(5)
+    assert not hosts_of(world, 3) & hosts_of(world, 2)

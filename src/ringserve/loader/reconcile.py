@@ -277,6 +277,8 @@ class _Rollout:
             going = blockers[ring.id]
             if not going or (self.held and not all(each.held for each in going)):
                 continue
+            if any(each.answers for each in going) and not self.room.fits(ring, without=going):
+                continue  # It must wait for an earlier drain too, and these can answer meanwhile.
             if self._may_displace(ring, going, turns):
                 return going
             # A ring that is being verified keeps its turn, so that hosts read for few at a time.

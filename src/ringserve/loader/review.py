@@ -22,6 +22,7 @@ from ringserve.protocol.sessions import RETURN_S
 NAMES_SHOWN = 5
 DEAD_S = 5.0
 """A ring counts as dead once one of its hosts has been silent for this long."""
+BROKEN_S = 10.0
 VERIFY_AGAIN_S = 10.0
 """A node that lacked the weights or a link is asked again after this long."""
 STOP_S = 10.0
@@ -109,15 +110,15 @@ class Review:
         fleet = self.fleet
         heard_well = fleet.healthy(ring)
         silent = not heard_well and bool(fleet.silent(ring.hosts))
-        stages = [] if heard_well else fleet.stages(ring)
+        # It may be the loader that is cut off from the head, so a gateway's word counts too.
+        healthy = heard_well or any(ring.id in node.healthy for node in fleet.gateways.values())
         return Seen(
             ring.id, frozenset(ring.all_hosts), ring.state,
             held=self.state.live[ring.id.generation].held,
             drained=self.state.rests(ring),
-            # It may be the loader that is cut off from the head, so a gateway's word counts too.
-            healthy=heard_well or any(ring.id in node.healthy for node in fleet.gateways.values()),
+            healthy=healthy,
             dead=silent and self.waited("silent", ring.id) >= DEAD_S,
-            crashed=any(stage and cannot_start(stage) for stage in stages),
+            broken=not healthy and self.waited("unhealthy", ring.id) >= BROKEN_S,
         )  # fmt: skip
 
     def fits_moved(self, ring: LiveRing, old: str, new: str, *, with_all: bool = False) -> bool:

@@ -29,8 +29,8 @@ class Seen:
     healthy: bool = False
     dead: bool = False
     """One of its hosts has been silent for some time."""
-    crashed: bool = False
-    """One of its stages cannot start again."""
+    broken: bool = False
+    """It has not been healthy for longer than a pause or a restart takes."""
 
     @property
     def generation(self) -> int:
@@ -69,8 +69,9 @@ class Room:
         found = {each.id: each for host in sorted(ring.hosts) for each in self._on(host)}
         return [each for each in found.values() if each.id != ring.id]
 
-    def fits(self, ring: Seen) -> bool:
-        return all(self._fits(ring, self._on(host)) for host in ring.hosts)
+    def fits(self, ring: Seen, without: Collection[Seen] = ()) -> bool:
+        staying = ([each for each in self._on(host) if each not in without] for host in ring.hosts)
+        return all(self._fits(ring, others) for others in staying)
 
     def fits_moved(self, ring: Seen, old: str, new: str, *, with_all: bool = False) -> bool:
         """Whether it can go from one host to another, alone or `with_all` that the old one has."""
@@ -92,7 +93,7 @@ class Room:
                     going |= {each.id: each for each in unwanted if each.generation == generation}
             # A drain would make room in the end, but a ring that cannot answer need not be kept.
             if not self._fits(ring, self._on(host)):
-                going |= {each.id: each for each in unwanted if each.dead or each.crashed}
+                going |= {each.id: each for each in unwanted if each.broken}
         return list(going.values())
 
     def _worth(self, rings: list[Seen], generation: int) -> tuple[bool, bool, int]:

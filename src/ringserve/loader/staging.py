@@ -26,7 +26,7 @@ def by_host(state: State) -> dict[str, Staging]:
     for live in sorted(state.live.values(), key=lambda live: _claim(state, live)):
         rings = live.within(RingState.WAITING, RingState.DRAINING)
         busy = state.resting_hosts.union(*(ring.hosts for ring in rings))
-        busy |= state.standing_in(but_for=live.lineage)
+        busy |= state.hosts_of_others(live.lineage)
         named: dict[str, list[LiveRing]] = {}
         for ring in rings:
             for host in ring.ring.standby:

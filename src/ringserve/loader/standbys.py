@@ -41,7 +41,7 @@ class Standbys:
         self._live = live
         self._rings = live.within(RingState.WAITING, RingState.DRAINING)
         self._in_use = {host for ring in self._rings for host in ring.hosts}
-        self._in_use |= review.state.standing_in(but_for=live.lineage)
+        self._in_use |= review.state.hosts_of_others(live.lineage)
         named = dict.fromkeys(host for ring in self._rings for host in ring.ring.standby)
         self._checks = StandbyChecks(idle=named.keys() - self._in_use)
         review.standby_checks[live.generation] = self._checks

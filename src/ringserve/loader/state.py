@@ -102,10 +102,9 @@ class State(Struct):
             if lineage in (None, live.lineage):
                 yield from live.within(RingState.WAITING, RingState.DRAINING)
 
-    def standing_in(self, *, but_for: int) -> set[str]:
-        """The standbys that have taken stages of any model but that one."""
-        rings = (ring for ring in self.rings() if ring.lineage != but_for)
-        return {host for ring in rings for host in ring.ring.standby if host in ring.hosts}
+    def hosts_of_others(self, lineage: int) -> set[str]:
+        """Where the other models run. None of these is free to be this one's standby."""
+        return {host for ring in self.rings() if ring.lineage != lineage for host in ring.hosts}
 
     def rests(self, ring: LiveRing) -> bool:
         named = (ring.model, ring.name) in self.resting_rings
