@@ -219,3 +219,10 @@ def test_a_recovery_keeps_each_models_intent(world):
     world.ask(op.Promote(4))
     assert world.ask(op.Wait(4)) == op.Settled(4)
     assert serving(world) == {("b", "h1"), ("y", "h2")}
+
+
+def test_one_model_s_failed_load_stays_noted_when_another_is_loaded(world):
+    world["h1"].bad_models.add("b")
+    assert "bad bytes" in why(world.load(named("m", "b", "h1")))
+    world.load(named("n", "y", "h2"))
+    assert [note.text[:19] for note in world.status().notes] == ["generation 3 failed"]

@@ -29,7 +29,7 @@ PAST_LOADS_SHOWN = 20
 AFTERMATH_S = 120
 """A ring that recovers within this long of a move is taken to be finishing that move."""
 FAILURE_SHOWN_S = 3600
-"""For how long the latest load gets a note if it failed and left nothing."""
+"""For how long a model's latest load gets a note if it failed and left nothing."""
 
 
 def history(state: State) -> History:
@@ -265,10 +265,11 @@ def _why_none_answers(review: Review, lineage: int) -> str:
 def _notes(review: Review) -> Iterator[Problem]:
     """A change that was undone, and left nothing behind, harms no client."""
     state = review.state
-    latest = state.recent.get(state.highest_generation)
-    fresh = latest and review.journal.unix_time - latest.load.saved_at < FAILURE_SHOWN_S
-    if latest and fresh and latest.failed:
-        yield _failure(latest)
+    loads = sorted((state.recent | state.live).items())
+    for latest in {load.model: load for _, load in loads}.values():
+        is_fresh = review.journal.unix_time - latest.load.saved_at < FAILURE_SHOWN_S
+        if latest.failed and is_fresh and latest.generation not in state.live:
+            yield _failure(latest)
     for live in state.live.values():
         if live.undone and state.is_wanted(live):
             text = f"the last amendment of generation {live.generation} was undone: {live.undone}"

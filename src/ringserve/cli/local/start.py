@@ -125,7 +125,7 @@ async def load_or_resume(
     memory.write(client.cluster.folder)
     save = new_save(client, *given, {"by": whoami(), "reason": REASON})
     # The plan is this folder's only one, unless the operator has loaded other models beside it.
-    save = msgspec.structs.replace(save, replaces=len(models) == 1, beside=True)
+    save = msgspec.structs.replace(save, replaces=len(models) == 1)
     generation = (await client.ask(save, Saved)).generation
     say(f"generation {generation} is saved")
     await client.ask(Wait(generation), Settled)
