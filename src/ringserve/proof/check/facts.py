@@ -75,7 +75,8 @@ class Facts:
 
         That is a host that an operator gave to `replace`, or once there has been a fault, one of
         the ring's standbys. A host of the plan becomes one only after its own stages have moved to
-        such a host. Nothing else may move a stage.
+        such a host. A ring that a later load has stopped returns with the takeovers that its model
+        had meanwhile. Nothing else may move a stage.
         """
         at += self.slack.skew_s
         hosts = {each.new for each in self.replaces if each.at <= at}
@@ -86,7 +87,25 @@ class Facts:
                 for (index, host), since in self._first_seen[generation, ring].items():
                     if since <= at and host in hosts and index < len(each.stages):
                         hosts.add(each.stages[index].host)
+            if self._returned_at.get((generation, ring), math.inf) <= at:
+                later = (load for load in self.loads if (load.generation or 0) >= generation)
+                own = (
+                    load for load in later if load.at <= at and self.is_of(generation, load.name)
+                )
+                hosts.update(host for load in own for r in load.rings for host in r.standby)
         return hosts
+
+    @cached_property
+    def _returned_at(self) -> dict[tuple[int, str], float]:
+        """For a generation and ring: when it was first listed again, after a list without it."""
+        gone: set[tuple[int, str]] = set()
+        before: set[tuple[int, str]] = set()
+        returned: dict[tuple[int, str], float] = {}
+        for listing in (each for each in self.lists if each.hosts is None):
+            present = {(stage.generation, stage.ring) for stage in listing.stages}
+            returned = dict.fromkeys(present & gone, listing.at) | returned
+            gone, before = gone | (before - present), present
+        return returned
 
     @cached_property
     def _first_seen(self) -> dict[tuple[int, str], dict[tuple[int, str], float]]:
