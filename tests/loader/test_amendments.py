@@ -141,3 +141,17 @@ def test_the_name_of_a_removed_ring_can_be_used_again(strategy, hosts, still_dra
     assert world.save(again) == op.Saved(1, joined=True)
     assert world.ask(op.Drain(rings=("west",))) == op.Done()
     assert serving(world) == {("a", "h1")}
+
+
+@pytest.mark.parametrize("host", ["h1", "h3"])
+def test_a_ring_that_returns_starts_only_once_its_former_stages_have_gone(host):
+    world = World()
+    world.load(plan("a", {"east": "h1", "west": "h2"}))
+    world["g1"].busy = True
+    for rings in {"west": "h2"}, {"east": host, "west": "h2"}:
+        world.ask(op.Amend(plan("a", rings), PIN))
+        world.run(2)
+    assert world.placed() == {(1, "east", "h1"), (1, "west", "h2")}
+    world["g1"].busy = False
+    assert world.ask(op.Wait(1)) == op.Settled(1)
+    assert world.placed() == {(1, "east~2", host), (1, "west", "h2")}

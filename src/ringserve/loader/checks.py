@@ -95,10 +95,15 @@ class LoadChecks:
             self.waits.append(error)
 
     def cleared(self, ring: LiveRing) -> bool:
-        swaps = self.live.load.plan.reload.strategy == "swap"
+        leftovers, generation = self.state.leftovers, self.live.generation
+        former = (r for r in self.live.rings.values() if r.name == ring.name and r is not ring)
+        crowded = [host for each in former for host in each.hosts if host in self.fleet.agents]
+        crowded = [host for host in crowded if generation in leftovers.get(host, ())]
+        if self.live.load.plan.reload.strategy == "swap":
+            crowded = crowded or [host for host in ring.hosts if host in leftovers]
         if absent := [host for host in ring.hosts if host not in self.state.agents]:
             self.wait(f"no agent has joined as {listed('host', absent)}", "join", ring.id)
-        elif swaps and (crowded := [host for host in ring.hosts if host in self.state.leftovers]):
+        elif crowded:
             why = f"waiting for {listed('host', crowded)} to stop the old stages"
             self.wait(why, "room", ring.id)
         else:

@@ -55,7 +55,10 @@ class Room:
         slots = {(t.generation, name) for t in intent.wanted() for name in t.ring_names}
         self._wanted = set()
         self._by_host: dict[str, list[Seen]] = {}
+        self._draining = set()
         for ring in rings:
+            if ring.state == RingState.DRAINING:
+                self._draining.add((ring.generation, ring.name))
             if ring.state <= RingState.SERVING and (ring.generation, ring.name) in slots:
                 self._wanted.add(ring.id)
             for host in ring.hosts if ring.state.has_stages else ():
@@ -70,6 +73,9 @@ class Room:
         return [each for each in found.values() if each.id != ring.id]
 
     def fits(self, ring: Seen, without: Collection[Seen] = ()) -> bool:
+        # A ring that returns waits for its former self, so that no stage has two processes.
+        if (ring.generation, ring.name) in self._draining:
+            return False
         staying = ([each for each in self._on(host) if each not in without] for host in ring.hosts)
         return all(self._fits(ring, others) for others in staying)
 
