@@ -1,35 +1,66 @@
-"""Fixtures for every test that runs real processes."""
+"""Fixtures for every test that runs real processes, and the rule for which tests are slow."""
 
+import shutil
 import signal
 
 import pytest
 
 from ringserve.proof.local import LocalCluster
 
+SLOW_FIXTURES = (
+    "machines",
+    "start",
+    "cluster",
+    "package_copy",
+    "module_cluster",
+    "engine",
+    "postgres",
+    "browser",
+)
+"""A test that uses one of these is slow. Those whose tests take longest come first.
+
+The few tests that run a cluster or a long search with no fixture are marked `slow` by hand.
+"""
 _running = []
 # A shell's background job ignores SIGINT, and so would every command that a test interrupts.
 signal.signal(signal.SIGINT, signal.default_int_handler)
 
 
-def _throw_away_cluster(tmp_path_factory):
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    """Mark the slow tests before `-m` chooses, and put them first, so that none starts last."""
+    ranks = {}
+    for item in items:
+        ranks[item] = [rank for rank, name in enumerate(SLOW_FIXTURES) if name in item.fixturenames]
+        if ranks[item]:
+            item.add_marker("slow")
+    items.sort(key=lambda item: (not item.get_closest_marker("slow"), ranks[item][:1]))
+
+
+def _throw_away_cluster(request, tmp_path_factory):
     cluster = LocalCluster(tmp_path_factory.mktemp("c"))
+    failures = request.session.testsfailed
     _running.append(cluster)
     yield cluster
     _running.remove(cluster)
     leaked = cluster.down()
     assert not leaked, f"processes outlived their cluster: {leaked}\n{cluster.logs()}"
+    if request.session.testsfailed == failures:
+        # Every node reserves room on its disk, so a whole run would leave tens of gigabytes.
+        shutil.rmtree(cluster.root)
+        cluster.root.mkdir()  # So that no later cluster gets the same path.
 
 
 @pytest.fixture
-def cluster(tmp_path_factory):
+def cluster(request, tmp_path_factory):
     """A cluster that is not yet up."""
-    yield from _throw_away_cluster(tmp_path_factory)
+    yield from _throw_away_cluster(request, tmp_path_factory)
 
 
 @pytest.fixture(scope="module")
-def module_cluster(tmp_path_factory):
+def module_cluster(request, tmp_path_factory):
     """The same, for a module's own fixture to bring up once for all its tests."""
-    yield from _throw_away_cluster(tmp_path_factory)
+    yield from _throw_away_cluster(request, tmp_path_factory)
 
 
 @pytest.hookimpl(wrapper=True)

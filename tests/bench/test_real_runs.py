@@ -5,10 +5,12 @@ import subprocess
 import sys
 
 import psutil
+import pytest
 
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.plans import ring, write_plan
 
+pytestmark = pytest.mark.slow
 SMALL = ["--stages", 4, "--layers", 4, "--load-s", 0, "--gateways", 1, "--warm", 1]
 BRIEF = [*SMALL, "--mix", "brief", "--rate", 100, "--window", 5]
 

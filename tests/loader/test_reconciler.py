@@ -14,6 +14,7 @@ RELOADS = {
 }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", RELOADS)
 def test_no_two_commands_and_a_fault_break_a_promise(name):
     states, reached = explore(RELOADS[name], commands=2, faults=1)

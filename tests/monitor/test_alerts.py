@@ -235,6 +235,7 @@ def test_a_full_disk_raises_an_alert(cluster, prometheus):
     or subprocess.run(["unshare", "-Urn", "true"]).returncode != 0,
     reason="it needs iproute2, user namespaces, Chromium and Prometheus",
 )
+@pytest.mark.slow
 def test_what_clients_suffer_is_named_in_status_on_the_page_and_by_an_alert(tmp_path):
     """In a process of its own, since shaping a link takes it off the machine's network."""
     command = [sys.executable, "-m", "tests.monitor.symptoms", tmp_path]

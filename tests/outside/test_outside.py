@@ -10,6 +10,8 @@ import sys
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import pytest
+
 HERE = Path(__file__).parent
 SECONDS = 45
 FAULTS_FOR_S = 40
@@ -33,6 +35,7 @@ def test_it_imports_nothing_from_ringserve():
     assert [name for name in names if name.startswith(("ringserve", "tests"))] == []
 
 
+@pytest.mark.slow
 def test_the_promises_hold_through_random_faults_and_changes(tmp_path):
     environment = os.environ | {"PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
     environment.pop("RINGSERVE_CLUSTER", None)
