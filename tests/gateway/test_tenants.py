@@ -171,7 +171,8 @@ def test_a_file_with_only_a_comment_revokes_every_key_however_it_is_saved(tmp_pa
 
 
 @pytest.mark.parametrize(
-    ("left", "why"), [("", "it is empty"), ("a =", "line 1"), (None, "No such")]
+    ("left", "why"),
+    [("", "it is empty"), ("\n", "it is empty"), ("a =", "line 1"), (None, "No such")],
 )
 @pytest.mark.parametrize("mended", ["old", "new"])
 def test_a_file_that_a_failed_command_left_is_a_problem_until_it_is_mended(

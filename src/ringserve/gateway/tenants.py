@@ -1,7 +1,7 @@
 """Who a client is, and how much of the gateway and of each ring it may have.
 
 - The keys file is judged by its content alone, once that is steady. One that is missing, broken or
-  of zero bytes, as a failed command leaves it, changes nothing. Any other is obeyed.
+  blank, as a failed command leaves it, changes nothing. Any other is obeyed.
 - No error quotes the file. A key may stand anywhere in a broken one, even as a name.
 - The more of the gateway's memory or connections is in use, the less one tenant may hold. So a
   flood is refused while there is still room for other tenants.
@@ -123,7 +123,7 @@ class _BrokenError(Exception):
 def _parse(data: bytes) -> tuple[dict[str, Tenant], dict[bytes, str]]:
     """Return each tenant's entry, and the tenant of each key's hash."""
     # Safeguard: an empty keys file revokes nothing
-    if not data:
+    if not data.removeprefix(BOM_UTF8).strip():
         raise _BrokenError(f"it is empty; {_ADVICE}, or only a comment to revoke every key")
     text, table = _decode(data.removeprefix(BOM_UTF8))
     entries = {tenant: _entry(text, tenant, value) for tenant, value in table.items()}
