@@ -8,6 +8,7 @@ from ringserve.protocol.control import RingState
 from tests.loader.scenes import (
     BOTH,
     EAST,
+    PAIR,
     TWO,
     always,
     begin,
@@ -17,7 +18,7 @@ from tests.loader.scenes import (
     roll_back,
     serving,
 )
-from tests.loader.world import PIN, placement, plan, why
+from tests.loader.world import PIN, World, placement, plan, why
 
 
 def test_a_held_load_keeps_its_name_and_is_a_problem_when_it_is_all_that_serves(world):
@@ -208,3 +209,31 @@ def test_a_hold_takes_no_room_from_a_rollback(rollback):
     else:
         assert "nothing was saved" in why(world.answer(holding))
         assert max(world.states()) == 3
+
+
+def test_a_canary_can_be_aborted_after_the_load_beside_it_is_unloaded():
+    world = World()
+    world.load(plan("a"))
+    world.load(plan("b"), share=0.5)
+    world.ask(op.Unload(1))
+    assert world.ask(op.Abort(2), 10) == op.Unloaded(2)
+
+
+def test_a_canary_keeps_its_ring_if_an_amendment_s_ring_fails():
+    world = World()
+    world.load(plan("a", PAIR))
+    world.load(plan("b", PAIR), share=0.5)
+    world["h3"].bad_models.add("b")
+    world.ask(op.Amend(plan("b", {"west": "h3 h4"}), PIN))
+    assert "bad bytes" in why(world.ask(op.Wait(2)))
+    assert world.routes() == {(1, "east"), (2, "east")}
+
+
+def test_a_canary_that_cannot_start_is_withdrawn_and_leaves_nothing(world):
+    world["h1"].crashing_models.add("b")
+    always(world, lambda: world.routes() == BOTH)
+    assert "no memory" in why(world.load(plan("b"), share=0.5))
+    world["h1"].crashing_models.clear()
+    world.run(30)
+    assert world.states() == {1: "serving", 2: "failed"}
+    assert world.placed() == placement(1, plan("a"))

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from ringserve.protocol import operator as op
 from tests.loader.scenes import (
     EAST,
+    PAIR,
     TWO,
     always,
     begin,
@@ -236,3 +237,16 @@ def test_a_rollback_that_is_repeated_after_a_restoration_keeps_its_target():
     assert previous(world) == "a"
     assert "bad bytes" in why(world.ask(op.Wait(roll_back(world).generation)))
     assert_that_the_rollback_serves_once_mended(world)
+
+
+def test_weights_that_serve_on_after_their_rollback_is_unloaded_are_a_problem_until_named():
+    world = World()
+    for model in "ab":
+        world.load(plan(model, PAIR))
+    world["h1"].bad_models.add("a")
+    assert "bad bytes" in why(world.ask(op.Wait(world.roll_back().generation)))
+    world.ask(op.Unload(3))
+    assert "generation 2 serves, but was given up" in world.problems()["load_failed"]
+    assert world.ask(op.GetLoad("newest")).load.generation == 2
+    assert world.ask(op.Wait(world.roll_back(2).generation)) == op.Settled(4)
+    assert world.problems() == {}

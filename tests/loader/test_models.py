@@ -226,3 +226,118 @@ def test_one_model_s_failed_load_stays_noted_when_another_is_loaded(world):
     assert "bad bytes" in why(world.load(named("m", "b", "h1")))
     world.load(named("n", "y", "h2"))
     assert [note.text[:19] for note in world.status().notes] == ["generation 3 failed"]
+
+
+def serving_names(world):
+    return sorted(row.name for row in world.status().loads if row.state == "serving")
+
+
+def hosts_of(world, generation):
+    return {host for number, _, host in world.placed() if number == generation}
+
+
+def test_a_name_that_only_drains_does_not_take_its_successor_s_place():
+    world = World()
+    world.load(named("a", "a", "h1 h2"))
+    world["g1"].busy = world["h1"].busy = True
+    world.save(named("b", "b", "h1 h2"), replaces=True)
+    world.run(2)
+    assert world.states() == {1: "draining", 2: "serving"}
+    world.save(named("a", "a", "h3 h4"))
+    world["g1"].busy = world["h1"].busy = False
+    world.run(5)
+    assert "b" in serving_names(world)
+
+
+def test_a_way_back_does_not_give_two_models_one_name():
+    world = World()
+    world.load(named("a", "a", "h1 h2"))
+    world["h1"].slow_starts.add("b")
+    world.save(named("b", "b", "h1 h2", strategy="swap", place_s=5), replaces=True)
+    world.run(2)
+    assert world.states() == {1: "retired", 2: "placing"}
+    world.load(named("a", "other weights", "h3 h4"))
+    world.run(10)
+    assert serving_names(world) == ["a"]
+
+
+def test_a_way_back_does_not_lead_onto_another_model():
+    world = World()
+    world.load(named("a", "a", "h1 h2"))
+    world["h1"].slow_starts.add("new")
+    world.save(named("a", "new", "h1 h3", strategy="swap", place_s=5))
+    world.run(2)
+    world.load(named("b", "b", "h2 h4"))
+    world.run(10)
+    assert len({number for number, _, host in world.placed() if host == "h2"}) == 1
+
+
+def test_replace_does_not_move_stages_onto_another_model():
+    world = World()
+    world.load(named("a", "a", "h1 h2"))
+    world.load(named("b", "b", "h3 h4"))
+    assert "model 'b' uses host h3" in why(world.ask(op.Replace("h1", "h3")))
+
+
+def test_a_takeover_does_not_move_stages_onto_another_model():
+    world = World()
+    world.load(named("a", "a", "h1 h2", standby="h3"))
+    world.load(named("b", "b", "h3 h4"))
+    world.set_up(False, "h2")
+    world.run(10)
+    assert not hosts_of(world, 1) & hosts_of(world, 2)
+
+
+def test_a_ring_that_was_undrained_stays_so_when_a_rollback_brings_its_old_name_back():
+    world = World()
+    world.load(replace(plan("a"), name="a"))
+    world.ask(op.Drain(rings=("east",)))
+    world.load(replace(plan("b"), name="b"), replaces=True)
+    assert world.ask(op.Undrain(rings=("east",))) == op.Done()
+    world.ask(op.Wait(world.roll_back().generation))
+    assert not any(ring.drained for ring in world.status().rings)
+
+
+def test_an_amendment_does_not_wait_for_another_model_s_move():
+    world = World("h1 h2 h3 h4 h5 h6")
+    world.load(named("a", "a", "h1 h2"))
+    world.load(named("b", "b", "h3 h4"))
+    world["h3"].busy = True
+    world.ask(op.Replace("h4", "h6", wait=False))
+    world.run(2)
+    assert world.ask(op.Amend(named("a", "a", "h1 h5"), PIN), 10) == op.Saved(1)
+
+
+def taken_by_one_of_two():
+    world = World("h1 h2 h3 h4 h5")
+    world.load(named("a", "a", "h1 h2", standby="h5"))
+    world.load(named("b", "b", "h3 h4", standby="h5"))
+    world.set_up(False, "h2")
+    world.run(5)
+    assert hosts_of(world, 1) == {"h1", "h5"}
+    return world
+
+
+def test_a_standby_that_another_model_has_taken_is_not_shown_as_ready():
+    status = taken_by_one_of_two().status()
+    assert [ring.standby for ring in status.rings] == [(), ()]
+    assert any("generation 2 ring east has no standby" in each.text for each in status.problems)
+
+
+def test_a_standby_stays_taken_when_the_host_that_it_replaced_gets_other_work():
+    world = taken_by_one_of_two()
+    world.set_up(True, "h2")
+    world.run(1)
+    assert world.ask(op.Replace("h1", "h2")) == op.Done()
+    world.set_up(False, "h4")
+    world.run(5)
+    assert not hosts_of(world, 1) & hosts_of(world, 2)
+
+
+def test_a_standby_stays_taken_when_a_plan_makes_it_a_host():
+    world = taken_by_one_of_two()
+    world.set_up(True, "h2")
+    assert world.load(named("a", "new", "h2 h5")) == op.Settled(3)
+    world.set_up(False, "h4")
+    world.run(5)
+    assert not hosts_of(world, 3) & hosts_of(world, 2)

@@ -415,3 +415,14 @@ def test_a_standby_in_use_in_one_generation_takes_no_second_host_in_another():
         world[host].up = False
         world.run(10)
     assert {each[:2] for each in world.placed() if each[2] == "h7"} == {(2, "east")}
+
+
+def test_two_generations_do_not_move_together_onto_a_third():
+    world = World()
+    world.load(plan("a", {"east": "h1 h2"}))
+    world["g1"].busy = world["h1"].busy = True
+    world.save(plan("b", {"east": "h1 h2"}))
+    world.run(2)
+    world.load(plan("c", {"east": "h3 h4"}), share=0.1)
+    assert world.states() == {1: "draining", 2: "serving", 3: "serving"}
+    assert "no room" in why(world.ask(op.Replace("h2", "h4", wait=False)))

@@ -3,7 +3,8 @@
 import pytest
 
 from ringserve.protocol import operator as op
-from tests.loader.world import World, plan
+from tests.loader.scenes import PAIR
+from tests.loader.world import PIN, World, plan, why
 
 
 def test_unload_names_a_host_whose_earlier_machine_a_cut_off_gateway_could_use():
@@ -42,3 +43,14 @@ def test_unload_names_the_hosts_that_have_not_confirmed_even_after_a_restart(wor
     world.run(0.2)
     assert world.ask(op.Unload(1)) == op.Unloaded(1)
     assert world.placed() == set()
+
+
+def test_an_amendment_whose_generation_is_unloaded_is_not_said_to_serve():
+    world = World()
+    world.load(plan("a", PAIR))
+    world["h3"].slow_starts.add("a")
+    world.ask(op.Amend(plan("a"), PIN))
+    waiting = world.begin(op.Wait(1))
+    world.run(1)
+    world.ask(op.Unload(1))
+    assert "unloaded" in why(world.answer(waiting))
