@@ -21,7 +21,7 @@ from ringserve.errors import RingserveError
 from ringserve.plan.schema import Plan, Ring
 from ringserve.proof import relay, sickness
 from ringserve.proof.history import Fault, Resources, StageProcess, now
-from ringserve.proof.local import HANG_S, LocalCluster
+from ringserve.proof.local import HANG_S, LocalCluster, wait_for
 from ringserve.proof.mix import Mix
 from ringserve.proof.plans import PlanFile
 from ringserve.proof.processes import send_signal, title
@@ -35,6 +35,7 @@ MODELS = 3
 """A stand-in's reloads go round this many sets of weights. Other models reload their own."""
 RESOURCES_S = 2.0
 AUDIT_S = 5.0
+RECOVER_S = 1.0
 LONGEST_ANSWER_S = 180
 SOAK_RELOADS = 16
 SOAK_MIX = Mix(keyed=0.01, pause_s=0.2)
@@ -69,6 +70,7 @@ class Drill:
         self._disks = {node.name: cluster.copy_disk(node) for node in cluster.nodes}
         self._slowed: set[str] = set()
         self._stop = threading.Event()
+        self._store_is_old = False
 
     def run(
         self,
@@ -98,6 +100,7 @@ class Drill:
         began_at = now()
         sampled_at = 0.0
         threading.Thread(target=self._audit, daemon=True).start()
+        threading.Thread(target=self._keep_recovering, daemon=True).start()
         running: list[tuple[Strike, Future[None]]] = []
         pool = ThreadPoolExecutor(64)
         try:
@@ -116,6 +119,8 @@ class Drill:
         finally:
             self._stop.set()
             pool.shutdown(wait=False, cancel_futures=True)
+        if self._store_is_old:
+            wait_for(self._recovered, "the loader to go on from its old store", self._load_s)
         for place in sorted(self._slowed):  # A loader with an old disk may have brought one back.
             self._slow(place, 1)
         settle(cluster, self._load_s)
@@ -189,6 +194,21 @@ class Drill:
             with suppress(RingserveError):  # The loader may be down.
                 usage(self.cluster, slowest.completion if slowest else None)
                 usage(self.cluster)
+
+    def _keep_recovering(self) -> None:
+        """The mark that halts a loader may come long after its store went back."""
+        while not self._stop.wait(RECOVER_S):
+            if self._store_is_old:
+                self._recovered()
+
+    def _recovered(self) -> bool:
+        """Run `recover` if the loader has halted. Say whether every mark is in, and it has not."""
+        said = self.cluster.run("status", "--json", check=False).stdout
+        status = json.loads(said or "{}")
+        if any(problem["kind"] == "halted" for problem in status.get("problems", ())):
+            self.cluster.run("recover", "--yes", check=False)  # The loader may be struck again.
+            return False
+        return "nodes" in status and all(node["connected"] for node in status["nodes"])
 
     def _write(self, rings: Sequence[Ring], model: Path, strategy: str) -> PlanFile:
         plan = self._plan
@@ -280,6 +300,7 @@ class Drill:
             self._disks[victim] = cluster.copy_disk(victim)
         if what != "kill":
             cluster.wipe(victim, old_disk if what == "old-disk" else None)
+            self._store_is_old |= cluster.node(victim).role == "loader"
         if not self._stop.wait(strike.lasts_s):
             cluster.restart(victim)
 
