@@ -13,6 +13,7 @@ import signal
 import subprocess
 import sys
 import time
+from functools import partial
 from pathlib import Path
 
 import psutil
@@ -331,12 +332,19 @@ def journal():
                 lose(*(["journal", "keys", "ledger"] if step == "all" else step.split()))
                 if step == "all":
                     shutil.rmtree("state/g1")
+                    event("g1", "lost keys", gateway=gateways.split(",")[0])
         event("store", f"store: {step}")
         wait_for("the recovery", lambda: run("recover", "--yes"))
         wait_for("the loader", lambda: run("usage"))
         if "journal" not in step:
             event("store", "lost ledger", kept=kept, down=went_down)
         time.sleep(6)
+    wait_for("every host's usage", collected)
+    for gap in wait_for("the loader", lambda: run("usage"))["gap_details"]:
+        if gap["cause"].startswith("the store was lost"):
+            wait_for(
+                "a write-off", partial(run, "usage", "--accept", gap["id"], "--reason", "test")
+            )
 
 
 def folders():

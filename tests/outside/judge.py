@@ -29,6 +29,7 @@ VECTORS = Path(__file__).parents[1] / "backends/stand-in-vectors.json"
 STARTING_S = 15
 EARLY_200_S = 40
 """A stream that has waited so long gets its 200, which may lack the id and the generation."""
+LOST_STORE = "the store was lost or restored"
 REFUSALS = {410, 422, 429, 503}
 
 
@@ -106,6 +107,18 @@ def gateway_was_down(seen):
             if down and before["at"] < seen["end"] + 1 and seen["sent"] < after["at"] + STARTING_S:
                 return True
     return False
+
+
+def renew_lost_keys(loss):
+    """A key that only the store and one gateway had is lost with both, and is then a new key."""
+    through = defaultdict(set)
+    for seen in answered:
+        if seen["key"] and seen["first"] < loss["at"] and not seen["key"].startswith("chatcmpl-"):
+            through[seen["key"]].add(seen["gateway"])
+    for seen in answered:
+        if seen["first"] > loss["at"] and through.get(seen["key"]) == {loss["gateway"]}:
+            counts["answers to a key that was lost"] += 1
+            seen.update(key=f"{seen['key']} again", kind="new")
 
 
 def judge_exchange(seen):
@@ -233,7 +246,8 @@ def forgotten(usage, blackout):
         counts["complete generations"] += report["complete"]
         require(report["complete"] or later or not lost, "5: a needless gap", number, report)
         judge_gaps(report, blackout)
-        if later and any("ledger" in gap for gap in report["gaps"]):
+        causes = [gap["cause"] for gap in report["gap_details"]]
+        if later and any(cause.startswith(LOST_STORE) for cause in causes):
             admitted[int(number)] = since_load(number, "lost ledger")
     return admitted
 
@@ -250,7 +264,7 @@ def by_layer(report):
 def judge_gaps(report, blackout):
     """Each gap needs a loss of its own kind. At the end every host is up, and must report."""
     seen = Counter((event["node"], event["what"]) for event in events)
-    for gap in report["gaps"]:
+    for gap in (each["cause"] for each in report["gap_details"]):
         if host := re.match(r"(?:host|gateway) (\S+) lost power or its disk", gap):
             # Only one that lost power or was replaced starts again with no record of an exit.
             lost = blackout or seen[host[1], "start"] > seen[host[1], "exit"] + 1
@@ -260,10 +274,7 @@ def judge_gaps(report, blackout):
         elif load := re.match(r"neither the journal nor the ledger knows generation (\d+)", gap):
             lost = since_load(load[1], "lost ledger")
         else:
-            lost = (
-                re.search("ledger (was lost|is a restored|lacks)", gap)
-                and seen["store", "lost ledger"]
-            )
+            lost = gap.startswith(LOST_STORE) and seen["store", "lost ledger"]
         require(lost, "5: a gap with no loss", gap)
     require(report["complete"] != bool(report["gaps"]), "5: gaps and complete disagree")
 
@@ -393,6 +404,9 @@ if __name__ == "__main__":
     with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
         for seen, answer in zip(answered, pool.map(reference, jobs, 20), strict=True):
             seen["reference"] = answer
+    for event in events:
+        if event["what"] == "lost keys":
+            renew_lost_keys(event)
     first_sent, id_of = {}, {}
     for seen in sorted(record, key=lambda seen: seen["sent"]):
         if seen["key"] or seen.get("id"):
