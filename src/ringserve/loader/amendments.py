@@ -51,7 +51,7 @@ def amend(
 ) -> Saved | Progress:
     live = loads.wanted(review.state, generation)
     if begun:
-        plan, notes = placements.reconcile(review, live.lineage, request.plan)
+        plan, notes = placements.as_placed(review, live.lineage, request.plan)
     else:
         plan, notes = _checked(review, request, live)
     running = live.standing()
@@ -82,7 +82,7 @@ def _checked(
     models.guard(state, request, live.lineage)
     loads.check_store(review)
     loads.check_rings(request.plan)
-    plan, notes = placements.reconcile(review, live.lineage, request.plan)
+    plan, notes = placements.as_placed(review, live.lineage, request.plan)
     _check_settings(live, plan, request.pin)
     # A ring of the way back counts too, since a failure would start it under the same name.
     shapes = {ring.name: ring for ring in live.target.plan.rings}

@@ -4,7 +4,7 @@
   `trials`), and its standbys have the weights. So a load that cannot answer takes no traffic.
 - A swap cannot try a ring before it stops the old one. So every host stages the new weights first,
   and all else is verified. A bad checkpoint then costs clients nothing.
-- Nothing comes after a rollback or a way back. Those need no standby, and go on after an error.
+- A rollback or a way back has nothing to fall back on. So it needs no standby, and outlives errors.
 """
 
 import math
@@ -63,9 +63,10 @@ class LoadChecks:
         self.state = review.state
         self.fleet = review.fleet
         self.live = live
+        self.swaps = live.load.plan.reload.strategy == "swap"
         self.limit_s = placement_s(live.load.plan, live.load.pin)
         self.can_fail = not live.within(RingState.SERVING) if live.held else intent.pending
-        """Otherwise an error fails the command that waits, and the loader keeps trying."""
+        """Whether an error ends the change. If not, only its command fails, and it is retried."""
         tried_at = -math.inf if self.can_fail else review.tried_at.get(live.generation, -math.inf)
         self._tried_s = review.now - tried_at
         self.waits: list[str] = []
@@ -143,8 +144,9 @@ class LoadChecks:
             self.review.waited(self.live.generation, "start", ring.id)
             # Safeguard: a ring serves only after its trials
             passes = self._passes_trials(ring)
-            return all([passes, self._gateways_ready, self._standbys_ready(ring), self._agree])
-        # A standby may still save a ring that has nothing to come after it.
+            ready = [self._gateways_ready, self._standbys_ready(ring), self._trials_agree]
+            return all([passes, *ready])
+        # With no way back, a stage that a standby is taking over is no failure yet.
         relieved = {} if self.can_fail else ring.substitutions()
         for index, stage in enumerate(self.fleet.stages(ring)):
             if stage and cannot_start(stage) and ring.ring.stage_hosts[index] not in relieved:
@@ -200,7 +202,7 @@ class LoadChecks:
         return not unready or self._settles_for_less(len(self.fleet.gateways) - len(unready))
 
     @cached_property
-    def _agree(self) -> bool:
+    def _trials_agree(self) -> bool:
         # Safeguard: all trials have one answer
         if disagreement := trials.disagreement(self.fleet, self.live.planned()):
             self._fail(disagreement, None, "answers")
@@ -219,20 +221,15 @@ class LoadChecks:
 
     def _settles_for_less(self, gateways: int, ring: RingId | None = None) -> bool:
         """With nothing else to answer, a ring that some gateways can use is better than none."""
-        swaps = self.live.load.plan.reload.strategy == "swap"
-        if (
-            not gateways
-            or (self.can_fail and not swaps)
-            or any(map(self.fleet.healthy, self._others))
-        ):
+        is_optional = self.can_fail and not self.swaps
+        if not gateways or is_optional or any(map(self.fleet.healthy, self._others)):
             return False
         return self.review.waited(self.live.generation, "last", ring) >= LAST_TRIALS_S
 
     def _standbys_ready(self, ring: LiveRing) -> bool:
         """A standby that is silent, or slow to read the whole model, does not hold a load up."""
         checks = self.review.standby_checks.get(self.live.generation)
-        load = self.live.load
-        checked_before = load.plan.reload.strategy == "swap" and load.follows
+        checked_before = self.swaps and self.live.load.follows
         if not self.can_fail or (checked_before and ring.state.has_stages):
             return True
         if checks is None:  # The load is newer than this review's look at the standbys.

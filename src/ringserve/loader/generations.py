@@ -22,7 +22,7 @@ MAX_MODELS = 64
 MAX_PLANS_BYTES = 14 << 20
 """A gateway's assignment has every live plan. A message has at most 16 MiB."""
 PACKED_COPIES = 12
-"""Its seal has a plan up to this often, packed, since it holds all that `recover` needs."""
+"""The most copies of one plan in an assignment's packed seal, which has what `recover` needs."""
 
 
 def note(
@@ -71,7 +71,7 @@ def save(
     rolls_back: int = 0,
     notes: tuple[str, ...] = (),
 ) -> None:
-    """The caller then names it in an intent."""
+    """Journal a new generation. It starts only once the caller names it in an intent."""
     load = Load(
         target.generation, load_id, target.plan, pin, share, review.journal.unix_time,
         change.by, change.reason, rolls_back, follows=models.newest(review.state, lineage),

@@ -85,7 +85,10 @@ def abort(intent: Intent) -> Intent:
 
 
 def amend(intent: Intent, plan: Plan, written: Plan) -> Intent:
-    """Change the newest target's plan. Only its set of rings can fail. The rest holds at once."""
+    """Change the newest target's plan. Only a change in its set of rings can fail and be undone.
+
+    So `good` gets all the rest, such as limits and standbys, at once.
+    """
     assert intent.newest
     amended = replace(intent.newest, plan=plan, written=written)
     if intent.canary:
@@ -203,14 +206,14 @@ def moved(
 
 
 def _with_good(intent: Intent, good: Target) -> Intent:
-    """`layout` follows, if it is what `good` was."""
+    """Change `good`, and `layout` with it if the two were equal."""
     return replace(
         intent, good=good, layout=good if intent.layout == intent.good else intent.layout
     )
 
 
 def _within_room(target: Target, latest: Target | None) -> Target:
-    """If the operator's latest plan says that a device holds one generation, that still holds."""
+    """Going back from a swap is a swap too, since the devices have room for one generation."""
     if latest is None or not latest.swaps:
         return target
     reload = replace(target.plan.reload, strategy="swap")

@@ -83,7 +83,7 @@ def examine(
     plan = request.plan
     notes: tuple[str, ...] = ()
     if not (same and newest and plan == newest.written):
-        plan, notes = placements.reconcile(review, lineage, plan)
+        plan, notes = placements.as_placed(review, lineage, plan)
         same = same if newest and _as_run(plan) == _as_run(newest.plan) else None
     if same and same.held and request.share is None:
         held = f"this plan is held as generation {same.generation}"
@@ -128,13 +128,13 @@ def _saved_as(state: State, load_id: int) -> int:
 
 
 def _is_ahead_of_the_clock(review: Review) -> bool:
-    """After a recovery, numbers start at the time. Ahead of it, a second one would repeat them."""
+    """A recovery numbers on from the Unix time, so it would repeat a number that had run ahead."""
     # Safeguard: numbers do not outrun the clock
     return 0 < review.state.next_generation - review.journal.unix_time < CLOCK_LEAD_S
 
 
 def _as_run(plan: Plan) -> Plan:
-    """Failovers leave standbys in the list that have long been hosts of the ring."""
+    """The plan without those standbys that a takeover has made hosts of their ring."""
     rings = (
         replace(ring, standby=tuple(host for host in ring.standby if host not in ring.hosts))
         for ring in plan.rings
@@ -216,7 +216,7 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     target = intents.restored(intent, earlier.target, number, old_hosts=request.old_hosts)
     notes: tuple[str, ...] = ()
     if request.old_hosts or not intent.layout:
-        plan, notes = placements.reconcile(review, lineage, target.plan)
+        plan, notes = placements.as_placed(review, lineage, target.plan)
         target = replace(target, plan=plan)
     moved = _as_run(target.plan).rings != _as_run(earlier.target.plan).rings
     saved_as = Saved(number, False, notes, (), earlier.generation, moved and not request.old_hosts)
@@ -271,7 +271,7 @@ def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:
 def _way_back(state: State, lineage: int) -> LiveLoad | None:
     intent = state.intents.get(lineage, Intent())
     earlier = state.load(intents.way_back(intent))
-    if earlier and state.is_wanted(earlier):  # It is a rollback, so this one repeats it.
+    if earlier and state.is_wanted(earlier):  # The default is the current rollback: repeat it.
         return state.load(earlier.load.rolls_back) or earlier
     return earlier
 

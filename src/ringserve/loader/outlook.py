@@ -85,7 +85,7 @@ def _await_rings(checks: LoadChecks, alive: list[LiveRing], going: list[LiveRing
 
 
 def _complete(checks: LoadChecks) -> None:
-    """Once no other load of the model can answer, or has stages left on a host within reach."""
+    """A load is complete once the model's others are silenced, and hosts in reach have none."""
     review, live = checks.review, checks.live
     state = review.state
     # Whatever an absent node remembers from before this load must not come back with it.
@@ -110,7 +110,7 @@ def _complete(checks: LoadChecks) -> None:
 
 
 def _hosts_with_leftovers(state: State, live: LiveLoad) -> list[str]:
-    """Other models that are live answer for their own."""
+    """The hosts that may still have retired stages, but for those of other live models."""
     others = set(models.live(state).values()) - {live.lineage}
 
     def is_own(generation: int) -> bool:

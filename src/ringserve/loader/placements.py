@@ -18,7 +18,7 @@ from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Done, Progress
 
 
-def reconcile(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
+def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
     """The plan as it would be placed, and what the operator must be told about its hosts."""
     replaced = review.state.replaced
     notes = {}

@@ -38,7 +38,7 @@ class Checks(Protocol):
 
 @dataclass(frozen=True)
 class Add:
-    """New rings wait."""
+    """Give the generation these rings, which then wait for their turn."""
 
     generation: int
     rings: tuple[Ring, ...]
@@ -46,7 +46,7 @@ class Add:
 
 @dataclass(frozen=True)
 class Advance:
-    """One that never served is retired in place of draining."""
+    """Bring the rings to this state. One that never served is retired in place of draining."""
 
     rings: Sequence[Seen]
     state: RingState
@@ -54,7 +54,7 @@ class Advance:
 
 @dataclass(frozen=True)
 class FallBack:
-    """`want` has failed, or is gone."""
+    """Return to `good`, since `want` has failed or was unloaded."""
 
     renumber: bool
     """No ring of `good` serves, so it needs a new generation."""
@@ -64,7 +64,7 @@ class FallBack:
 
 @dataclass(frozen=True)
 class DropCanary:
-    """It has failed."""
+    """The canary has failed before any of its rings served."""
 
 
 Step = Add | Advance | FallBack | DropCanary | Intent
@@ -178,6 +178,7 @@ class _Rollout:
         return Advance(going, RingState.DRAINING) if going else None
 
     def _is_whole(self) -> bool:
+        """Whether the target can take over from all the old rings."""
         required = [ring for ring in self.own if not (ring.drained or ring.name in self.kept)]
         serving = [ring for ring in required if ring.state == RingState.SERVING]
         # Safeguard: an old ring stays until every gateway can use the new one
@@ -186,7 +187,7 @@ class _Rollout:
         if any(ring.answers for ring in self.own):
             return True
         can_start = bool(self.kept) or any(r.healthy for r in self.within(RingState.SERVING))
-        # A swap may have stopped a ring that answered for one that has since died.
+        # None answers. If a swap has stopped a ring for one that then died, the way back must stay.
         brings_none = all(ring.name in self.kept for ring in self.undrained)
         costs_nothing = brings_none or not (self.pending and self.intent.good)
         if can_start and costs_nothing and not any(ring.in_service for ring in self.old):
@@ -225,7 +226,7 @@ class _Rollout:
         if self.held:
             return len(ready) < len(placing) and not self.within(RingState.SERVING)
         others = [ring for ring in self.old if ring.generation != self.target.generation]
-        if not self.pending:  # Nothing comes after a rollback, so it takes what it can get.
+        if not self.pending:  # A rollback has no way back, so any ring is better than none.
             failed = self.checks.failed(self.target.generation)
             others = [ring for ring in others if ring.answers and not failed]
         waiting = [ring for ring in self.within(RingState.WAITING) if not ring.drained]

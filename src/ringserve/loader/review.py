@@ -53,6 +53,7 @@ class Review:
         self.messages: list[tuple[int, object]] = []
         """For each link, what to send once this review's entries are durable."""
         self.tried_at: dict[int, float] = {}
+        """When a command last asked for each generation. Its deadlines count from then."""
         self.left_busy: dict[str, float] = {}
         """When each gateway's link last ended while it had requests."""
         self.move_progress: dict[RingId, str] = {}
@@ -87,10 +88,6 @@ class Review:
     def first(self, key: Hashable, value: T) -> T:
         """The value that `key` came with first, for as long as every review asks about it."""
         return cast(T, self._since.setdefault(key, self._before.get(key, value)))
-
-    def try_again(self, generation: int) -> None:
-        """A load outlives some errors, and a new command must not inherit an earlier one's."""
-        self.tried_at[generation] = self.now
 
     def verify(self, purpose: Hashable, node: Node, make: Callable[[], Verify]) -> Verified | None:
         """The node's answer, or None until it has given one. It stands while each review asks."""

@@ -289,8 +289,6 @@ class Verified(Struct, frozen=True, tag=True):
     question: int
     error: str = ""
     unreachable: tuple[Unreachable, ...] = ()
-    needs_bytes: int = 0
-    """The memory that the host's stages in the plan would take, with full caches. 0 if unknown."""
     available_bytes: int = 0
     """The memory that the host has to spare now. 0 if unknown."""
     speeds: dict[str, LinkSpeed] = {}
