@@ -152,6 +152,8 @@ def test_a_ring_that_returns_starts_only_once_its_former_stages_have_gone(host):
         world.ask(op.Amend(plan("a", rings), PIN))
         world.run(2)
     assert world.placed() == {(1, "east", "h1"), (1, "west", "h2")}
+    shown = [(row.ring, row.state) for row in world.status().rings]
+    assert shown == [("east", "draining"), ("west", "serving")]
     world["g1"].busy = False
     assert world.ask(op.Wait(1)) == op.Settled(1)
     assert world.placed() == {(1, "east~2", host), (1, "west", "h2")}

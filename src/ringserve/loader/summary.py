@@ -1,6 +1,6 @@
 """What `status` and `history` show."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Any
 
 from msgspec.structs import replace
@@ -54,7 +54,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
     return Status(
         tuple(problems),
         _loads(state, sorted(state.past)[-PAST_LOADS_SHOWN:]),
-        tuple(_ring(review, ring) for ring in rings),
+        tuple(_ring(review, ring) for ring in _shown(rings)),
         (*_lingering(state, fleet), *stages),
         tuple(_nodes(state, fleet)),
         loader,
@@ -84,6 +84,14 @@ def _loads(state: State, past: list[int]) -> tuple[LoadRow, ...]:
     rows = [state.past[generation].row for generation in past]
     rows += [live.row() for live in state.live.values()]
     return tuple(sorted(rows, key=lambda row: row.generation))
+
+
+def _shown(rings: list[LiveRing]) -> Iterable[LiveRing]:
+    """A ring that returns waits for its former self to drain, which has the row until then."""
+    shown: dict[tuple[int, str], LiveRing] = {}
+    for ring in rings:
+        shown.setdefault((ring.id.generation, ring.name), ring)
+    return shown.values()
 
 
 def _ring(review: Review, ring: LiveRing) -> RingRow:
