@@ -26,6 +26,10 @@ class Assignments:
             for generation, name in state.tombstones.rings
             if generation not in state.live or name not in state.live[generation].rings
         )
+        self._ring_names = {
+            generation: tuple(ring.id.ring for ring in live.planned())
+            for generation, live in state.live.items()
+        }
         self._staging = staging.by_host(state)
         self._for_gateways = self._gateway()
 
@@ -89,7 +93,7 @@ class Assignments:
         for generation, live in state.live.items():
             if own := [ring for ring in rings if ring.id.generation == generation]:
                 resting = (r.id.ring for r in own if state.rests(r))
-                assigned = _assigned(live, own, frozenset(resting))
+                assigned = _assigned(live, own, self._ring_names[generation], frozenset(resting))
                 outgoing = {ring.id.ring: ring.outgoing.ring for ring in own if ring.outgoing}
                 rolled_back = generation < state.intent(live).floor
                 assigned = replace(assigned, outgoing=outgoing, rolled_back=rolled_back)
@@ -107,12 +111,14 @@ class Assignments:
         return replace(assignment, signers=self._signers)
 
 
-def _assigned(live: LiveLoad, rings: list[LiveRing], resting: frozenset[str]) -> AssignedLoad:
+def _assigned(
+    live: LiveLoad, rings: list[LiveRing], names: tuple[str, ...], resting: frozenset[str]
+) -> AssignedLoad:
     plan = replace(live.load.plan, rings=tuple(ring.ring for ring in rings))
     states = {ring.id.ring: ring.state for ring in rings}
     placements = {ring.id.ring: ring.id.placement for ring in rings if ring.id.placement}
     load = replace(live.load, plan=plan, placements=placements)
-    return AssignedLoad(load, states, tuple(ring.id.ring for ring in live.planned()), resting)
+    return AssignedLoad(load, states, names, resting)
 
 
 def _models(state: State) -> tuple[str, ...]:
