@@ -11,6 +11,7 @@ SLOW_FIXTURES = (
     "machines",
     "start",
     "cluster",
+    "bench",
     "package_copy",
     "module_cluster",
     "engine",

@@ -1,80 +1,57 @@
 """Short runs of each kind of workload, on clusters that the benchmark starts."""
 
 import json
-import subprocess
-import sys
-
-import psutil
-import pytest
 
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.plans import ring, write_plan
 
-pytestmark = pytest.mark.slow
 SMALL = ["--stages", 4, "--layers", 4, "--load-s", 0, "--gateways", 1, "--warm", 1]
 BRIEF = [*SMALL, "--mix", "brief", "--rate", 100, "--window", 5]
 
 
-def bench(tmp_path, *arguments):
-    argv = [sys.executable, "-m", "ringserve", "bench", *map(str, arguments)]
-    argv += ["--json", "--keep", tmp_path / "work", "--save", tmp_path / "record.json"]
-    done = subprocess.run(argv, capture_output=True, text=True)
-    assert done.returncode == 0, done.stderr
-    left = psutil.process_iter(["cmdline"])
-    assert not [p for p in left if str(tmp_path) in " ".join(p.info["cmdline"] or ())]
-    figures = json.loads(done.stdout)
-    assert figures["checked"] > figures["wrong"] == 0
-    merge = [sys.executable, "-m", "ringserve", "bench", "merge", tmp_path / "record.json"]
-    headline = subprocess.check_output(merge, text=True).splitlines()[-1]
-    assert headline.startswith(f"RESULT {arguments[0]} ")
-    return figures
-
-
-def test_chat_crosses_a_reload_with_uneven_tenants(tmp_path):
-    figures = bench(
-        tmp_path, "chat", *BRIEF, "--reload", "--tenants", 3, "--set", "reload.drain_s=30"
-    )
+def test_chat_crosses_a_reload_with_uneven_tenants(bench):
+    figures = bench("chat", *BRIEF, "--reload", "--tenants", 3, "--set", "reload.drain_s=30")
     assert figures["failed"] == 0
     assert figures["reload"]["generation"] == 2
     assert len(figures["by_tenant"]) > 1
 
 
-def test_saturate_books_cpu_to_every_role(tmp_path):
-    figures = bench(tmp_path, "saturate", *SMALL, "--sessions", 8, "--window", 5)
+def test_saturate_books_cpu_to_every_role(bench):
+    figures = bench("saturate", *SMALL, "--sessions", 8, "--window", 5)
     assert figures["rows_per_s"] >= figures["tokens_per_s"] > 0
     assert figures["cpu_us_per_row"].keys() == {"total", "loader", "gateway", "agent", "stage"}
 
 
-def test_failover_kills_a_host_and_loses_no_stream(tmp_path):
-    figures = bench(tmp_path, "failover", *BRIEF, "--rings", 2)
+def test_failover_kills_a_host_and_loses_no_stream(bench):
+    figures = bench("failover", *BRIEF, "--rings", 2)
     assert (figures["fault"]["victims"], figures["fault"]["lost"]) == (["r0h1"], 0)
 
 
-def test_a_slow_stage_lowers_the_ceiling(tmp_path):
-    figures = bench(tmp_path, "overload", *BRIEF, "--slow", 5)
+def test_a_slow_stage_lowers_the_ceiling(bench):
+    figures = bench("overload", *BRIEF, "--slow", 5)
     assert figures["possible_rows_per_s"] == 40_000
     assert figures["memory_before_mib"]["total"] > 0
 
 
-def test_a_fleet_is_whole_rings_and_the_rest(tmp_path):
-    figures = bench(tmp_path, "fleet", *SMALL, "--total-stages", 10, "--idle", 0.5)
+def test_a_fleet_is_whole_rings_and_the_rest(bench):
+    figures = bench("fleet", *SMALL, "--total-stages", 10, "--idle", 0.5)
     assert (figures["rings"], figures["stages"], figures["hosts"]) == (3, 10, 3)
     assert figures["idle"]["memory_mib"]["stage"] > 0
     assert figures["unload_s"] > 0
 
 
-def test_a_small_tenant_is_scored_apart_from_the_flood(tmp_path):
+def test_a_small_tenant_is_scored_apart_from_the_flood(bench):
     flood = ["--sessions", 20, "--answer-tokens", 50, "--small-tenant", 2]
-    figures = bench(tmp_path, "tenant", *SMALL, *flood, "--window", 4)
+    figures = bench("tenant", *SMALL, *flood, "--window", 4)
     assert figures["small_tenant"]["requests"] == 8 < figures["requests"]
 
 
-def test_a_trace_runs_on_the_rings_of_a_plan_file(tmp_path):
+def test_a_trace_runs_on_the_rings_of_a_plan_file(bench, tmp_path):
     write_model(tmp_path / "model", layers=3, seed=1)
     plan = write_plan(tmp_path / "plan.toml", "m", tmp_path / "model", [ring("x", "a b b", 3)], {})
     entry = {"input_length": 600, "output_length": 5, "hash_ids": [0, 1]}
     lines = (json.dumps(entry | {"timestamp": 500 * number}) for number in range(20))
     (trace := tmp_path / "trace.jsonl").write_text("\n".join(lines))
-    figures = bench(tmp_path, "chat", "--plan", plan, "--trace", trace, "--warm", 1, "--window", 3)
+    figures = bench("chat", "--plan", plan, "--trace", trace, "--warm", 1, "--window", 3)
     assert (figures["stages"], figures["hosts"], figures["requests"]) == (3, 2, 6)
     assert figures["cached_share"] > 0.5

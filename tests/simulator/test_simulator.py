@@ -11,6 +11,7 @@ from ringserve.proof.simulator.run import simulate, write_models
 from ringserve.proof.simulator.usage import Usage
 from ringserve.usage.search import Search
 
+pytestmark = pytest.mark.slow
 RUNS_A_TEST = 50
 MUST_BE_REACHED = [
     "pause",
