@@ -121,4 +121,4 @@ def test_a_store_that_loses_only_the_key_that_its_dying_loader_has_just_bound_is
         old.backup(store)
     cluster.restart("loader")
     wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
-    assert "the key store lacks commits" in cluster.run("status").stdout
+    assert "the key store lacks commits that gateway gw1" in cluster.run("status").stdout
