@@ -46,13 +46,17 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 
 | Entry | Since overturned |
 |---|---|
-| [The loader: one review, one commit](loader.md) |  |
+| [The loader: one review, one commit](loader.md) | [The intent](intent.md) replaced its rollouts, and [marks](marks.md) its merging |
+| [One intent and one reconciler](intent.md) |  |
+| [Marks: how the loader learns that its store has lost commits](marks.md) |  |
+| [The replicated store: commands within 30 s of any one fault](replicated-store.md) |  |
+| [Importing an old journal](importing-old-journals.md) |  |
 | [A load proves itself](proving-a-load.md) |  |
 | [Moving stages within a generation](moves.md) | [sick hosts](sick-hosts.md) replaced when a host is given up |
 | [Replacing a live host without a pause](live-moves.md) |  |
-| [Swaps, drains and rollbacks](swaps-and-drains.md) |  |
-| [The store: taking over from a paused leader](store.md) |  |
-| [Signed news](signed-news.md) |  |
+| [Swaps, drains and rollbacks](swaps-and-drains.md) | [The intent](intent.md) replaced its rollbacks and restorations |
+| [The store: taking over from a paused leader](store.md) | [Marks](marks.md) replaced how a restore is noticed |
+| [Signed news](signed-news.md) | Only tombstones are merged: see [marks](marks.md) |
 | [Rotating credentials](credentials.md) |  |
 | [Running a cluster on one machine](local-cluster.md) | Stages outlive their agent: see [keeper](keeper.md) |
 
@@ -63,7 +67,11 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [Resends, failover and routing in the gateway](gateway-requests.md) | [ids](ids-and-loads.md), [routing](routing-across-gateways.md) and [waiting](waiting-for-progress.md) replaced those parts |
 | [Streaming 30,000 tokens a second from one Python gateway](gateway-speed.md) |  |
 | [A completion id names its load](ids-and-loads.md) |  |
-| [Idempotency keys that outlive the store](lost-keys.md) |  |
+| [Idempotency keys that outlive the store](lost-keys.md) | [Births](births-and-lost-keys.md) replaced the copies |
+| [Births, and keys after a lost store](births-and-lost-keys.md) |  |
+| [Answers as events, and thinking by position](answer-events.md) |  |
+| [Which side of a canary a request takes](canary-sides.md) |  |
+| [The keys file is judged by its content](keys-file.md) |  |
 | [Finding a conversation's cache from any gateway](routing-across-gateways.md) | Turns no longer move because of `drain_s`: see [drains and failover](drains-and-failover.md) |
 | [How long a request waits](waiting-for-progress.md) | [drains and failover](drains-and-failover.md) changed how long a broken ring holds its streams |
 | [What a gateway does while rings drain or are broken](drains-and-failover.md) |  |
@@ -73,7 +81,8 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 
 | Entry | Since overturned |
 |---|---|
-| [Bills that are final](final-bills.md) |  |
+| [Bills that are final](final-bills.md) | [One gap](usage-horizon-and-one-gap.md) replaced what follows a lost store |
+| [A horizon for resends, and one gap for a lost store](usage-horizon-and-one-gap.md) |  |
 | [Usage as a log on every node](usage-log.md) | [final bills](final-bills.md) replaced its completeness and who counts tokens |
 | [Usage: exact counts without a log of rows](usage.md) | [the usage log](usage-log.md) replaced its gaps and its token counts |
 | [Problems from what clients get](symptoms.md) |  |
@@ -88,6 +97,10 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [Grammars, penalties and tool calls, bit for bit](sampling-state.md) | [schemas](schemas-as-json-means-them.md) replaced its order of keys and its retries |
 | [A grammar that takes whatever JSON takes](schemas-as-json-means-them.md) |  |
 | [Tool calls that are whole, and that can be sent back](calls-that-go-round.md) |  |
+| [One version of the rules](one-version-of-the-rules.md) |  |
+| [What schema libraries write](what-schema-libraries-write.md) |  |
+| [All of a chat's text reaches the prompt](all-of-a-chat-s-text.md) |  |
+| [One commit for a name, and true causes for files](one-commit-for-a-name.md) |  |
 | [The stand-in's kernel and delay](stand-in-kernel.md) |  |
 
 ## Measuring
@@ -121,8 +134,11 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [A review of tests that were made less strict](review-of-tests.md) |  |
 | [The cost of the fixes](cost-of-the-fixes.md) | Chat through a reload, and 800 streams with the checks of memory |
 | [The record of clients' requests, after the fixes](record-after-the-fixes.md) |  |
+| [Which known issues are limits](true-limits.md) |  |
 
 ## Bugs
+
+These are from before [the intent](intent.md) and [marks](marks.md), so some name code and tests that have gone.
 
 One entry for each: who found it, its cause, its fix and its test. The [README](../README.md#known-issues) lists those still open.
 

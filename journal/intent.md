@@ -60,8 +60,26 @@ bytes makes the clause necessary.
 One exception is accepted. A load whose rings are all drained stays wanted until `undrain`, as before, even if it has superseded a
 rollback that could have answered. Its command fails at once and says so.
 
+With three commands and a fault it passed 1.9 million states under `swap`. With two of each and `dead_rings`, it passed 0.56 million
+under `swap` and 0.51 million under `overlap`. Those runs came before the testers' fixes below. The tests run two commands and a fault.
+
+## What testers found
+
+Models that wrote none of it ported the old tests, fuzzed the core and worked real processes. None got an answer from rejected weights.
+They and the simulator found about 25 faults, which fall in four groups:
+
+- **Several models,** which the small world leaves out. A name that only drained still counted as its model's, so loading it again ended
+  its successor. Standbys and ways back were nobody's hosts, so two models could land on one. A model now owns the names and hosts that
+  its intent has.
+- **Room over time.** A broken ring kept its room while an older drain went on, and a swap stopped a ring that answered although an older
+  drain was in the way too. Both are safe, so the exhaustive check passed them: it has no clock, and every drain in it ends.
+- **Nothing to fall back to.** A canary's amendment, and a first load that fails part way, dropped rings that served. Now whatever serves
+  stays, and the loader keeps trying the rest.
+- **A ring that returns** started beside its own drain, which gave one stage two processes. The simulator found that.
+
 ## Wrong guesses
 
-- That the old 30 s grace for a paused ring was still needed. A displacement is now reversible, and needs verified hosts.
+- That no grace for a paused ring was needed, since a displacement is now reversible. That left no way to tell a broken ring, which
+  must give way, from a paused one. The grace is now 10 s, where it was 30.
 - That trials could end when a load settles. A swap settles if some gateways can use it, so `load` then exited 0 while another
   gateway could not. Trials now go on until the load is complete.
