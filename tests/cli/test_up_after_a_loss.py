@@ -112,6 +112,9 @@ def test_recover_changes_nothing_until_the_operator_confirms_or_names_a_plan(clu
     declined = answered(cluster, b"n\n")
     assert declined.returncode == 1 and "ring east on h1, h2" in declined.stderr
     assert cluster.run("recover", "--plan", "missing.toml", check=False).returncode
+    typo = cluster.plan(ring("east", "h1 h9", 12))
+    mistyped = cluster.run("recover", "--plan", typo, check=False)
+    assert "nothing was changed" in mistyped.stderr and "h9" in mistyped.stderr
     assert cluster.problems() == ["halted"]
     stages = cluster.stages()
     assert answered(cluster, b"y\n").returncode == 0
@@ -123,3 +126,12 @@ def test_recover_changes_nothing_until_the_operator_confirms_or_names_a_plan(clu
     ]
     settle(cluster)
     assert generation > 1 and {stage.generation for stage in cluster.stages()} == {generation}
+
+
+def test_recover_with_yes_takes_no_absent_loader_for_a_lost_journal(cluster, tmp_path):
+    cluster.up(cluster.plan(EAST))
+    cluster.kill("loader")
+    elsewhere = tmp_path / "no loader runs here"
+    refusal = cluster.run("recover", "--yes", "--state-dir", elsewhere, check=False)
+    assert refusal.returncode == 1 and "no loader answers" in refusal.stderr
+    assert not elsewhere.exists()

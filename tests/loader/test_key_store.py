@@ -8,6 +8,7 @@ from contextlib import closing, contextmanager
 import pytest
 from msgspec.structs import replace
 
+from ringserve.loader import store
 from ringserve.loader.key_store import Keys
 from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Bind, Bound
@@ -276,3 +277,49 @@ def test_a_store_of_a_later_format_is_refused(tmp_path):
     change(tmp_path, "UPDATE keys_format SET version = 4")
     with pytest.raises(StoreError, match="format 4"), opened(tmp_path, time.time()):
         pass
+
+
+def lead(url):
+    with closing(store.Store(url, "c")) as journal:
+        return journal.claim(journal.lead(), "loader")
+
+
+def test_a_deposed_loader_counts_no_commit_beyond_where_its_successor_began(url):
+    """Its mark would lie outside the history, and halt a sound store."""
+    store.create(url, "c")
+    first = lead(url)
+    with closing(Keys(url, lambda: first)) as deposed:
+        deposed.open(AT)
+        assert generation_of(deposed) == 99
+        second = lead(url)
+        with closing(Keys(url, lambda: second)) as successor:
+            successor.open(AT)
+            began_at = successor.commits
+            with pytest.raises(StoreError, match="taken over"):
+                generation_of(deposed)
+            assert generation_of(successor) == 99
+        assert deposed.commits == began_at
+    with closing(Keys(url, lambda: first)) as again, pytest.raises(StoreError, match="taken over"):
+        again.open(AT)
+
+
+def test_a_successor_counts_the_commit_that_the_deposed_loader_had_under_way(url):
+    store.create(url, "c")
+    first = lead(url)
+
+    def count():
+        with opened(url) as successor:
+            return successor.commits
+
+    with ThreadPoolExecutor(1) as pool, closing(Keys(url, lambda: first)) as deposed:
+        deposed.open(AT)
+        with closing(Database(url, "keys")) as onlooker, deposed._commit(AT):
+
+            def is_waiting():
+                with onlooker.transaction():
+                    return onlooker.execute("SELECT 1 FROM pg_locks WHERE NOT granted")
+
+            lead(url)
+            counted = pool.submit(count)
+            wait_for(lambda: counted.done() or is_waiting(), "the successor")
+        assert counted.result() == deposed.commits == 1

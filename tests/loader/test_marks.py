@@ -261,3 +261,20 @@ def test_a_load_is_not_lost_to_a_snapshot_that_only_half_of_the_nodes_agree_with
     world.set_up(True, *world.nodes)
     assert world.recover() == op.Done()
     assert world.routes() == {(2, "east")}
+
+
+def test_a_deposed_loader_marks_nothing_that_the_ledger_booked_after_its_last_commit(world):
+    world.core.counted("ledger", 7)
+    world.run(1)
+    world.frozen = True
+    while not world._commit:
+        world["g1"].said = ()  # So that the commit has a mark to send.
+        world.step()
+    # Its commit has landed, but before it hears that, another loader leads and counts 7.
+    world.core.counted("ledger", 8)
+    world._store()
+    world.frozen = False
+    world.restart()
+    world.core.counted("ledger", 7)
+    world.core.counted("ledger", 8)
+    assert world.problems() == {}

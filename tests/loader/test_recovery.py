@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
+from ringserve.protocol.control import Leave
 from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, why
 
 ON_H1, ON_H2 = (plan("a", {"east": host}, place_s=20) for host in ("h1", "h2"))
@@ -516,3 +517,79 @@ def test_the_history_is_what_the_store_kept():
     world.recover()
     assert [row.generation for row in world.ask(op.GetHistory()).loads] == [1, 2, 4]
     assert live(world) == {4: "serving"}
+
+
+@pytest.mark.parametrize("role, name", [("gateway", "g2"), ("agent", "h4")])
+def test_a_node_that_is_forgotten_during_a_halt_stays_forgotten(lose, role, name):
+    world, copy = loaded(ON_H1, gateways="g1 g2")
+    world.load(plan("b", {"east": "h1"}))
+    world[name].up = False
+    lose(world, copy)
+    assert world.ask(op.GetOffer()).absent == (f"{role} {name}",)
+    assert world.ask(op.Forget(role, name)) == op.Done()
+    world.restart()
+    assert world.ask(op.GetOffer()).absent == ()
+    world.recover()
+    assert name not in [row.name for row in world.status().nodes]
+
+
+def test_a_node_that_was_forgotten_before_the_copy_and_came_back_is_recovered():
+    world, _ = loaded(ON_H1, gateways="g1 g2")
+    world["g2"].up = False
+    world.run(4)
+    assert world.ask(op.Forget("gateway", "g2")) == op.Done()
+    copy = world.backup()
+    world["g2"].up = True
+    world.load(plan("b", {"east": "h1"}))
+    world["g2"].up = False
+    world.restore(copy)
+    assert world.ask(op.GetOffer()).absent == ("gateway g2",)
+
+
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+@pytest.mark.parametrize("gateway", ["wiped", "on an old disk"])
+def test_a_recovery_that_showed_nothing_loaded_starts_nothing(strategy, gateway):
+    world, _ = loaded(ON_H1)
+    world["h1"].slow_starts.add("b")
+    world.save(plan("b", {"east": "h1"}, strategy=strategy))
+    world.run(3)
+    copy, disk = world.backup(), world["g1"].known
+    world["h1"].slow_starts.clear()
+    world.run(3)
+    for generation in 1, 2:
+        world.ask(op.Unload(generation))
+    world["g1"].known = None if gateway == "wiped" else disk
+    world.restore(copy)
+    assert world.ask(op.GetOffer()).loads == ()
+    world.recover()
+    world.run(3)
+    assert world.placed() == set()
+
+
+def test_weights_whose_unload_only_hosts_have_heard_are_no_way_back():
+    world, _ = loaded(ON_H1)
+    world["h2"].slow_starts.add("b")
+    world.save(plan("b", {"east": "h2"}, place_s=60))
+    world.run(3)
+    copy = world.backup()
+    world.ask(op.Unload(1))
+    world["g1"].known = None
+    world.restore(copy)
+    assert [load.generation for load in world.ask(op.GetOffer()).loads] == [2]
+    world.recover()
+    world.run(90)
+    assert world.placed() == set()
+
+
+@pytest.mark.parametrize("hours, named", [(23, ("g1", "g2")), (25, ("g1",))])
+def test_a_gateway_that_was_stopped_cleanly_is_named_while_its_keys_last(lose, hours, named):
+    world, _ = loaded(gateways="g1 g2")
+    world.core.node_said(world.now, world["g2"].link, Leave())
+    world["g2"].up = False
+    world.run(1)
+    copy = world.backup()
+    world.load(plan("b"))
+    world.clock_error_s = hours * 3600
+    lose(world, copy)
+    world.recover()
+    assert world.core.state.recoveries[-1].gateways == named

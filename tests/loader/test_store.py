@@ -10,10 +10,12 @@ from ringserve.errors import RingserveError
 from ringserve.loader import store
 from ringserve.loader.core import Commit
 from ringserve.loader.election import ALONE_S, TAKEOVER_S, Isolation, Lead, Standby
-from ringserve.loader.records import Entry, NodeJoined, RunsNoted
+from ringserve.loader.marks import lacking
+from ringserve.loader.records import Entry, NodeJoined, RunsNoted, TermBegan
 from ringserve.loader.state import State
 from ringserve.loader.store import DeposedError, Store
 from ringserve.proof.local import wait_for
+from ringserve.protocol.marks import Mark
 from ringserve.sql import Database, StoreError
 from tests.postgres import Postgres, postgres  # noqa: F401
 
@@ -197,6 +199,17 @@ def test_a_restored_backup_starts_halted(location):
             state, _ = leader.replay()
         assert state.halted == "its store is a backup of 1970-01-02 00:00:00 UTC"
         assert [event.detail for event in state.events] == [state.halted]
+
+
+def test_a_backup_s_halt_does_not_pass_for_the_entries_that_it_lacks(location):
+    store.create(location, "c")
+    leader, term = lead(location)
+    with closing(leader):
+        leader.commit(Commit(term, term, (Entry(1, 0, TermBegan("a", term)), joined(2)), None))
+    store.call_backup(location)
+    with closing(lead(location)[0]) as leader:
+        state, _ = leader.replay()
+    assert [lacking(state, Mark(term, sequence)) for sequence in (2, 3)] == ["", "journal"]
 
 
 def test_a_copy_that_an_operator_calls_a_backup_starts_halted(location):

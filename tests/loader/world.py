@@ -10,8 +10,9 @@ from ringserve import __version__
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import Pin
 from ringserve.health.links import links
+from ringserve.loader import marks
 from ringserve.loader.core import TICK_S, Close, Commit, Loader
-from ringserve.loader.records import Entry, Halted
+from ringserve.loader.records import Entry
 from ringserve.loader.state import State
 from ringserve.plan.schema import Plan, Reload
 from ringserve.proof.plans import ring
@@ -188,8 +189,11 @@ class World:
         """As the store does with a copy that `ringserve backup` made."""
         term, disk = backup
         last = msgspec.msgpack.decode(disk[-1], type=Entry).sequence if disk else 0
-        halt = Entry(last + 1, UNIX_TIME + self.now, Halted("its store is a backup"))
-        self.put_back((term, [*disk, msgspec.msgpack.encode(halt)]))
+        now = UNIX_TIME + self.now
+        term = next_term(term, self._chance)
+        records = enumerate(marks.halt_a_copy("l", term, "its store is a backup", now), last + 1)
+        halt = (msgspec.msgpack.encode(Entry(number, now, each)) for number, each in records)
+        self.put_back((term, [*disk, *halt]))
 
     def lose_journal(self):
         self.restore((0, []))

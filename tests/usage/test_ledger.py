@@ -374,6 +374,22 @@ def test_a_silent_host_s_two_spells_of_work_leave_the_closed_period_between_them
     assert books.export(**period) == ([], []) and not books.gaps()
 
 
+def test_accepting_a_gap_on_both_sides_of_a_closed_period_adds_nothing_to_it(books):
+    books.silent.add("h2")
+    books.checkpoint(10)
+    books.leave("h2")
+    books.checkpoint(100)
+    run = books.journal[books.runs["h2"]]
+    rest = run.idle_since, books.now
+    books.journal[run.number] = replace(run, idle_since=NEVER, revised_at=books.now, rest=rest)
+    books.checkpoint(10)
+    period = {"by": "tenant", "since": NOW + 20, "until": NOW + 90}
+    assert books.export(**period) == ([], [])
+    books.accept_all()
+    assert books.export(**period) == ([], []) and not books.gaps()
+    assert books.ask(until=NOW + 10)[1].gaps and books.ask(since=books.now - 1)[1].gaps
+
+
 def test_a_run_that_was_written_off_is_awaited_again_once_it_gets_a_ring(books):
     books.silent.add("h2")
     books.checkpoint(10)

@@ -13,6 +13,7 @@ from ringserve.cluster import Cluster
 from ringserve.errors import OptionError, RingserveError
 from ringserve.loader import store
 from ringserve.plan.file import read_plan
+from ringserve.plan.schema import Plan
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import dial_loader
 from ringserve.protocol.operator import Done, GetOffer, Offer, Recover, Saved, Settled, Wait
@@ -50,7 +51,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     cluster = Cluster(args.cluster)
     given = read_plan(args.plan, None) if args.plan else None
-    if asyncio.run(_loader_answers(cluster)):
+    # A loader that is starting looks like none, and its store need not be on this machine.
+    if args.yes or given or asyncio.run(_loader_answers(cluster)):
         if args.restored:
             raise RingserveError("a loader is running; stop every loader before --restored")
     elif done := _prepare_store(args, cluster):
@@ -62,7 +64,9 @@ def run(args: argparse.Namespace) -> None:
     args.known_so_far |= {"cluster_id": cluster.id, "recovered": False, **_described(offer)}
     for line in _shown(offer):
         say(line)
-    if not (given or args.yes):
+    if given:
+        _check_hosts(given[0], offer)
+    elif not args.yes:
         _confirm()
     signed = changes.signature(args)
     client.call(Recover(offer.version, offer.gateways, offer.agents, bool(given), **signed), Done)
@@ -145,6 +149,13 @@ def _shown(offer: Offer) -> list[str]:
     if offer.absent:
         lines.append(f"Not in contact, and may know of later changes: {listed(offer.absent)}")
     return lines
+
+
+def _check_hosts(plan: Plan, offer: Offer) -> None:
+    """All that runs is stopped before the plan is loaded, so a mistake must show first."""
+    hosts = {host for ring in plan.rings for host in ring.hosts}
+    if unknown := sorted(hosts - set(offer.agents)):
+        raise RingserveError(f"nothing was changed, since no agent is named {listed(unknown)}")
 
 
 def _confirm() -> None:

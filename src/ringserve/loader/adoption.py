@@ -12,6 +12,7 @@ from ringserve.loader.journal import Journal
 from ringserve.loader.live import Standing
 from ringserve.loader.state import State
 from ringserve.protocol.control import Assignment
+from ringserve.protocol.fence import Tombstones
 
 
 def packed(standing: Standing) -> bytes:
@@ -25,6 +26,16 @@ def standing_of(known: Assignment) -> Standing:
 def unloaded(state: State) -> set[int]:
     """The generations that the history shows an operator to have unloaded."""
     return {event.generation or 0 for event in state.events if event.action == "unload"}
+
+
+def merge_tombstones(journal: Journal, tombstones: Tombstones) -> None:
+    """Take a node's. They do not say why a live load was retired, so it counts as unloaded."""
+    state = journal.state
+    for live in list(state.live.values()):
+        # Safeguard: a load that a lost commit retired is no way back
+        if tombstones.covers_generation(live.generation):
+            journal.intend(live.lineage, intents.unload(state.intent(live), live.generation))
+    journal.retire(tombstones)
 
 
 def adopt(journal: Journal, known: Assignment) -> None:
@@ -49,6 +60,9 @@ def drop_doubts(journal: Journal, *, start_empty: bool) -> None:
     """What was lost may have rejected the earlier weights, or have ended a move."""
     for lineage, intent in list(journal.state.intents.items()):
         kept = Intent(floor=intent.floor) if start_empty else replace(intent, previous=0)
+        # Safeguard: a recovery starts no weights that it did not show
+        if kept.good and not kept.want and kept.good.generation not in journal.state.live:
+            kept = intents.unload(kept, kept.good.generation)
         journal.intend(lineage, kept)
     for ring in [ring for ring in journal.state.rings() if ring.move]:
         why = "the store was recovered"

@@ -20,6 +20,7 @@ from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
 from ringserve.loader import (
+    adoption,
     amendments,
     drains,
     loads,
@@ -213,7 +214,7 @@ class Loader:
                     question.failed_at = now if message.error or message.unreachable else None
                     self._news = True
         elif isinstance(message, control.Leave):
-            self._journal.write(records.NodeLeft(node.role, node.hello.name))
+            self._journal.write(records.NodeLeft(node.role, node.hello.name, stopped=True))
             self._close(now, link)
         else:
             self._news |= node.hear(message)
@@ -257,10 +258,17 @@ class Loader:
         self._requests = {link: r for link, r in self._requests.items() if not r.answered}
 
     def signed_mark(self) -> Mark:
-        """It covers every commit of the store that has been reported."""
-        saved = self.durable or Mark(0, 0)
-        newest = replace(self.marks.newest(), term=saved.term, journal=saved.journal)
-        return self._signer.mark(newest)
+        """It has only counts that this term was seen to outlast, or a successor's could be lower.
+
+        The journal's last commit shows that of the ledger. The keys check the term themselves.
+        """
+        # Safeguard: a mark has only counts that its term outlasted
+        mark = replace(self.durable or Mark(0, 0), keys=self.marks.newest().keys)
+        return self._signer.mark(mark)
+
+    @property
+    def term(self) -> int:
+        return self._journal.term
 
     def unix_time(self, now: float) -> float:
         """The cluster's time. No step of this machine's clock moves it."""
@@ -328,7 +336,7 @@ class Loader:
             self.marks.check(mark, str(node))
         if known:
             # Safeguard: a node's tombstones are merged
-            journal.retire(known.tombstones)
+            adoption.merge_tombstones(journal, known.tombstones)
         # Safeguard: a node with unsigned news is turned away
         if join.known and self._has_unsigned_news(join.known, known):
             self.fleet.unsigned[key] = now

@@ -1,11 +1,12 @@
 """The idempotency keys in SQL. `protocol.keys` has the rules.
 
 Keys have a connection and a SQLite file of their own, so a flood of them never delays the journal.
-They need no term: each transaction first locks the one row of `keys_clock`, so the store itself
-decides each race.
+Each transaction first locks the one row of `keys_clock`, so the store itself decides each race.
+Under that lock it checks the term, so a new leader's first count includes all that the last one
+could put in a mark.
 """
 
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -56,7 +57,9 @@ class Returns(Struct, frozen=True):
 class Keys:
     """Call `open` first. After a `StoreError`, use a new one."""
 
-    def __init__(self, location: str | Path) -> None:
+    def __init__(self, location: str | Path, term: Callable[[], int] | None = None) -> None:
+        """`term` gives the term of the loader that signs marks with `commits`."""
+        self._term = term
         self.commits = 0
         """How many transactions the store durably holds, for the loader's marks."""
         self.returns = Returns()
@@ -69,9 +72,13 @@ class Keys:
         database = self._database
         with database.transaction():
             self._prepare(unix_time)
+            if not database.path:  # A row's lock is a write, which would wait for a replica.
+                # Safeguard: a new leader's count waits for the last one's commit
+                database.execute("LOCK TABLE keys_clock IN SHARE MODE")
             sql = "SELECT sure, commits, recovered_at, recovered_until FROM keys_clock"
             if not (rows := database.execute(sql)):
                 raise StoreError(HALF_RESTORED)
+            self._check_term()
             returned = database.execute("SELECT gateway FROM keys_returned")
         self._sure, self.commits, recovered_at, until = max(rows)
         self._clock = SureClock(clock.now(), self._sure)
@@ -141,8 +148,17 @@ class Keys:
             # Safeguard: a store of keys that went back binds nothing
             if commits <= self.commits:
                 raise StoreError("the store of keys has lost commits while it was in use")
+            self._check_term()
             yield
         self.commits = commits
+
+    def _check_term(self) -> None:
+        """Only one process can have a SQLite journal open, so none is deposed there."""
+        database = self._database
+        sql = "SELECT 1 FROM leader WHERE term > ?"
+        # Safeguard: a deposed loader binds no key
+        if self._term and not database.path and database.execute(sql, (self._term(),)):
+            raise StoreError("another loader has taken over")
 
     def _expire(self) -> None:
         # A log may be dated by a slower clock than the store's, so its keys get a whole new day.

@@ -41,9 +41,9 @@ def named_gateways(recoveries: Sequence[Recovery]) -> set[str]:
 
 class KeyService:
     def __init__(self, location: str | Path, core: Loader) -> None:
-        self._location = location
         self._core = core
-        self._keys = Keys(location)
+        self._new_keys = partial(Keys, location, lambda: core.term)
+        self._keys = self._new_keys()
         self._waiting: deque[tuple[float, Bind, Link]] = deque(maxlen=MAX_WAITING)
         self._asked_for: dict[Link, float] = {}
         """For each gateway's link, the last recovery for which its log was asked for."""
@@ -106,7 +106,7 @@ class KeyService:
                         log.warning("cannot bind idempotency keys: %s", error)
                     self._error = str(error)
             await asyncio.sleep(RETRY_S)
-            self._keys = Keys(self._location)
+            self._keys = self._new_keys()
 
     async def _serve(self, worker: Worker) -> NoReturn:
         await self._call(worker, self._keys.open)

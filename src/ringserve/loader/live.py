@@ -182,3 +182,4 @@ class Standing(Struct, frozen=True):
     replaced: dict[str, str] = {}
     given_up: dict[str, str] = {}
     slowdowns: tuple[Slowed, ...] = ()
+    gateways_stopped: dict[str, float] = {}

@@ -129,6 +129,12 @@ def halt(why: str, unix_time: float) -> Iterator[records.Record]:
     yield records.Noted(Event(unix_time, "halt", detail=why))
 
 
+def halt_a_copy(loader: str, term: int, why: str, unix_time: float) -> Iterator[records.Record]:
+    """The term begins first, or the halt would pass for entries of the last one that were lost."""
+    yield records.TermBegan(loader, term)
+    yield from halt(why, unix_time)
+
+
 def halted(state: State) -> Problem:
     return Problem(
         "halted",

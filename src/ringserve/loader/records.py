@@ -172,6 +172,8 @@ class NodeLeft(Struct, frozen=True, tag=True):
     name: str
     former: bool = False
     """Only the machines that had the name before have gone."""
+    stopped: bool = False
+    """A gateway has said so itself, and still has its log of keys."""
 
 
 class RunsNoted(Struct, frozen=True, tag=True):

@@ -4,6 +4,8 @@ Recovery asks the operator, and merges nothing but tombstones. It takes one sign
 and moves every number past the Unix time, where no lost commit can have used it.
 """
 
+from itertools import takewhile
+
 from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
@@ -13,6 +15,7 @@ from ringserve.loader.records import NodeRole
 from ringserve.loader.review import Review, listed
 from ringserve.protocol import operator
 from ringserve.protocol.control import Assignment, Load
+from ringserve.protocol.keys import RETENTION_S
 from ringserve.protocol.marks import Mark
 
 SEQUENCES_PER_S = 1000
@@ -47,9 +50,10 @@ def forget(review: Review, request: operator.Forget) -> operator.Done:
     models.guard(review.state, request)
     if name in review.fleet.nodes[role]:
         raise RingserveError(f"{role} {name} is connected; stop it first")
-    if name not in review.state.roster(role):
+    if name not in _roster(review, role):
         return operator.Done(f"no {role} named {name} is known")
-    review.journal.write(records.NodeLeft(role, name))
+    if name in review.state.roster(role):
+        review.journal.write(records.NodeLeft(role, name))
     generations.note(review, request, "forget", None, f"{role} {name}")
     return operator.Done()
 
@@ -65,10 +69,20 @@ def _newest(review: Review) -> tuple[str, Assignment] | None:
 
 
 def _roster(review: Review, role: NodeRole) -> tuple[str, ...]:
-    names = set(review.state.roster(role))
+    """The journal's and the newest gateway's, but for those forgotten during the halt."""
+    state = review.state
+    names: set[str] = set()
+    stopped = [*state.gateways_stopped.items()]
     if newest := _newest(review):
         names.update(newest[1].agents if role == "agent" else newest[1].gateways)
-    return tuple(sorted(names))
+        stopped += adoption.standing_of(newest[1]).gateways_stopped.items()
+    if role == "gateway":
+        # Safeguard: a gateway that was stopped is asked for its keys
+        names.update(name for name, at in stopped if at > review.journal.unix_time - RETENTION_S)
+    in_halt = takewhile(lambda event: event.action != "halt", reversed(state.events))
+    forgotten = {event.detail for event in in_halt if event.action == "forget"}
+    kept = {name for name in names if f"{role} {name}" not in forgotten}
+    return tuple(sorted(kept | state.roster(role).keys()))
 
 
 def offer(review: Review, request: operator.GetOffer | operator.Recover) -> operator.Offer:

@@ -14,6 +14,7 @@ from ringserve.loader.live import LiveLoad, LiveRing, NodeRole, PastLoad, Standi
 from ringserve.loader.records import Entry
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import Move, Tombstones
+from ringserve.protocol.keys import RETENTION_S
 from ringserve.protocol.marks import Part
 from ringserve.protocol.operator import Event
 from ringserve.protocol.usage import Run
@@ -61,6 +62,8 @@ class State(Struct):
     """The address of every node that has joined, and not left."""
     gateways_away: frozenset[str] = frozenset()
     """See `records.NodeJoined.away`."""
+    gateways_stopped: dict[str, float] = {}
+    """When each left in good order, for as long as its log may have keys that are in force."""
     sources: dict[tuple[NodeRole, str], str] = {}
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
@@ -133,7 +136,7 @@ class State(Struct):
             self.intents, tuple(self.live.values()),
             tuple(load for generation, load in self.recent.items() if generation in named),
             tuple(self.unsilenced.values()), self.resting_hosts, self.resting_rings,
-            self.replaced, self.given_up, tuple(self.slowdowns.values()),
+            self.replaced, self.given_up, tuple(self.slowdowns.values()), self.gateways_stopped,
         )  # fmt: skip
 
     def check_invariants(self) -> None:
@@ -167,6 +170,7 @@ class State(Struct):
                 self.halted = ""
                 self.recoveries += (record,)
                 self.terms = []
+                self.gateways_stopped = {}  # The operator has named them, or left them out.
             case records.NumbersRaised():
                 self._raise_numbers(record.highest_generation, record.next_generation)
             case records.Imported():
@@ -230,7 +234,7 @@ class State(Struct):
             case records.NodeJoined():
                 self._join(record)
             case records.NodeLeft():
-                self._leave(record)
+                self._leave(record, entry.at)
             case records.RunsNoted():
                 self.runs |= {run.number: run for run in record.runs}
                 for number in record.dropped:
@@ -351,12 +355,13 @@ class State(Struct):
                 self._note_stray(record.role, record.name)
         if record.role == "gateway":
             self.gateways_away -= {record.name}
+            self.gateways_stopped.pop(record.name, None)
         if record.away:
             self.gateways_away |= {record.name}
         self.roster(record.role)[record.name] = record.address
         self.sources[record.role, record.name] = record.source
 
-    def _leave(self, record: records.NodeLeft) -> None:
+    def _leave(self, record: records.NodeLeft, at: float) -> None:
         if record.former:
             for ring in self._every_ring():
                 ring.strays -= {(record.role, record.name)}
@@ -367,6 +372,10 @@ class State(Struct):
             self.leftovers.pop(record.name, None)
         else:
             self.gateways_away -= {record.name}
+            earlier = self.gateways_stopped.items()
+            self.gateways_stopped = {name: t for name, t in earlier if t > at - RETENTION_S}
+            if record.stopped:
+                self.gateways_stopped[record.name] = at
 
     def _note_new_machine(self, host: str) -> None:
         for ring in (*self.rings(), *self.unsilenced.values()):

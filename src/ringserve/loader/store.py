@@ -9,7 +9,7 @@ where the server ends its session (`sql.STALLED_MS`).
 import random
 import shutil
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import AbstractContextManager, closing, contextmanager, nullcontext, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -21,7 +21,7 @@ from ringserve.files import make_folder
 from ringserve.loader import checksums, marks, reserve
 from ringserve.loader.core import Commit
 from ringserve.loader.election import Lead
-from ringserve.loader.records import Entry
+from ringserve.loader.records import Entry, Record
 from ringserve.loader.state import State
 from ringserve.protocol.marks import next_term
 from ringserve.sql import Database, StoreError
@@ -31,7 +31,7 @@ if TYPE_CHECKING:
 
 FORMAT = 6
 """The first loader to lead a journal in an earlier format imports it. See `migrate.journal`."""
-SNAPSHOT_FORMAT = 13
+SNAPSHOT_FORMAT = 14
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 JOURNAL_TABLE = (
@@ -72,7 +72,7 @@ def create(location: str | Path, cluster_id: str, *, lost: bool = False) -> None
             database.execute(table)
         database.execute("INSERT INTO leader VALUES (?, ?, 0, 0, '')", (FORMAT, cluster_id))
         if lost:
-            _append_halt(database, 0, "its journal was lost")
+            _append(database, 0, marks.halt("its journal was lost", time.time()))
 
 
 def is_missing(location: str | Path) -> bool:
@@ -89,10 +89,10 @@ def call_backup(location: str | Path) -> None:
         database.execute("CREATE TABLE IF NOT EXISTS backup (taken_at DOUBLE PRECISION)")
 
 
-def _append_halt(database: Database, term: int, why: str) -> None:
+def _append(database: Database, term: int, new: Iterable[Record]) -> None:
     [(last,)] = database.execute("SELECT COALESCE(MAX(sequence), 0) FROM journal")
     now = time.time()
-    for sequence, record in enumerate(marks.halt(why, now), last + 1):
+    for sequence, record in enumerate(new, last + 1):
         entry = checksums.encode_entry(Entry(sequence, now, record))
         database.execute(APPEND, (sequence, term, entry))
 
@@ -174,7 +174,7 @@ class Store:
                     old = self._read_old(self._old_rows())
                     old.replace(database, JOURNAL_TABLE, term, time.time())
                     database.execute("UPDATE leader SET format = ?", (FORMAT,))
-                self._halt_a_backup(term)
+                self._halt_a_backup(name, term)
         # Safeguard: a claim is a compare-and-set
         if not won:
             raise DeposedError("another loader has the lead")
@@ -195,14 +195,15 @@ class Store:
                 self._old.read(entry)
         return self._old
 
-    def _halt_a_backup(self, term: int) -> None:
+    def _halt_a_backup(self, name: str, term: int) -> None:
         database = self._database
         # Safeguard: a backup starts halted
         if database.has_table("backup"):
             [(taken_at,)] = database.execute("SELECT MAX(taken_at) FROM backup")
             database.execute("DROP TABLE backup")
             when = time.strftime(" of %Y-%m-%d %H:%M:%S UTC", time.gmtime(taken_at or 0))
-            _append_halt(database, term, f"its store is a backup{when if taken_at else ''}")
+            why = f"its store is a backup{when if taken_at else ''}"
+            _append(database, term, marks.halt_a_copy(name, term, why, time.time()))
 
     def replay(self) -> tuple[State, int]:
         """The state, and the number of entries that it took on top of the snapshot."""
