@@ -169,11 +169,17 @@ def judge_exchange(seen):
         require(id_of.setdefault(seen["key"], wanted) == seen["id"], "4: two answers", brief)
 
 
-def is_repeat(before, op):
-    same = all(
-        before.get(each) == op.get(each) for each in ("kind", "generation", "weights", "places")
+def joins(op):
+    """A rollback to weights that run there already keeps their load, if none has replaced it."""
+    earlier = [each for each in changes if each["end"] < op["end"] and "weights" in each]
+    fields = "generation", "weights", "places"
+    return (
+        op.get("kind") == "rollback"
+        and any(all(each.get(field) == op[field] for field in fields) for each in earlier)
+        and not any(
+            each.get("complete") and each["generation"] > op["generation"] for each in earlier
+        )
     )
-    return same and op.get("kind") == "rollback"
 
 
 def judge_processes():
@@ -193,13 +199,7 @@ def judge_processes():
                 require(event["node"] in allowed, "3: stage not in the plan", event)
             last[event["node"]] = places
     require(not any(last.values()), "3: stages after the last unload", last)
-    saved = [op for op in changes if op["do"] == "load"]
-    # A rollback that is repeated joins the load that it made.
-    saved = [
-        op["generation"]
-        for before, op in zip([None, *saved], saved, strict=False)
-        if not (before and is_repeat(before, op))
-    ]
+    saved = [op["generation"] for op in changes if op["do"] == "load" and not joins(op)]
     require(saved == sorted(set(saved)), "3: a generation was reused", saved)
     for op in changes:
         counts[f"operator: {op['do']}"] += 1
