@@ -128,6 +128,17 @@ def test_a_part_that_goes_back_under_a_leader_halts_it_at_once(world, part):
     assert not world.core.sure
 
 
+def test_a_halt_names_the_node_whose_mark_came_before_the_part_had_opened():
+    world = World("", "g1")
+    world.core.counted("keys", 0)
+    world.core.counted("keys", 7)
+    world.run(2)
+    world.restart()
+    world.run(2)
+    world.core.counted("keys", 0)
+    assert "the key store lacks commits that gateway g1 has seen" in world.problems()["halted"]
+
+
 @pytest.mark.parametrize("part", PARTS)
 def test_a_part_from_before_an_earlier_term_needs_no_node_to_show_it(part):
     world = World("", "")
