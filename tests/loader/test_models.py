@@ -341,3 +341,21 @@ def test_a_standby_stays_taken_when_a_plan_makes_it_a_host():
     world.set_up(False, "h4")
     world.run(5)
     assert not hosts_of(world, 3) & hosts_of(world, 2)
+
+
+def test_a_plan_is_not_placed_on_a_standby_that_another_model_has_taken():
+    world = taken_by_one_of_two()
+    world.set_up(True, "h2")
+    world.run(1)
+    assert isinstance(world.load(named("b", "new", "h3 h2", standby="h5")), op.Settled)
+    assert hosts_of(world, 3) == {"h3", "h2"}
+
+
+def test_a_plan_is_placed_on_a_standby_that_its_model_shares_already():
+    world = World("h1 h2 h5")
+    for name in "ab":
+        world.load(named(name, name, "h1 h2", standby="h5"), beside=True)
+    world.set_up(False, "h2")
+    world.run(5)
+    assert isinstance(world.load(named("b", "new", "h1 h2", standby="h5")), op.Settled)
+    assert hosts_of(world, 3) == {"h1", "h5"}

@@ -21,6 +21,8 @@ from ringserve.protocol.operator import Change, Done, Progress
 def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str, ...]]:
     """The plan as it would be placed, and what the operator must be told about its hosts."""
     replaced = review.state.replaced
+    own_hosts = {host for ring in review.state.rings(lineage) for host in ring.hosts}
+    busy = review.state.resting_hosts | (review.state.hosts_of_others(lineage) - own_hosts)
     notes = {}
     rings = []
     for ring in plan.rings:
@@ -32,7 +34,7 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
             new = replaced[old]
             # A host of the plan may have come back as the standby, and then taken these stages.
             named = ring.standby if new in ring.hosts else {new}.intersection(ring.standby)
-            taken = {*ring.hosts, *substitutions.values(), *review.state.resting_hosts}
+            taken = {*ring.hosts, *substitutions.values(), *busy}
             standby = next((host for host in named if host not in taken), None)
             if old in review.fleet.agents and not (standby and old in review.state.given_up):
                 notes[old] = f"host {old}, which {new} had replaced, gets stages again"
