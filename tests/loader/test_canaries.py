@@ -14,6 +14,7 @@ from tests.loader.scenes import (
     begin,
     fail_a_swap,
     loaded,
+    pause,
     previous,
     roll_back,
     serving,
@@ -237,3 +238,15 @@ def test_a_canary_that_cannot_start_is_withdrawn_and_leaves_nothing(world):
     world.run(30)
     assert world.states() == {1: "serving", 2: "failed"}
     assert world.placed() == placement(1, plan("a"))
+
+
+def test_the_amendment_of_a_canary_waits_for_a_host_in_contact_to_stop_the_old_stages():
+    world = loaded("a", TWO)
+    world.load(plan("b", EAST), share=0.1)
+    world["g1"].busy = True
+    world.ask(op.Amend(plan("b", {"west": "h2"}), PIN))
+    waiting = world.begin(op.Wait(2))
+    world.run(1)
+    world["g1"].busy = False
+    pause(world, "h1", 0.5)
+    assert world.answer(waiting) == op.Settled(2, held=True)

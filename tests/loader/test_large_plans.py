@@ -1,7 +1,11 @@
-"""What a plan's limits allow can be sent to a gateway, beside the plan that it replaces."""
+"""The largest plans fit in a message, and many rings or models do not slow the loader down."""
+
+from cProfile import Profile
+from pstats import Stats
 
 import pytest
 from msgspec import msgpack
+from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
 from ringserve.loader import generations, records
@@ -15,7 +19,7 @@ from ringserve.plan.schema import Plan, Ring, Stage
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Load
 from ringserve.protocol.link import MAX_MESSAGE_BYTES
-from tests.loader.world import PIN
+from tests.loader.world import PIN, World, plan
 
 
 def largest(model):
@@ -30,11 +34,11 @@ def test_the_largest_plan_can_be_reloaded_and_what_would_not_fit_is_refused():
     journal, intent = Journal(State(), 1, 0), Intent()
     with pytest.raises(RingserveError, match="MiB in a message"):
         for generation in range(1, 10):
-            plan = largest(f"v{generation}")
-            generations.check_limits(journal.state, 1, plan, PIN)
-            target = Target(generation, generation, plan, plan)
-            journal.write(records.LoadSaved(Load(generation, generation, plan, PIN), target, 1))
-            journal.write(records.RingsAdded(generation, plan.rings))
+            large = largest(f"v{generation}")
+            generations.check_limits(journal.state, 1, large, PIN)
+            target = Target(generation, generation, large, large)
+            journal.write(records.LoadSaved(Load(generation, generation, large, PIN), target, 1))
+            journal.write(records.RingsAdded(generation, large.rings))
             intent = intents.load(intent, target)
             journal.intend(1, intent := intents.settle(intent) if generation == 1 else intent)
             assignment = Assignments(journal.state, 1, SIGNER.signers).of("gateway", "g")
@@ -42,3 +46,35 @@ def test_the_largest_plan_can_be_reloaded_and_what_would_not_fit_is_refused():
             assert len(msgpack.encode(signed)) < MAX_MESSAGE_BYTES
             assert SIGNER.believed(signed) == assignment
     assert generation > 2
+
+
+def calls(work, *arguments):
+    """How many calls it makes, which unlike its time is the same on every machine."""
+    profile = Profile()
+    profile.runcall(work, *arguments)
+    return Stats(profile).total_calls
+
+
+def test_a_step_of_a_rollout_costs_no_more_for_each_ring_in_a_larger_fleet():
+    def cost(count):
+        rings = {f"r{number}": f"h{number}" for number in range(count)}
+        world = World(" ".join(rings.values()))
+        world.load(plan("a", rings))
+        world["g1"].busy = True
+        world.save(plan("b", rings, rings_at_a_time=count // 2))
+        return calls(world.run, 0.2) / count
+
+    assert cost(64) < 1.1 * cost(16)
+
+
+def test_an_idle_loader_costs_little_more_for_each_model_when_it_has_many():
+    def cost(count):
+        world = World(" ".join(f"h{number}" for number in range(count)))
+        for number in range(count):
+            named = replace(plan("a", {"east": f"h{number}"}), name=f"m{number}")
+            world.save(named)
+        world.run(0.3)
+        assert len(world.routes()) == count
+        return calls(world.run, 0.5) / count
+
+    assert cost(32) < 1.4 * cost(8)

@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from itertools import pairwise
 
-from ringserve.loader import models, moves, records, trials
+from ringserve.loader import moves, records, trials
 from ringserve.loader.checks import LoadChecks
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.retirement import unfenced_gateways, witnesses
@@ -37,8 +37,8 @@ def outlook(checks: LoadChecks) -> Outlook:
         )
     serving = [ring for ring in rings if ring.state == RingState.SERVING]
     _await_rings(checks, [ring for ring in rings if ring not in dead] or rings, going)
-    if serving and not (live.held or going or state.intent(live).pending):
-        _complete(checks)
+    if serving and not (going or state.intent(live).pending):
+        (_await_stops if live.held else _complete)(checks)
     if behind := review.fleet.gateways_behind(max(live.sequence, *(r.sequence for r in rings))):
         checks.wait(f"waiting for {listed('gateway', behind)} to route to it", "routes")
     if checks.waits or checks.error:
@@ -102,16 +102,22 @@ def _complete(checks: LoadChecks) -> None:
                 why += f", or from one of {listed('host', hosts)}"
             checks.wait(why, "silence")
             return
-    stopping = [host for host in _hosts_with_leftovers(state, live) if host in review.fleet.agents]
+    _await_stops(checks)
+    if not (live.complete or checks.waits):
+        review.journal.write(records.LoadCompleted(live.generation))
+
+
+def _await_stops(checks: LoadChecks) -> None:
+    review, live = checks.review, checks.live
+    hosts = _hosts_with_leftovers(review.state, live)
+    stopping = [host for host in hosts if host in review.fleet.agents]
     if stopping and review.waited(live.generation, "stop") < STOP_S:
         checks.waits.append(f"waiting for {listed('host', stopping)} to stop the old stages")
-    elif not (live.complete or checks.waits):
-        review.journal.write(records.LoadCompleted(live.generation))
 
 
 def _hosts_with_leftovers(state: State, live: LiveLoad) -> list[str]:
     """The hosts that may still have retired stages, but for those of other live models."""
-    others = set(models.live(state).values()) - {live.lineage}
+    others = {each.lineage for each in state.live.values()} - {live.lineage}
 
     def is_own(generation: int) -> bool:
         load = state.load(generation)

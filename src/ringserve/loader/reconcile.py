@@ -131,7 +131,7 @@ class _Rollout:
     ) -> None:
         self.intent = intent
         self.target = target
-        self.rings = rings
+        self.names = set(target.ring_names)
         self.room = room
         self.checks = checks
         self.held = target is intent.canary
@@ -234,10 +234,8 @@ class _Rollout:
 
     def _predecessors(self, ring: Seen) -> list[Seen]:
         """The other generations' rings of its name, or else on its hosts."""
-        names = set(self.target.ring_names)
-        namesakes = [each for each in self.rings if each.name == ring.name]
-        sharing = [each for each in self.room.sharing(ring) if each.name not in names]
-        for found in namesakes, sharing:
+        sharing = [each for each in self.room.sharing(ring) if each.name not in self.names]
+        for found in self.room.namesakes(ring), sharing:
             if found := [each for each in found if each.generation != ring.generation]:
                 return [each for each in found if not self.room.is_wanted(each)]
         return []

@@ -55,10 +55,9 @@ class Room:
         slots = {(t.generation, name) for t in intent.wanted() for name in t.ring_names}
         self._wanted = set()
         self._by_host: dict[str, list[Seen]] = {}
-        self._draining = set()
+        self._by_name: dict[str, list[Seen]] = {}
         for ring in rings:
-            if ring.state == RingState.DRAINING:
-                self._draining.add((ring.generation, ring.name))
+            self._by_name.setdefault(ring.name, []).append(ring)
             if ring.state <= RingState.SERVING and (ring.generation, ring.name) in slots:
                 self._wanted.add(ring.id)
             for host in ring.hosts if ring.state.has_stages else ():
@@ -67,6 +66,10 @@ class Room:
     def is_wanted(self, ring: Seen) -> bool:
         return ring.id in self._wanted
 
+    def namesakes(self, ring: Seen) -> Collection[Seen]:
+        """The rings of its name in every generation, itself included."""
+        return self._by_name.get(ring.name, ())
+
     def sharing(self, ring: Seen) -> list[Seen]:
         """The other rings that have stages on its hosts."""
         found = {each.id: each for host in sorted(ring.hosts) for each in self._on(host)}
@@ -74,7 +77,8 @@ class Room:
 
     def fits(self, ring: Seen, without: Collection[Seen] = ()) -> bool:
         # A ring that returns waits for its former self, so that no stage has two processes.
-        if (ring.generation, ring.name) in self._draining:
+        draining = (each for each in self.namesakes(ring) if each.state == RingState.DRAINING)
+        if any(each.generation == ring.generation for each in draining):
             return False
         staying = ([each for each in self._on(host) if each not in without] for host in ring.hosts)
         return all(self._fits(ring, others) for others in staying)
