@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import Leave
+from tests.loader.scenes import never_starts, serving
 from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, why
 
 ON_H1, ON_H2 = (plan("a", {"east": host}, place_s=20) for host in ("h1", "h2"))
@@ -593,3 +594,17 @@ def test_a_gateway_that_was_stopped_cleanly_is_named_while_its_keys_last(lose, h
     lose(world, copy)
     world.recover()
     assert world.core.state.recoveries[-1].gateways == named
+
+
+def test_recovery_does_not_resume_a_swap_that_had_failed(lose):
+    world, copy = loaded()
+    world["h4"].unfit_models.add("b")
+    assert "no such device" in why(world.load(plan("b", strategy="swap")))
+    world["h4"].unfit_models.clear()
+    world.run(3)
+    before = world.placed()
+    lose(world, copy)
+    never_starts(world, "b")
+    assert world.recover() == op.Done()
+    world.run(10)
+    assert world.placed() == before and {model for model, *_ in serving(world)} == {"a"}

@@ -11,7 +11,7 @@ from ringserve.loader.store import ENTRY
 from ringserve.protocol import signing
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId, Tombstones
-from ringserve.protocol.operator import Forget, Unload
+from ringserve.protocol.operator import Done, Forget, Unload
 from tests.loader.world import World, placement, plan
 
 THIEF = signing.Signer(Ed25519PrivateKey.generate())
@@ -70,11 +70,14 @@ def test_a_false_memory_changes_nothing(world, lie, disguise):
     assert world.term == term
 
 
-def test_a_node_whose_news_is_not_signed_is_named_and_left_as_it_is(world):
+@pytest.mark.parametrize("journal", ["kept", "lost"])
+def test_a_node_whose_news_is_not_signed_is_named_and_left_as_it_is(world, journal):
     lie = world["h1"].known = LIES["retirement"](world["h1"].known)
-    world.restart()
+    world.restart() if journal == "kept" else world.lose_journal()
     problems = {problem.kind: problem.text for problem in world.status().problems}
     assert problems.get("unsigned_news", "").startswith("agent h1 remembers changes")
+    if journal == "lost":
+        assert world.recover() == Done()
     assert world["h1"].known is lie
     world["h1"].known = None
     world.run(10)

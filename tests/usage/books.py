@@ -129,6 +129,12 @@ class Books:
         self.share()
         self.resend()
 
+    def lose_logs(self):
+        """Every node starts again on an empty disk."""
+        self._logs.clear()
+        for node in list(self.runs):
+            self.restart(node)
+
     def resend(self):
         self._unsent = defaultdict(list, {node: log[:] for node, log in self._logs.items()})
 

@@ -5,6 +5,7 @@ import struct
 from urllib.parse import urlsplit
 
 import httpx
+import pytest
 
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.simulator.books import InMemory
@@ -78,6 +79,24 @@ def test_a_ledger_that_is_lost_with_no_backup_lacks_what_is_older_than_the_logs_
                 assert rows < 25 and "no longer has a part of its log" in gaps
 
     story(tell)
+
+
+@pytest.mark.parametrize("first", ["comes back", "is gone"])
+def test_a_rebuilt_ledger_bills_a_resend_anew_only_if_no_log_has_its_first_sending(first):
+    books = Books(InMemory())
+    books.send(1)
+    books.checkpoint(100)
+    assert books.bill(until=NOW + 50) == [(10, 3, 1)] and not books.gaps(until=NOW + 50)
+    if first == "is gone":
+        books.lose_logs()
+    books.lose_ledger()
+    books.checkpoint(1)
+    books.accept_all()
+    books.send(2, born=NOW)
+    books.checkpoint(1)
+    assert books.bill() == [(10, 3, 1)]
+    assert books.bill(since=NOW + 50) == [(10, 3, 1) if first == "is gone" else (0, 0, 0)]
+    assert books.ask(until=NOW + 50)[1].gaps, "the first period says that it may differ"
 
 
 def test_a_host_s_credential_can_book_rows_to_any_ring():
