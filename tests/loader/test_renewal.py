@@ -74,6 +74,7 @@ def test_a_canary_stays_one_with_its_share(upgrade, then):
         (4, 0.1),
     ]
     assert serving(world) == {("a", "h1"), ("b", "h1")}
+    assert world.ask(op.GetHistory()).loads[1].outcome == "replaced by generation 4"
     world.ask(op.Promote(4) if then == "promote" else op.Abort(4))
     world.run(2)
     assert serving(world) == {("b" if then == "promote" else "a", "h1")}

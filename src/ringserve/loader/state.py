@@ -474,8 +474,8 @@ class State(Struct):
         intent = self.intent(live)
         if self.is_wanted(live):  # Only a node's tombstone does this, so it may be of an unload.
             self.intents[live.lineage] = intents.unload(intent, live.generation)
-        elif intent.want and not live.outcome:
-            live.outcome = f"replaced by generation {intent.want.generation}"
+        elif not live.outcome and (successor := intent.newest if live.held else intent.want):
+            live.outcome = f"replaced by generation {successor.generation}"
         del self.live[live.generation]
         self.past[live.generation] = PastLoad(live.row(), live.load.load_id)
         self.recent[live.generation] = live
