@@ -64,3 +64,18 @@ in 2^20 times. Terms stay below 2^53 until the year 2242, so JSON readers keep t
 A halt stops takeovers until an operator acts. So does a new leader while half of the nodes are down. Both have alerts. The
 journal can no longer be rebuilt from hosts alone, and the history of a lost journal is gone. A copy goes unnoticed while most
 nodes know nothing later, which no design can avoid: what nobody in reach knows cannot be checked.
+
+## What an independent tester broke
+
+- **A sound PostgreSQL store halted at a change of leader.** We had assumed that all of a term's commits come before the next term's
+  first count. Only the journal's do. With the leader's journal session frozen for 7 s under keyed requests, it went on binding keys
+  and marking them, and its successor halted at the first try. Holding each key until the journal's next commit would have mended it, but adds
+  a review and a commit to each keyed request, twice. So the keys check the term under their own lock, which a new leader waits for before it counts.
+  `FOR UPDATE` was wrong for that wait: it is a write, and hangs while no replica answers. The ledger's count goes into a mark
+  only after the journal's next commit. Afterwards four such freezes halted nothing.
+- **A backup's halt hid two lost entries.** It was appended before the new term began, so a gateway that was one or two entries
+  ahead seemed to be in the history, and `recover` ignored it. The core's tests missed that, since their stand-in wrote one entry and not two.
+- **`recover` showed nothing loaded, and then started unloaded weights,** from a `good` that lost commits had cleared. A node's tombstone
+  now clears every pointer to a live load, and a recovery keeps no way back that would start at once.
+- **A gateway that was stopped cleanly was off the roster,** so nobody waited for its keys. It now stays on `recover`'s list for a day.
+- **A rebuilt ledger did not know of a fast clock,** so it never told the nodes to take their checkpoints back, and no report was complete again.

@@ -243,3 +243,23 @@ def test_the_gap_is_not_accepted_too_soon(story, monkeypatch, why):
                     await ask(operator, Accept(gap.id))
 
     story(tell)
+
+
+def test_a_node_s_checkpoint_by_a_fast_clock_comes_back_though_the_ledger_forgot_it(story):
+    async def tell(world):
+        world.journal._ahead_s += 6 * 3600
+        async with world.agent() as reporter:
+            async with world.loader():
+                await run_stage(reporter, [(1, 0, 0, 5)])
+                assert await world.usage() == (5, "")
+            world.journal._ahead_s -= 6 * 3600
+            world.journal.state.runs = {
+                number: replace(run, since=world.journal.runs_known_at)
+                for number, run in world.journal.state.runs.items()
+            }
+            world.lose_ledger()
+            async with world.loader(has_a_past=True):
+                await world.accept_loss()
+                assert await world.usage() == (5, "")
+
+    story(tell)

@@ -154,7 +154,8 @@ class LedgerService:
 
     def _send_collect(self, node: _Node) -> None:
         now = self._now()
-        went_back = any(now < gap.until for gap in self._rewinds)
+        # A ledger that was lost cannot know how far an earlier loader's clock had got.
+        went_back = bool(self._losses) or any(now < gap.until for gap in self._rewinds)
         node.link.send(wire.Collect(node.asked, now, went_back, self._horizon))
 
     async def run(self) -> None:
