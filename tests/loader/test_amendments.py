@@ -10,8 +10,11 @@ from tests.loader.scenes import (
     EAST,
     TWO,
     begin,
+    in_force,
     loaded,
+    lose,
     serving,
+    with_standbys,
 )
 from tests.loader.world import PIN, World, placement, plan, why
 
@@ -157,3 +160,21 @@ def test_a_ring_that_returns_starts_only_once_its_former_stages_have_gone(host):
     world["g1"].busy = False
     assert world.ask(op.Wait(1)) == op.Settled(1)
     assert world.placed() == {(1, "east~2", host), (1, "west", "h2")}
+
+
+def test_an_amendment_follows_the_move_that_it_began_when_a_lost_host_returns():
+    world = with_standbys("h7", {"east": "h1 h2"})
+    lose(world, "h2")
+    assert in_force(world) == (1, "h1 h7")
+    world["h3"].slow_models.add("a")
+    amending = world.begin(op.Amend(plan("a", {"east": "h3 h2"}, "h7"), PIN, wait=True))
+    world.run(1)
+    world["h2"].up = True
+    world.run(1)
+    assert world.load(replace(plan("b", {"east": "h2"}), name="other"), beside=True) == op.Settled(
+        2
+    )
+    world["h3"].slow_models.clear()
+    saved = world.answer(amending)
+    assert saved == op.Saved(1, notes=("host h2 is still silent, so standby h7 takes its stages",))
+    assert in_force(world) == (2, "h3 h7")

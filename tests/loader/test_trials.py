@@ -159,3 +159,18 @@ def test_many_rings_and_gateways_prove_a_load_in_one_round():
     began = world.now
     assert world.load(plan("b", rings)) == op.Settled(2)
     assert world.now - began < 1
+
+
+def test_a_swap_does_not_settle_untried_while_the_loader_hears_no_gateway(world):
+    world["h1"].slow_starts.add("b")
+    world["g1"].mute_models.add("b")
+    world.save(plan("b", PAIR, strategy="swap"))
+    world.run(3)
+    assert not world.routes()
+    for is_cut in True, False:
+        world["g1"].cut_from_loader = world["g2"].cut_from_loader = is_cut
+        world.run(4)
+        world["h1"].slow_starts.clear()
+        world.run(2)
+    assert "the template fails" in why(world.ask(op.Wait(2)))
+    assert world.routes() == {(3, "east")}

@@ -47,13 +47,15 @@ def verify_folder(review: Review, request: operator.Amend, link: int) -> Progres
 
 
 def amend(
-    review: Review, request: operator.Amend, generation: int, begun: bool
+    review: Review, request: operator.Amend, link: int, generation: int, begun: bool
 ) -> Saved | Progress:
     live = loads.wanted(review.state, generation)
     if begun:
         plan, notes = placements.as_placed(review, live.lineage, request.plan)
     else:
         plan, notes = _checked(review, request, live)
+    # Standbys and lost hosts may change while it waits, but the moves that it began do not.
+    plan, notes = review.first(("amend", link), (plan, notes))
     running = live.standing()
     kept = [(running[ring.name], ring.stage_hosts) for ring in plan.rings if ring.name in running]
     moving = [(ring, hosts) for ring, hosts in kept if ring.ring.stage_hosts != hosts]

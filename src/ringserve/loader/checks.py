@@ -165,7 +165,10 @@ class LoadChecks:
         return [ring for ring in self.state.answering(self.live.lineage) if ring.id not in own]
 
     def _nobody_to_try(self) -> str:
-        return trials.nobody_to_try(self.review) if self._others else ""
+        """Only a load that puts no working weights at risk goes without its trials."""
+        good = self.state.intent(self.live).good
+        replaces = self._others or (good and good.generation != self.live.generation)
+        return trials.nobody_to_try(self.review) if replaces else ""
 
     @cached_property
     def _unstaged(self) -> set[RingId | None]:

@@ -548,7 +548,7 @@ class Loader:
             case operator.Rollback():
                 return loads.roll_back(review, request)
             case operator.Amend():
-                return amendments.amend(review, request, self._requests[link].amended, begun)
+                return amendments.amend(review, request, link, self._requests[link].amended, begun)
             case operator.Replace():
                 return placements.replace_host(review, request, link, begun)
             case operator.Wait():
