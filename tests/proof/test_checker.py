@@ -391,8 +391,25 @@ def test_a_ring_may_start_anew_only_whole_and_after_a_later_load(honest, models)
     assert rules(honest) == {(2, "healthy stage disturbed")}
     honest["swap"] = LoadCommand(20, 30, models[1], RINGS, 3, False, "it failed")
     assert rules(honest) == set()
+    at_rest = {"list at rest": Processes(40, NEW), "at rest": Settled(40, (2,))}
+    assert rules(honest | at_rest) == {(2, "healthy stage disturbed")}
     honest["late list"] = Processes(50, (NEW[0], anew[1]))
     assert rules(honest) == {(2, "healthy stage disturbed")}
+
+
+@pytest.mark.parametrize(
+    ("hosts", "has_stopped", "is_allowed"),
+    [("h2 h4", True, True), ("h5 h4", True, False), ("h2 h4", False, False)],
+)
+def test_a_ring_returns_only_on_a_standby_that_could_have_relieved_its_host(
+    honest, models, hosts, has_stopped, is_allowed
+):
+    later = (ring("west", hosts, 4, standby="h3"),)
+    honest["swap"] = LoadCommand(20, 30, models[1], later, 3, False, "it failed")
+    honest["fault"] = Fault(21, 40, "pause", "agent", "h2")
+    honest["meanwhile"] = Processes(25, () if has_stopped else NEW)
+    honest["late list"] = Processes(50, (replace(NEW[0], pid=30), MOVED[1]))
+    assert ((3, "misplaced stage") not in rules(honest)) == is_allowed
 
 
 def test_a_load_that_failed_leaves_the_good_one_whole(honest, models):

@@ -62,6 +62,7 @@ MUST_BE_REACHED = [
     "load failed",
     "good weights loaded again",
     "ring returned",
+    "model renamed",
     "loader halted",
     "recovered with loads",
     "recovered with none",

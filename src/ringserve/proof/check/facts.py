@@ -88,12 +88,22 @@ class Facts:
                     if since <= at and host in hosts and index < len(each.stages):
                         hosts.add(each.stages[index].host)
             if self._returned_at.get((generation, ring), math.inf) <= at:
-                later = (load for load in self.loads if (load.generation or 0) >= generation)
-                own = (
-                    load for load in later if load.at <= at and self.is_of(generation, load.name)
-                )
-                hosts.update(host for load in own for r in load.rings for host in r.standby)
+                hosts.update(self._heirs(generation, ring, at, hosts))
         return hosts
+
+    def _heirs(self, generation: int, ring: str, at: float, spares: set[str]) -> set[str]:
+        """The standbys of the model's rings since then that had a host in common with this one."""
+        later = (load for load in self.loads if (load.generation or 0) >= generation)
+        own = [load for load in later if load.at <= at and self.is_of(generation, load.name)]
+        rings = [each for load in own for each in load.rings]
+        planned = (r for load in own if load.generation == generation for r in load.rings)
+        hosts = spares.union(*(each.hosts for each in planned if each.name == ring))
+        named = {each.new for each in self.replaces if each.at <= at}
+        heirs: set[str] = set()
+        for each in rings * len(rings):  # A standby may be lost in its turn.
+            if not named.union(each.hosts, each.standby).isdisjoint(hosts | heirs):
+                heirs.update(each.standby)
+        return heirs
 
     @cached_property
     def _returned_at(self) -> dict[tuple[int, str], float]:

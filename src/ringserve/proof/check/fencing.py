@@ -76,7 +76,10 @@ def _current_stages_stay(facts: Facts, verdict: Verdict) -> None:
 
 
 def _ring_returned(facts: Facts, stage: StageProcess, then: Processes, now: Processes) -> bool:
-    """Whether an amendment or a later load may have stopped the ring, which is now wanted again."""
+    """Whether an amendment or a later load may have stopped the ring, which is now wanted again.
+
+    One that had ended before the cluster last came to rest can stop nothing.
+    """
     before, after = (
         {
             each.pid
@@ -85,10 +88,11 @@ def _ring_returned(facts: Facts, stage: StageProcess, then: Processes, now: Proc
         }
         for listing in (then, now)
     )
+    settled_at = max((s.at for s in facts.settlements if s.at <= then.at), default=-math.inf)
     return before.isdisjoint(after) and any(
-        load.amends or not load.rings
+        not load.rings or (load.amends and load.ended_at > settled_at)
         if load.generation == stage.generation
-        else (load.generation or math.inf) > stage.generation
+        else (load.generation or math.inf) > stage.generation and load.ended_at > settled_at
         for load in facts.loads
         if load.at <= now.at and facts.is_of(stage.generation, load.name)
     )

@@ -26,10 +26,10 @@ class Cluster:
 
         layer_s = world.random.choice([0.00001, 0.002, 0.01, 0.03])
         self.world = world
-        model_names = ["first", "second"][: world.random.choice([1, 1, 2])]
+        count, renames = world.random.choice([(1, False), (2, True), (2, False)])
         self.site = site = Site(
-            world, Network(world), Usage(world), Limits(world), models, model_names,
-            names("l", 1, 2), layer_s,
+            world, Network(world), Usage(world), Limits(world), models,
+            ["first", "second"][:count], renames, names("l", 1, 2), layer_s,
         )  # fmt: skip
         self.store = Store(site)
         self.loaders = {name: Loader(site, name, self.store) for name in site.loaders}
@@ -105,8 +105,9 @@ class Cluster:
             return f"rings are not serving: {status.rings}"
         state = next(loader.core.state for loader in self.loaders.values() if loader.core)
         # Where failures and unloads have left no load wanted, the rings that answer stay.
-        for load in filter(state.is_wanted, state.live.values()):
-            if not load.complete or sum(e.model == load.model for e in state.live.values()) > 1:
+        live = state.live.values()
+        for load in filter(state.is_wanted, live):
+            if not load.complete or sum(e.lineage == load.lineage for e in live) > 1:
                 return f"generation {load.generation} has not replaced the others: {status.loads}"
         transient = ("incoming", "outgoing", "stopping")
         if moving := [row for row in status.stages if row.state in transient]:

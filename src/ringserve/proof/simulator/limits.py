@@ -29,6 +29,8 @@ class Limits:
         """One for each start of an agent."""
         self.lost_at = -math.inf
         """When the store was last lost or put back."""
+        self.drained_in_copy: frozenset[str] = frozenset()
+        """The hosts that were drained at the point to which a loss or a recovery last went back."""
         self._joined: dict[str, tuple[str, float]] = {}
         """The hosts in the present journal: the address of each, and since when."""
         self._first_joined: dict[str, float] = {}
@@ -50,6 +52,9 @@ class Limits:
         self._first_joined = {}
         for record in records:
             self.journaled(record)
+
+    def undrain_lost(self, host: str, asked_at: float) -> bool:
+        return asked_at <= self.lost_at and host in self.drained_in_copy
 
     def was_unknown(self, host: str, at: float) -> bool:
         """Whether the present journal had no record of the host at that time."""

@@ -131,7 +131,8 @@ class Store(Process):
         if load.by == BY_LOADER:
             self.world.reached["good weights loaded again"] += 1
             now, plan, number = self.world.now, load.plan, load.generation
-            command = LoadCommand(now, now, plan.model, plan.rings, number, False, name=plan.name)
+            name = self._site.model(plan.name)
+            command = LoadCommand(now, now, plan.model, plan.rings, number, False, name=name)
             self.world.history.append(command)
 
 

@@ -122,13 +122,15 @@ class Operator(Process):
         share = 0.5 if hold else None
         pin = _pin(Path(plan.model))
         save = say.Save(self._load_id(), plan, pin, True, share, self._at_least(), beside=True)
-        self._save(save, plan)
+        self._save(replace(save, replaces=self._site.renames), plan)
 
     def roll_back(self) -> None:
         """Mostly with no number, and so to whatever the loader chooses."""
         random = self.world.random
         request = say.Rollback(self._load_id(), at_least=self._at_least())
-        if self.world.chance(0.2):
+        if self._site.renames:  # A number or a name could bring an ended model back beside it.
+            self._save(request, None)
+        elif self.world.chance(0.2):
             number = random.choice(list(self.generations))
             self._save(replace(request, generation=number, reason=NAMED_ROLLBACK), None)
         else:
@@ -151,7 +153,7 @@ class Operator(Process):
             world.history.append(
                 LoadCommand(
                     began_at, world.now, plan.model, plan.rings, generation, complete, error,
-                    name=plan.name,
+                    name=self._site.model(plan.name),
                 )
             )  # fmt: skip
 
@@ -214,6 +216,8 @@ class Operator(Process):
             if isinstance(answer, say.Failure):
                 is_unknown = self._site.limits.was_unknown(host, asked_at)
                 self.world.require(is_unknown and "no host" in answer.message, answer.message)
+                lacked = self._site.limits.journal_forgot
+                self.world.reached["limit: undrain of a host that an old journal lacks"] += lacked
                 self.later(1, lambda: self.undrain(host))
             else:
                 self.undrained_at[host] = asked_at

@@ -27,6 +27,10 @@ class Recoveries:
         self._is_at_work = False
         self._enrolled: set[str] = set()
         self._joined: set[str] = set()
+        self._drained: frozenset[str] = frozenset()
+        self._drained_at: dict[tuple[int, int], frozenset[str]] = {}
+        """The hosts that were drained as of each term and sequence, in any journal."""
+        self._request = say.Recover((0, 0))
         cluster.store.on_write.append(self._written)
         cluster.store.on_loss.append(self._lost)
         cluster.site.on_join.append(self._node_joined)
@@ -36,16 +40,32 @@ class Recoveries:
         state = self._cluster.store.state()
         self._is_lost, self._is_unnoticed = True, False
         self._enrolled, self._joined = {name for _, name in state.nodes()}, set()
+        self._drained = self._cluster.site.limits.drained_in_copy = frozenset(state.resting_hosts)
         if state.halted:
             self._answer_alert()
 
     def _written(self, record: records.Record) -> None:
+        store = self._cluster.store
+        if isinstance(record, records.RestingSet | records.Adopted):
+            self._drained = frozenset(store.state().resting_hosts)
+        self._drained_at[store.journal.lead.term, store.journal.sequence] = self._drained
         if isinstance(record, records.Halted):
             self._world.require(self._is_lost, f"a sound store has halted, since {record.why}")
             self._world.reached["loader halted"] += 1
             self._answer_alert()
         elif isinstance(record, records.Recovery):
             self._is_lost = False
+            self._expect_drains()
+
+    def _expect_drains(self) -> None:
+        """Those of the assignment that was confirmed. With a plan named, any gateway's may come."""
+        limits = self._cluster.site.limits
+        if self._request.start_empty:
+            held = (gateway.core.rings.known for gateway in self._cluster.gateways.values())
+            drains = (self._drained_at[known.term, known.sequence] for known in held if known)
+            limits.drained_in_copy = limits.drained_in_copy.union(*drains)
+        elif self._request.version != (0, 0):
+            limits.drained_in_copy = self._drained_at[self._request.version]
 
     def _node_joined(self, leader: Loader, name: str, join: Join) -> None:
         self._joined.add(name)
@@ -87,7 +107,8 @@ class Recoveries:
             self._look_later()
         else:
             recovered = partial(self._recovered, offer, self._world.now, set(operator.generations))
-            operator.ask(say.Recover(offer.version, start_empty=bool(offer.later)), recovered)
+            self._request = say.Recover(offer.version, start_empty=bool(offer.later))
+            operator.ask(self._request, recovered)
 
     def _recovered(
         self, offer: say.Offer, began_at: float, earlier: set[int], answer: say.Answer
@@ -105,6 +126,7 @@ class Recoveries:
         for load in kept:
             if load.share is not None:
                 operator.insist(say.Abort(load.generation))
-        for name in cluster.site.names:
-            if all(load.plan.name != name for load in kept):
+        site = cluster.site
+        for name in site.first_names:
+            if all(site.model(load.plan.name) != site.model(name) for load in kept):
                 operator.load(operator.plan(name))

@@ -2,7 +2,7 @@
 
 - Weights that were rolled back or unloaded never start again, unless an operator names them.
 - A gateway that has heard of a rollback that serves gives no new request to an older generation.
-- No failure leaves a model with nothing that answers, once the faults have ended.
+- A load that fails leaves a ring, or a way back, which answers once the faults have ended.
 
 It goes by what was saved, started and answered, and never by the loader's intent.
 """
@@ -41,6 +41,9 @@ class Rollbacks:
         self._answered: dict[int, int] = {}
         """Each rollback that a client has had tokens from, and the journal's sequence by then."""
 
+    def _model(self, generation: int) -> str:
+        return self._cluster.site.model(self._loads[generation].plan.name)
+
     def _is_rollback(self, generation: int) -> bool:
         load = self._loads.get(generation)
         return bool(load and load.rolls_back and load.by != BY_LOADER)
@@ -50,10 +53,13 @@ class Rollbacks:
         for event in history[self._seen :]:
             if isinstance(event, Exchange) and event.chunks:
                 generation = event.chunks[0].generation or 0
+                if load := self._loads.get(generation):
+                    is_named = load.plan.name == event.body["model"]
+                    self._world.require(is_named, f"generation {generation} has another name")
                 if self._is_rollback(generation):
                     self._answered.setdefault(generation, self._cluster.store.journal.sequence)
                 floors = {} if event.key else self._floors.get((event.gateway, event.at), {})
-                floor = floors.get(event.body["model"], 0)
+                floor = floors.get(self._cluster.site.model(event.body["model"]), 0)
                 self._world.reached["request after a rollback"] += bool(floor)
                 self._world.require(
                     generation >= floor, f"generation {generation} answered after rollback {floor}"
@@ -64,7 +70,7 @@ class Rollbacks:
         self._look()
         heard = self._cluster.gateways[gateway].core.rings.assignment
         self._floors[gateway, self._world.now] = {
-            self._loads[generation].plan.name: generation
+            self._model(generation): generation
             for generation, sequence in sorted(self._answered.items())
             if heard and heard.sequence >= sequence and heard.highest_generation >= generation
         }
@@ -76,42 +82,55 @@ class Rollbacks:
             case records.LoadSaved(load):
                 self._saved(load)
             case records.RingsMoved(number, _, state) if number in self._loads:
-                rollback = self._rolled_back[self._loads[number].plan.name]
+                rollback = self._rolled_back[self._model(number)]
                 if state <= RingState.SERVING:
                     self._world.require(number >= rollback, f"{record}, after rollback {rollback}")
                 if state == RingState.SERVING:
                     self._has_served.add(number)
             case records.LoadCompleted(number) if number in self._loads:
-                self._owed[self._loads[number].plan.name] = number
+                self._owed[self._model(number)] = number
             case records.LoadStopped(failed=True):
                 self._world.reached["load failed"] += 1
+                self._require_ring_or_way_back(record)
             case records.RingsAdded(_, rings):
                 self._world.reached["ring returned"] += any(RETURNED in r.name for r in rings)
             case records.Noted(event) if event.action == "unload" and event.generation:
                 self._unload(event.generation)
+
+    def _require_ring_or_way_back(self, failure: records.LoadStopped) -> None:
+        """A later load would hide the gap by the time that the cluster has settled."""
+        load = self._loads.get(failure.generation)
+        if load and self._model(load.generation) in self._owed and not failure.restores:
+            state = self._cluster.store.state()
+            lineage = state.live[load.generation].lineage
+            serves = any(ring.state == RingState.SERVING for ring in state.rings(lineage))
+            self._world.require(serves or load.share is not None, f"{failure} leaves no ring")
 
     def _unload(self, generation: int) -> None:
         """A load that never served was only a try, so its unload leaves what came before."""
         self._unloaded.add(generation)
         load = self._loads.get(generation)
         was_relied_on = load and (generation in self._has_served or load.rolls_back)
-        if load and was_relied_on and generation >= self._owed.get(load.plan.name, 0):
-            self._owed.pop(load.plan.name, None)
+        if load and was_relied_on and generation >= self._owed.get(self._model(generation), 0):
+            self._owed.pop(self._model(generation), None)
 
     def _saved(self, load: Load) -> None:
-        number, name = load.generation, load.plan.name
+        number, name = load.generation, self._cluster.site.model(load.plan.name)
         source = self._loads.get(load.rolls_back)
         weights = self._weights[source.generation] if source else load.rolls_back or number
         if source and not load.reason.endswith(NAMED_ROLLBACK):
             allowed = {
                 self._weights[generation]
-                for generation, each in self._loads.items()
-                if each.plan.name == name and generation >= self._rolled_back[name]
+                for generation in self._loads
+                if self._model(generation) == name and generation >= self._rolled_back[name]
                 if generation not in self._unloaded
             }
             why = f"{number} loads {load.rolls_back} again, which was rolled back or unloaded"
             self._world.require(weights in allowed, why)
             self._world.require(load.plan.model == source.plan.model, f"{number} has other weights")
+        if name in self._owed:
+            was = self._loads[self._owed[name]].plan.name
+            self._world.reached["model renamed"] += was != load.plan.name
         self._loads[number], self._weights[number] = load, weights
         if self._is_rollback(number):
             self._rolled_back[name] = self._owed[name] = number
@@ -121,6 +140,7 @@ class Rollbacks:
         self._look()
         status = self._cluster.status()
         assert status
-        serving = {load.name for load in status.loads if load.state == "serving"}
+        model = self._cluster.site.model
+        serving = {model(load.name) for load in status.loads if load.state == "serving"}
         for name, generation in self._owed.items():
             self._world.require(name in serving, f"{name} had {generation}, and now has no ring")

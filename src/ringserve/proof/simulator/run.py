@@ -63,7 +63,7 @@ def _play(cluster: Cluster) -> list[Event]:
     operator = cluster.operator
     Recoveries(cluster)
     rules = Rollbacks(cluster)
-    for name in cluster.site.names:
+    for name in cluster.site.first_names:
         operator.load(operator.plan(name))
     world.run_until(lambda: operator.generations, SETTLE_S, "the first load is not saved")
     world.run_for(random.choice([0, 2]))
@@ -143,7 +143,7 @@ def _repeat_lost_undrains(cluster: Cluster) -> str:
         return ""
     drained = [node.name for node in status.nodes if node.drained]
     for host in drained:
-        is_lost = operator.undrained_at.get(host, 0) <= cluster.site.limits.lost_at
+        is_lost = cluster.site.limits.undrain_lost(host, operator.undrained_at.get(host, 0))
         cluster.world.require(is_lost, f"{host} is drained again")
         cluster.world.reached["limit: undrain lost with the journal"] += 1
         operator.undrain(host)

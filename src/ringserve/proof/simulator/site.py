@@ -27,6 +27,8 @@ class Site:
     models: list[Path]
     names: list[str]
     """What clients call the cluster's models. Any of them can have any folder's weights."""
+    renames: bool
+    """There is only one model, and loads give it one name or the other with `--replace`."""
     loaders: list[str]
     layer_s: float
     """What a turn costs for each layer. A row adds a hundredth of that."""
@@ -38,6 +40,15 @@ class Site:
     on_join: list[Callable[[Loader, str, Join], None]] = field(default_factory=list)
     on_assign: list[Action] = field(default_factory=list)
     numbers: "itertools.count[int]" = field(default_factory=lambda: itertools.count(1))
+
+    def model(self, name: str) -> str:
+        """What tells a model from the others. A history with only one leaves its name out."""
+        return "" if self.renames else name
+
+    @property
+    def first_names(self) -> list[str]:
+        """One for each model."""
+        return self.names[:1] if self.renames else self.names
 
     def hello(self, role: Role, name: str, incarnation: int, purpose: Purpose) -> Hello:
         return Hello(WIRE_VERSION, __version__, "simulated", role, name, incarnation, purpose)
