@@ -12,7 +12,7 @@ from ringserve.protocol.fence import Move, Refused, RingId, Tombstones
 from ringserve.protocol.ring import Heartbeat
 from ringserve.protocol.signing import refusal
 from ringserve.stage.messages import NearlyDone, Ready
-from tests.safeguards.rig import EPOCH, LAPSE_S, MOVED, RING, Agent, Follower, assignment
+from tests.safeguards.rig import EPOCH, LAPSE_S, MOVED, RING, Agent, Follower, Leader, assignment
 
 
 def changed(known, tombstones=Tombstones(), **fields):  # noqa: B008
@@ -159,3 +159,26 @@ def test_a_generation_waits_for_the_other_to_leave_the_device(agent):
     assert [step.ring for step in agent.take(do.RunStep)] == [RING]
     agent.say(NearlyDone(9))
     assert [(step.ring, step.after) for step in agent.take(do.RunStep)] == [(newer, [9])]
+
+
+def test_a_draining_placement_that_a_recovery_puts_back_in_force_opens_epochs_again(agent):
+    draining(agent)
+    agent.arrive(0, ring=MOVED, epoch=EPOCH + 1, probe=True)
+    agent.finish()
+    agent.assign(RING, term=9, sequence=9)
+    agent.out.clear()
+    agent.renew()
+    agent.arrive(0, epoch=EPOCH + 2, probe=True)
+    assert agent.take(do.RunStep)
+
+
+def test_a_head_whose_hand_over_was_lost_with_the_store_serves_again():
+    agent = Leader()
+    known = assignment("h7 h2", RING, sequence=2)
+    load = replace(known.loads[0].load, placements={RING.ring: 1})
+    outgoing = {RING.ring: ring(RING.ring, "h1 h2", 12)}
+    agent.call("assign", changed(known, load=load, outgoing=outgoing))
+    agent.assign(RING, term=9, sequence=9)
+    agent.recover()
+    agent.open(1, [1, 2, 3])
+    assert len(agent.finish()) == 3

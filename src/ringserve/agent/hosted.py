@@ -190,6 +190,8 @@ class HostedRing:
 
     def leave(self, ring: RingId) -> None:
         pipeline = self.pipelines.pop(ring.placement)
+        if ring.placement == self._shared.newest_served:
+            self._shared.newest_served = 0  # A recovery may put an earlier one back in force.
         # Safeguard: a placement's epoch ends with it
         pipeline.end_epoch()
         for index, queue in pipeline.queues.items():

@@ -109,9 +109,9 @@ class Membership:
         self.lease_s = load.plan.lease_s(self.ring)
         if self.head:
             self.head.limits = load.plan.limits
-            if draining and not self._draining:
-                self._draining = True
-                self.head.hand_over()
+            if draining != self._draining:
+                self._draining = draining
+                self.head.hand_over() if draining else self.head.take_back()
                 self.send_heartbeat(now)
 
     def tick(self, elapsed_s: float, now: float) -> None:

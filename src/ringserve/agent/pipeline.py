@@ -28,7 +28,7 @@ class Shared:
 
     buffers: Buffers
     newest_served: int = 0
-    """The newest placement that has opened an epoch here."""
+    """The newest placement that has opened an epoch here, until it leaves."""
 
 
 class Pipeline:

@@ -325,6 +325,11 @@ class Head:
         else:
             self.close()
 
+    def take_back(self) -> None:
+        """The hand-over was lost with the store. The next head may have used any free block."""
+        self._handed_over = False
+        self.close()
+
     def keeps(self) -> tuple[int, bytes] | None:
         """After `hand_over`: the open epoch, and the blocks and seats that it may still use."""
         if not (self._handed_over and self.epoch):
