@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from ringserve.loader.records import Retired
+from ringserve.loader.state import State
 from ringserve.proof.history import StageProcess, UnloadCommand
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.books import Books
@@ -40,6 +41,8 @@ class Cluster:
             self.start_agent(name, name, Disk())
         self.operator = Operator(site, list(self.agents))
         self.lost_unloads: set[UnloadCommand] = set()
+        self.lost_loads: dict[int, float] = {}
+        """Numbers that were given out again, and when their first loads were lost."""
 
     def start_agent(self, name: str, machine: str, disk: Disk) -> None:
         self.agents[name] = Agent(self.site, name, machine, disk)
@@ -86,6 +89,17 @@ class Cluster:
             if known and node.alive and not node.pauses and node.machine not in cut
         ]
 
+    def _unused_rings(self, state: State) -> list[str]:
+        rings = [ring.id for ring in state.rings() if not state.rests(ring)]
+        return [
+            f"{ring} at {name}"
+            for name, gateway in self.gateways.items()
+            for ring in rings
+            if not ((view := gateway.core.rings.views.get(ring)) and view.usable)
+            or view.leaving
+            or view.rejected
+        ]
+
     def unsettled(self) -> str:
         """Say what has yet to come to rest, if anything."""
         status = self.status()
@@ -109,6 +123,8 @@ class Cluster:
         for load in filter(state.is_wanted, live):
             if not load.complete or sum(e.lineage == load.lineage for e in live) > 1:
                 return f"generation {load.generation} has not replaced the others: {status.loads}"
+        if unused := self._unused_rings(state):
+            return f"gateways will not use {unused}"
         transient = ("incoming", "outgoing", "stopping")
         if moving := [row for row in status.stages if row.state in transient]:
             return f"stages are still moving: {moving}"

@@ -31,6 +31,8 @@ class Recoveries:
         self._drained_at: dict[tuple[int, int], frozenset[str]] = {}
         """The hosts that were drained as of each term and sequence, in any journal."""
         self._request = say.Recover((0, 0))
+        self._unheard: dict[int, float] = {}
+        """The generations that only a lost store knew, and when it was lost."""
         cluster.store.on_write.append(self._written)
         cluster.store.on_loss.append(self._lost)
         cluster.site.on_join.append(self._node_joined)
@@ -41,6 +43,11 @@ class Recoveries:
         self._is_lost, self._is_unnoticed = True, False
         self._enrolled, self._joined = {name for _, name in state.nodes()}, set()
         self._drained = self._cluster.site.limits.drained_in_copy = frozenset(state.resting_hosts)
+        nodes = [agent.core.known or agent.disk.known for agent in self._cluster.agents.values()]
+        nodes += [gateway.core.rings.known for gateway in self._cluster.gateways.values()]
+        heard = max(each.highest_generation for each in (state, *nodes) if each)
+        saved = (load.generation for load in self._cluster.site.saved.values())
+        self._unheard = {each: self._world.now for each in saved if each > heard}
         if state.halted:
             self._answer_alert()
 
@@ -55,7 +62,12 @@ class Recoveries:
             self._answer_alert()
         elif isinstance(record, records.Recovery):
             self._is_lost = False
+            self._unheard = {}
             self._expect_drains()
+        elif isinstance(record, records.LoadSaved):
+            if record.load.generation <= max(self._unheard, default=0):
+                self._world.reached["limit: a number returned that only a lost store knew"] += 1
+                self._cluster.lost_loads |= self._unheard
 
     def _expect_drains(self) -> None:
         """Those of the assignment that was confirmed. With a plan named, any gateway's may come."""

@@ -95,8 +95,14 @@ def _play(cluster: Cluster) -> list[Event]:
         if isinstance(event, LoadCommand) and event.generation in operator.amended
         else event
         for event in world.history
-        if not (isinstance(event, UnloadCommand) and event in cluster.lost_unloads)
+        if not _is_lost(cluster, event)
     ]
+
+
+def _is_lost(cluster: Cluster, event: Event) -> bool:
+    if isinstance(event, LoadCommand):
+        return event.at < cluster.lost_loads.get(event.generation or 0, 0)
+    return isinstance(event, UnloadCommand) and event in cluster.lost_unloads
 
 
 def _endure(
