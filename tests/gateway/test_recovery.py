@@ -11,6 +11,7 @@ from ringserve.gateway.instructions import Dial, Tokenize
 from ringserve.gateway.pacing import WINDOW_BYTES
 from ringserve.gateway.rings import RECOVERY_GAP_S
 from ringserve.gateway.routing import HOLD_S
+from ringserve.head.closing import ROLLED_BACK
 from ringserve.plan.schema import Reload, Ring, Stage
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Assignment, Bind, Bound, Current, Unreachable
@@ -513,3 +514,42 @@ def test_a_stopping_gateway_counts_the_wait_for_a_ring_from_its_loss():
     assert (in_prefill.code, tokenizing.code) == (None, None)
     rig.wait(2)
     assert in_prefill.code == "gateway_stopping"
+
+
+def recovered(rig, assigned):
+    """The loader has taken the assignment of a gateway that knew less than this one."""
+    rig.call(
+        "from_loader", SIGNER.sign(Assignment(9, 99, 1, (assigned,), Tombstones(), {"a": "a:1"}))
+    )
+    rig.report(1, "a")
+
+
+def test_a_ring_whose_drain_was_lost_with_the_store_takes_requests_again():
+    rig = Rig(load(1, a=SERVING))
+    rig.assign(load(1, a=DRAINING))
+    rig.wait(30)
+    assert rig.status.drained
+    recovered(rig, load(1, a=SERVING))
+    rig.ask()
+    assert rig.opens and not rig.status.drained
+
+
+def test_a_ring_whose_rollback_was_lost_with_the_store_is_healthy_again():
+    rig = Rig(load(1, a=SERVING))
+    rig.ask()
+    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 1, ROLLED_BACK))
+    recovered(rig, load(1, a=SERVING))
+    assert rig.core.healthy
+
+
+def test_a_stream_goes_on_when_its_outgoing_placement_is_put_back_in_force():
+    before = load(1, a=SERVING)
+    rig = Rig(before)
+    _, opened = begun(rig)
+    after = replace(moved(before), outgoing={"a": before.load.plan.rings[0]})
+    rig.reports[after.load.ring_id("a")] = None
+    rig.assign(after, addresses={"a": "a:1", "spare": "spare:1"})
+    recovered(rig, before)
+    rig.hear(Ended(opened.ring, opened.session, "lost"))
+    rig.report(1, "a")
+    assert [(each.ring, each.generated) for each in rig.opens[1:]] == [(opened.ring, 2)]

@@ -91,9 +91,10 @@ def test_a_deposed_loaders_assignment_is_ignored(rig):
     assert rig.core.healthy
 
 
-def test_a_draining_ring_never_serves_again(rig):
+def test_a_late_assignment_does_not_end_a_drain(rig):
+    earlier = rig.core.rings.assignment
     rig.assign(load(1, a=DRAINING))
-    rig.assign(load(1, a=SERVING))
+    rig.call("from_loader", earlier)
     rig.ask()
     assert not rig.opens
 

@@ -156,7 +156,7 @@ class RingView:
     shut_at: int | None = None
     """The assignment that was in force here when its head said that it had closed to that."""
     rejected: bool = False
-    """Its head has said that its generation was rolled back, which is for good."""
+    """Its head has said that its generation was rolled back. A later term may have lost that."""
 
     @property
     def leaving(self) -> bool:
@@ -304,6 +304,9 @@ class Rings:
         """
         before = self.views
         generations = self.generations
+        if self.assignment and self.assignment.term != assignment.term:
+            for view in before.values():
+                view.rejected = False
         self.assignment = assignment
         self.is_behind = False
         # Safeguard: tombstones are merged (gateway rings)
@@ -327,7 +330,7 @@ class Rings:
             if not self.holds(generation):
                 generation.rings = []  # A cycle would keep its tokenizer: collections are rare.
         self._index()
-        return [view for view in before.values() if view.id not in self.views]
+        return [view for view in before.values() if view is not self.views.get(view.id)]
 
     def retire(self, refused: Refused) -> list[RingView]:
         """Forget the rings that a head's refusal proves retired, and return them."""
@@ -375,8 +378,8 @@ class Rings:
                 view = _new_view(ring_id, generation, ring.head, view)
             if view.state < RingState.DRAINING:
                 view.draining_since = current_at
-            # Safeguard: a ring's state only rises (gateway rings)
-            view.state = max(view.state, state)
+                view.ends_by = math.inf
+            view.state = state  # It goes back if the store has lost a drain.
             view.lease_s = load.plan.lease_s(ring)
             view.resting = ring.name in assigned.resting
             view.on_trial = ring.name in assigned.on_trial

@@ -64,10 +64,9 @@ class Recoveries:
             self._is_lost = False
             self._unheard = {}
             self._expect_drains()
-        elif isinstance(record, records.LoadSaved):
-            if record.load.generation <= max(self._unheard, default=0):
-                self._world.reached["limit: a number returned that only a lost store knew"] += 1
-                self._cluster.lost_loads |= self._unheard
+        elif isinstance(record, records.LoadSaved) and record.load.generation in self._unheard:
+            self._world.reached["limit: a number returned that only a lost store knew"] += 1
+            self._cluster.lost_loads |= self._unheard
 
     def _expect_drains(self) -> None:
         """Those of the assignment that was confirmed. With a plan named, any gateway's may come."""
