@@ -202,3 +202,27 @@ is safe only while its gateway's log survives, and a long resend gets 410 early 
 The helper `is_full` accepted a window that was open, but smaller than what waited. In 9 of 560 loaded runs 2,007 bytes of window were open, and the kernel sent them
 after the test's count. It now waits for a shut window. A model that did not write the change found it as strict. It also found that the failure which
 led to it had [another cause, in the product](bug-repeated-bytes-billed-after-a-reset.md).
+
+## The loader's tests, after the intent and the reconciler
+
+A model that wrote none of the change compared the syntax trees of all 515 tests in `tests/loader` and `tests/health` at `10161ba` with
+today's. It left the 160 in the files of stores, keys, signing and recovery to other reviews. Of the other 355, apart from renamed
+helpers and constants, 132 are unchanged, 117 have only moved, 52 have changed and 54 are renamed or gone. It read each difference.
+The authors' lists hid no changed expectation, but could not show the unchanged tests that had lost their meaning.
+
+| What | Verdict |
+|---|---|
+| With `rings_at_a_time = 2`, a swap stopped the last ring that answered while a new ring was broken | **A regression.** That change could not settle. A broken new ring now holds any change up, and the old test is back at both widths |
+| Five tests that a pause undoes no amendment, all unchanged but for a helper | **They had come to show nothing.** They looked for a new generation, and an undo now keeps the old one. They compare the rings' names at every step |
+| `test_a_swap_that_stops_the_only_ring_that_answers_is_undone`, unchanged | **It no longer stopped a ring,** since its deadline came first. It does again, and asserts that |
+| A failed swap whose new ring had another name, or a lost host | **A bug, which no test asked about.** It counted as having disturbed nothing, so `load` gave no `restored_as`, and a `rollback` after it went two steps back. The loader now looks at the old rings' own records |
+| The helper `pause` gave 3 s to recover, where some tests had had 1 s | It is 1 s for all |
+| A ring stays down until an old drain has left its standby | It stays. The two old tests demanded opposite things, and a swap's device has room for one generation. The manual says so |
+| An amendment is undone when an added ring fails; a failed load returns wholly; a rollback keeps trying; a late fault is an ordinary one; `--hold` waits | Each is a decision of the [design](intent.md), and the new tests are as strict |
+
+The last two bold rows were found by recording, for each test, whether the loader fell back and whether it called that a disturbance.
+
+**The exhaustive check** calls the real `reconcile`, `Room` and commands. It judges by hosts and releases that it keeps itself, but reads the
+floor from the intent. It passed over a rollback whose default it did not know, and never tried `--old-hosts` or two rings at a time. It now does all three, and checks
+each settling. It still has one strategy in a run, and no command that is refused or joins. With two rings at a time, `swap` passed 119,441 states of two commands and a fault,
+126,716 with `dead_rings`, and 70,379 of three commands.
