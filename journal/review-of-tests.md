@@ -220,7 +220,7 @@ The authors' lists hid no changed expectation, but could not show the unchanged 
 | A ring stays down until an old drain has left its standby | It stays. The two old tests demanded opposite things, and a swap's device has room for one generation. The manual says so |
 | An amendment is undone when an added ring fails; a failed load returns wholly; a rollback keeps trying; a late fault is an ordinary one; `--hold` waits | Each is a decision of the [design](intent.md), and the new tests are as strict |
 
-The last two bold rows were found by recording, for each test, whether the loader fell back and whether it called that a disturbance.
+The swap that stopped no ring, and the bug, were found by recording, for each test, whether the loader fell back and whether it called that a disturbance.
 
 **The exhaustive check** calls the real `reconcile`, `Room` and commands. It judges by hosts and releases that it keeps itself, but reads the
 floor from the intent. It passed over a rollback whose default it did not know, and never tried `--old-hosts` or two rings at a time. It now does all three, and checks

@@ -130,6 +130,10 @@ class Checks:
         mine = (each for each in self.refused if each.generation == generation)
         return generation == self.late and (ring in self.refused if ring else any(mine))
 
+    def stopped(self, target):
+        standing = {ring[:2] for ring in self.world.rings if ring.state < DRAINING}
+        return any((target.generation, name) not in standing for name in target.ring_names)
+
 
 def reconciled(world, late=0):
     for _ in range(50):

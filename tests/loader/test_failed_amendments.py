@@ -99,6 +99,9 @@ def test_a_swap_by_amendment_is_undone_whatever_becomes_of_the_ring_beside_it(we
     world.ask(op.Amend(plan("a", {"north": "h1 h2", "west": "h3"}, strategy="swap"), PIN))
     world.run(60)
     assert serving(world) - {("a", "h3")} == {("a", "h1")}
+    was_stopped = (1, "east") not in world.routes()
+    assert was_stopped or west == "dead"
+    assert world.ask(op.Wait(1)).restores == was_stopped
 
 
 def test_a_swap_by_amendment_is_undone_while_the_generation_before_still_drains():
@@ -191,18 +194,16 @@ def test_a_second_amendment_keeps_the_way_back_of_a_load_that_is_not_complete(fi
 
 @pytest.mark.parametrize("west", ["drained", "lost"])
 def test_a_swap_that_stops_the_only_ring_that_answers_is_undone(west):
-    world = loaded("a", strategy="swap")
-    world["h3"].up = False
-    world.run(10)
-    amend(world, {"west": "h2", "east2": "h1 h3"})
+    world = half_amended(dead_rings=int(west == "lost"))
     if west == "drained":
         world.ask(op.Drain(("h2",)))
     world["h2"].up = west != "lost"
-    world.run(5)
+    world.run(6)
     assert ("a", "h1") in serving(world)
     world["h3"].slow_starts.add("a")
-    world["h3"].up = True
+    world["h3"].slow_models.clear()
     world.run(3)
+    assert ("a", "h1") not in serving(world)
     world["h3"].crashing_models.add("a")
     world.run(90)
     assert ("a", "h1") in serving(world)

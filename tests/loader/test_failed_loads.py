@@ -362,3 +362,17 @@ def test_a_first_load_that_fails_part_way_can_be_amended_and_is_a_way_back():
     world.ask(op.Amend(plan("a", {"east": "h1", "west": "h3"}), PIN))
     assert isinstance(world.ask(op.Wait(3)), op.Settled)
     assert serving(world) == {("a", "h1"), ("a", "h3")}
+
+
+@pytest.mark.parametrize("name", ["east", "north"])
+@pytest.mark.parametrize("fault", ["crashes", "is lost"])
+def test_a_rollback_goes_no_further_after_a_failed_swap_that_had_stopped_a_ring(name, fault):
+    world = loaded("ab", TWO)
+    world["h3"].slow_starts.add("c")
+    begin(world, plan("c", {name: "h1 h3", "west": "h2"}, strategy="swap"))
+    assert serving(world) == {("b", "h2")}
+    world["h3"].up = fault != "is lost"
+    world["h3"].crashing_models.add("c")
+    assert world.ask(op.Wait(3)).restores == 2
+    roll_back(world)
+    assert serving(world) == {("b", "h1"), ("b", "h2")}

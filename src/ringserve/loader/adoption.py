@@ -57,7 +57,7 @@ def adopt(journal: Journal, known: Assignment) -> None:
 
 
 def drop_doubts(journal: Journal, *, start_empty: bool) -> None:
-    """What was lost may have rejected the earlier weights, or have ended a move."""
+    """Clear the default of `rollback`, and call off moves: lost commits may have ended either."""
     for lineage, intent in list(journal.state.intents.items()):
         kept = Intent(floor=intent.floor) if start_empty else replace(intent, previous=0)
         # Safeguard: a recovery starts no weights that it did not show

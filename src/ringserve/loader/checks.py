@@ -14,7 +14,7 @@ from functools import cached_property
 from msgspec.structs import replace
 
 from ringserve.loader import preflight, staging, trials
-from ringserve.loader.intent import Intent
+from ringserve.loader.intent import Intent, Target
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, cannot_start, listed, place, placement_s, trouble
 from ringserve.loader.room import Seen
@@ -31,6 +31,7 @@ class Checks:
     """For one call of `reconcile`."""
 
     def __init__(self, review: Review, intent: Intent) -> None:
+        self._state = review.state
         loads = (review.state.live[target.generation] for target in intent.wanted())
         self.loads = {live.generation: LoadChecks(review, intent, live) for live in loads}
 
@@ -55,6 +56,11 @@ class Checks:
     def failed(self, generation: int, ring: Seen | None = None) -> bool:
         errors = self.loads[generation].errors
         return ring.id in errors if ring else bool(errors)
+
+    def stopped(self, target: Target) -> bool:
+        latest = {ring.name: ring for ring in self._state.live[target.generation].rings.values()}
+        rings = (latest[name] for name in target.ring_names if name in latest)
+        return any(ring.served and ring.state > RingState.SERVING for ring in rings)
 
 
 class LoadChecks:
@@ -100,7 +106,7 @@ class LoadChecks:
         former = (r for r in self.live.rings.values() if r.name == ring.name and r is not ring)
         crowded = [host for each in former for host in each.hosts if host in self.fleet.agents]
         crowded = [host for host in crowded if generation in leftovers.get(host, ())]
-        if self.live.load.plan.reload.strategy == "swap":
+        if self.swaps:
             crowded = crowded or [host for host in ring.hosts if host in leftovers]
         if absent := [host for host in ring.hosts if host not in self.state.agents]:
             self.wait(f"no agent has joined as {listed('host', absent)}", "join", ring.id)

@@ -106,6 +106,7 @@ class LiveLoad(Struct):
     rings: dict[str, LiveRing] = {}
     """By internal name, oldest first. The retired ones stay."""
     was_held: bool = False
+    """It began as a canary."""
     complete: bool = False
     """It has replaced every other load of its model."""
     failed: bool = False

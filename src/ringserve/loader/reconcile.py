@@ -35,6 +35,9 @@ class Checks(Protocol):
     def failed(self, generation: int, ring: Seen | None = None) -> bool:
         """A question about it has met an error or its deadline."""
 
+    def stopped(self, target: Target) -> bool:
+        """One of its rings has served, and now drains or is retired."""
+
 
 @dataclass(frozen=True)
 class Add:
@@ -73,7 +76,7 @@ Step = Add | Advance | FallBack | DropCanary | Intent
 def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | None:
     """Apply the step and ask again, until there is none. Only then may nodes hear of it."""
     if intent.good and not intent.want:
-        return _fall_back(intent, rings)
+        return _fall_back(intent, rings, checks)
     room = Room(intent, rings)
     for target in intent.wanted():
         present = {r.name for r in rings if r.generation == target.generation and room.is_wanted(r)}
@@ -103,7 +106,7 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
                 return settle(intent)
             # Safeguard: a load that fails returns to the last good one
             if target is intent.want and intent.pending:
-                return _fall_back(intent, rings)
+                return _fall_back(intent, rings, checks)
             if target is intent.canary and not (rollout.within(RingState.SERVING) or rollout.old):
                 return DropCanary()
         if step:
@@ -111,16 +114,14 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
     return None
 
 
-def _fall_back(intent: Intent, rings: Sequence[Seen]) -> FallBack:
+def _fall_back(intent: Intent, rings: Sequence[Seen], checks: Checks) -> FallBack:
     good = intent.good
     if good is None:
         return FallBack(renumber=False, disturbed=False)
     serving = [ring for ring in rings if ring.state == RingState.SERVING]
-    own = {ring.name for ring in serving if ring.generation == good.generation}
+    own = any(ring.generation == good.generation for ring in serving)
     others = any(ring.generation != good.generation and not ring.held for ring in serving)
-    stopped = any(r.generation == good.generation and r.state == RingState.DRAINING for r in rings)
-    lacking = [ring for ring in rings if ring.name in set(good.ring_names) - own and not ring.dead]
-    return FallBack(renumber=not own, disturbed=not own or others or stopped or bool(lacking))
+    return FallBack(renumber=not own, disturbed=not own or others or checks.stopped(good))
 
 
 class _Rollout:

@@ -158,7 +158,7 @@ class NodeJoined(Struct, frozen=True, tag=True):
     role: NodeRole
     name: str
     address: str
-    """Empty for a gateway that is known only from other nodes' memories."""
+    """Empty for a node that a recovery has named, and that has not joined yet."""
     stranger: bool = False
     """It remembered nothing, and is not where the name was before."""
     source: str = ""
