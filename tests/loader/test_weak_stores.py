@@ -98,7 +98,7 @@ def test_while_a_replica_lags_no_plan_is_saved_but_unload_succeeds():
 def test_a_deadline_still_comes_when_every_commit_is_slow():
     world = World()
     world["h1"].slow_starts.add("a")
-    waiting = world.begin(Wait(world.save(plan("a", place_s=10)).generation))
+    waiting = world.begin(Wait(world.save(plan("a", {"east": "h1 h2"}, place_s=10)).generation))
     for _ in range(30):
         world.frozen = True
         world.run(1.6)
