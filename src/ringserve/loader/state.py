@@ -277,7 +277,7 @@ class State(Struct):
         self.replaced, self.given_up = standing.replaced, standing.given_up
         self.slowdowns = {(each.model, each.ring, each.stage): each for each in standing.slowdowns}
         self._raise_numbers(max([0, *self.live, *self.recent]), 0)
-        # The entries that it names are another journal's.
+        # Its sequence numbers are another journal's, so all of it counts as changed now.
         self.rested_at = self.sequence
         for live in self.live.values():
             live.sequence = self.sequence
@@ -472,7 +472,7 @@ class State(Struct):
 
     def _end(self, live: LiveLoad) -> None:
         intent = self.intent(live)
-        if self.is_wanted(live):  # Only a node's tombstone does this, so it may be of an unload.
+        if self.is_wanted(live):  # A node's tombstone has ended it, so take that for an unload.
             self.intents[live.lineage] = intents.unload(intent, live.generation)
         elif not live.outcome and (successor := intent.newest if live.held else intent.want):
             live.outcome = f"replaced by generation {successor.generation}"
