@@ -2,8 +2,12 @@
 groups:
   - name: ringserve
     rules:
+      # In a rename only one of a model's two names serves, so the loader's word excuses the other.
       - alert: RingserveCannotAnswer
-        expr: absent(ringserve_gateway_healthy) or max by (model_name) (ringserve_gateway_healthy) == 0
+        expr: >-
+          absent(ringserve_gateway_healthy) or (
+          max by (model_name) (ringserve_gateway_healthy) == 0
+          unless (max by (model_name) (ringserve_load_serving) == 0 unless on () ringserve_problems{kind="no_ring"}))
         for: 30s
         labels: { severity: page }
         annotations:
@@ -36,7 +40,7 @@ groups:
         expr: ringserve_problems{kind=~"nothing_loaded|no_ring|no_gateway"}
         labels: { severity: warning }
         annotations:
-          summary: "No client can be answered: {{ $labels.kind }}."
+          summary: "A model's clients cannot be answered: {{ $labels.kind }}."
 
       - alert: RingserveRequestsRefused
         expr: ringserve_problems{kind="requests_refused"}

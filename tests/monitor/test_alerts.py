@@ -207,6 +207,18 @@ def test_a_loader_that_waits_for_marks_or_is_halted_raises_an_alert(cluster, pro
     assert prometheus.fired == OF_MARKS
 
 
+@pytest.mark.parametrize("rings", [[ring("east", "h1", 12)]])
+def test_a_model_that_is_being_renamed_pages_only_if_it_cannot_answer(cluster, prometheus, rings):
+    renamed = cluster.plan(*rings, name="next", stand_in={"load_s": 3600})
+    cluster.load(renamed, "--replace", "--no-wait")
+    idle = 'ringserve_gateway_healthy{model_name="next"} == 0'
+    wait_for(lambda: prometheus.query(idle), "the new name")
+    rule = re.search(r"CannotAnswer\n +expr: (?:>-)?(.*?)for:", RULES, re.DOTALL)[1]
+    wait_for(lambda: prometheus.query(f"({idle}) unless on () ({rule})"), "no page")
+    cluster.kill("h1", whole_host=True)
+    prometheus.fires("CannotAnswer", "answer m.")
+
+
 class TestWithApiKeys:
     @pytest.fixture
     def options(self, cluster):
