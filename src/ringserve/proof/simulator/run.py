@@ -89,14 +89,35 @@ def _play(cluster: Cluster) -> list[Event]:
     cluster.books.tick(ask=True)
     world.history.append(cluster.site.usage.report())
     world.reached["limit: unload lost with the journal"] += len(cluster.lost_unloads)
-    # The checker knows one placement for a generation. `unsettled` checks those with several.
     return [
-        replace(event, rings=())
-        if isinstance(event, LoadCommand) and event.generation in operator.amended
-        else event
+        _for_the_checker(cluster, event) if isinstance(event, LoadCommand) else event
         for event in world.history
         if not _is_lost(cluster, event)
     ]
+
+
+def _for_the_checker(cluster: Cluster, load: LoadCommand) -> LoadCommand:
+    # The checker knows one placement for a generation. `unsettled` checks those with several.
+    if load.generation in cluster.operator.amended:
+        load = replace(load, rings=())
+    if cluster.site.renames and load.complete and _may_be_another_model(cluster, load):
+        load = replace(load, complete=False)
+    return load
+
+
+def _may_be_another_model(cluster: Cluster, load: LoadCommand) -> bool:
+    """After an unload, `--replace` may find nothing to replace. The new name is then a new model,
+    whose load says nothing of the hosts that had not confirmed the old one's end."""
+    names = {each.generation: each.plan.name for each in cluster.site.saved.values()}
+    history = cluster.world.history
+    rests = [each.at for each in history if isinstance(each, Settled) and each.at <= load.at]
+    return any(
+        isinstance(each, UnloadCommand)
+        and each.unconfirmed_hosts
+        and max(rests, default=0) <= each.at < load.ended_at
+        and names[each.generation] != names[load.generation or 0]
+        for each in history
+    )
 
 
 def _is_lost(cluster: Cluster, event: Event) -> bool:
