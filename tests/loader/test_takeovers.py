@@ -288,3 +288,18 @@ def test_a_standby_saves_the_answers_that_a_drain_waits_for():
     world.run(2)
     lose(world, "h2")
     assert in_force(world) == (1, "h1 h7")
+
+
+def test_a_host_that_a_rolled_back_ring_has_just_given_up_is_no_spare_of_the_next_load():
+    world = World()
+    world.load(plan("a", EAST, standby="h1 h2"))
+    world.load(plan("b", EAST, standby="h1 h2"))
+    for host in "h1", "h2":
+        world[host].slow_starts.add("a")
+    roll_back(world)
+    world["h1"].up = False
+    world.run(10)
+    assert serving(world) == {("b", "h2")}
+    saved = world.save(plan("c", {"east": "h2"}, standby="h2"))
+    [ring] = world.ask(op.GetLoad(saved.generation)).load.plan.rings
+    assert ring.standby == ("h2",)

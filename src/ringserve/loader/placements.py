@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from ringserve.errors import RingserveError
 from ringserve.loader import models, moves, records, recovered
+from ringserve.loader.intent import Intent
 from ringserve.loader.live import LiveRing
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
 from ringserve.plan.schema import Plan
@@ -23,6 +24,7 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
     replaced = review.state.replaced
     own_hosts = {host for ring in review.state.rings(lineage) for host in ring.hosts}
     busy = review.state.resting_hosts | (review.state.hosts_of_others(lineage) - own_hosts)
+    kept_up = {each.generation for each in review.state.intents.get(lineage, Intent()).targets()}
     notes = {}
     rings = []
     for ring in plan.rings:
@@ -51,9 +53,11 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
                 )
         placed = ring.placed_on([substitutions.get(host, host) for host in ring.stage_hosts])
         # A list may name a host for other reasons than that it has recovered since it left.
+        # One that no target names is not kept up, so it may still have a host that was given up.
         proven = dict.fromkeys(
             host
             for each in namesakes
+            if each.id.generation in kept_up
             for host in each.ring.standby
             if host not in each.hosts and recovered.has_left(each, host, replaced.get(host))
         )
