@@ -160,7 +160,9 @@ class Operator(Process):
         def saved(answer: say.Answer) -> None:
             load = self._site.saved.get(request.load_id)
             if load and isinstance(answer, say.Saved) and not answer.joined:
-                self.generations[answer.generation] = plan = written or load.plan
+                self.generations[answer.generation] = plan = (
+                    self._with_freed_hosts(written, load.plan) if written else load.plan
+                )
                 note(plan, answer.generation, answer)
                 wait(plan, answer.generation, held=load.share is not None)
             elif load:  # It was saved, and its store was lost before the answer came.
@@ -188,6 +190,20 @@ class Operator(Process):
                 self.insist(say.Abort(number))
 
         self.ask(request, saved)
+
+    def _with_freed_hosts(self, written: Plan, saved: Plan) -> Plan:
+        """A ring that keeps to a standby in use also keeps the host that it freed, as a spare."""
+
+        def extended(ring: Ring, placed: Ring) -> Ring:
+            if set(ring.standby).isdisjoint(ring.hosts):
+                return ring
+            plans = (load.plan for load in self._site.saved.values() if load.plan is not saved)
+            namesakes = (each for plan in plans for each in plan.rings if each.name == ring.name)
+            earlier = {host for each in namesakes for host in (*each.hosts, *each.standby)}
+            freed = (host for host in placed.standby if host in earlier - set(ring.standby))
+            return replace(ring, standby=(*ring.standby, *freed))
+
+        return replace(written, rings=tuple(map(extended, written.rings, saved.rings)))
 
     def unload(self) -> None:
         world = self.world
