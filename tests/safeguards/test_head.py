@@ -385,3 +385,24 @@ def test_a_prompt_that_would_wait_too_long_is_refused_at_once():
     agent.open(1, range(30_000))
     agent.open(2, A)
     assert [(ended.session, ended.reason) for ended in agent.take(Ended)] == [(2, "overloaded")]
+
+
+def test_a_clock_that_rounding_runs_back_does_not_put_a_head_in_service(agent):
+    agent.head.close()
+    agent.head.tick(-1e-13, agent.now)
+    assert not agent.head.serving
+
+
+def test_a_preempted_prompt_counts_as_cached_what_another_ran_meanwhile(agent, monkeypatch):
+    prompt = [*A, *B, *C, 0]
+    work = agent.head.work
+    agent.open(1, prompt)
+    request = Open(RING, 2, bytes(16), "t", np.array(prompt, "<u4").tobytes(), Options(1))
+    second = work.prepare(GATEWAY, request, 0)
+    work.add(second)
+    assert work._start(second) and second.cached == 0
+    work._preempt(second)
+    with monkeypatch.context() as patch:
+        patch.setattr(work.cache, "has_room", lambda session, prefix: False)
+        agent.finish()
+    assert work._start(second) and second.cached == 3 * BLOCK_ROWS
