@@ -390,6 +390,34 @@ def test_accepting_a_gap_on_both_sides_of_a_closed_period_adds_nothing_to_it(boo
     assert books.ask(until=NOW + 10)[1].gaps and books.ask(since=books.now - 1)[1].gaps
 
 
+@pytest.mark.parametrize("works_again", [False, True])
+def test_a_closed_period_in_a_silent_host_s_rest_outlasts_the_close_of_a_later_one(
+    books, works_again
+):
+    def rejoin():
+        run = books.journal[books.runs["h2"]]
+        rest = run.idle_since, books.now
+        books.journal[run.number] = replace(run, idle_since=NEVER, revised_at=books.now, rest=rest)
+        books.checkpoint(10)
+
+    books.silent.add("h2")
+    books.checkpoint(10)
+    books.leave("h2")
+    books.checkpoint(100)
+    rejoin()
+    books.leave("h2")
+    books.checkpoint(100)
+    periods = [{"by": "stage", "since": NOW + at, "until": NOW + at + 70} for at in (20, 130)]
+    assert [books.export(**period) for period in periods] == [([], [])] * 2
+    if works_again:
+        rejoin()
+        assert [books.export(**period) for period in periods] == [([], [])] * 2
+    assert books.gaps(until=NOW + 10) and books.gaps(since=NOW + 111, until=NOW + 119)
+    books.accept_all()
+    assert [books.export(**period) for period in periods] == [([], [])] * 2
+    assert books.ask(until=NOW + 10)[1].gaps and not books.gaps()
+
+
 def test_a_run_that_was_written_off_is_awaited_again_once_it_gets_a_ring(books):
     books.silent.add("h2")
     books.checkpoint(10)

@@ -130,18 +130,14 @@ def accept(db: Database, head: Head, name: str, now: float) -> None:
     update(db)
     for account, gap in behind(db, now):
         if gap.id == name:
-            closed = min(head.closed, now)
-            earlier = account.gap(closed)
-            since = gap.since
-            # Safeguard: an accepted gap leaves out the periods that closed while its run was idle
-            if earlier and earlier.until < closed < gap.until:
-                before = make_gap((name, closed), gap.cause, gap.since, earlier.until)
-                put_loss(db, replace(before, accepted=True))
-                since = closed
+            listed = {(each.cause, each.since, each.until) for each in losses(db)}
+            for spell in account.spells(gap):
+                if (spell.cause, spell.since, spell.until) not in listed:
+                    put_loss(db, replace(spell, accepted=True))
             account.written_off_at = now
             account.write_offs += 1
             write_accounts(db, [account])
-            return put_loss(db, replace(gap, since=since, accepted=True))
+            return
     db.execute("UPDATE usage_losses SET accepted = 1 WHERE gap = ?", (name,))
     if any(gap.id == name for gap in rewinds(db)):
         # The operator vouches for the present clock, so what was closed ahead of it never was.
@@ -150,4 +146,3 @@ def accept(db: Database, head: Head, name: str, now: float) -> None:
         "INSERT INTO usage_accepted VALUES (?, ?) ON CONFLICT (gap) DO UPDATE SET at = excluded.at",
         (name, now),
     )
-    return None

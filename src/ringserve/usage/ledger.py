@@ -75,12 +75,14 @@ class Ledger:
 
     def _follow(self, account: Account, run: Run, closed: float) -> bool:
         earlier = account.gap(closed)
+        spells = account.spells(earlier) if earlier else []
         account.seal(closed)
         if not account.follow(run):
             return False
         # Safeguard: a gap does not grow over the periods that closed after its end
         if earlier and earlier.until < closed:
-            gaps.add_gap(self._db, run.name, earlier.cause, None, earlier.since, earlier.until)
+            for spell in spells:
+                gaps.add_gap(self._db, run.name, spell.cause, None, spell.since, spell.until)
             account.sealed = closed
         return True
 

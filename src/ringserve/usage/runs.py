@@ -98,6 +98,15 @@ class Account(msgspec.Struct, array_like=True):
         key = run.number, self.position
         return make_gap((*key, self.write_offs) if self.write_offs else key, cause, since, until)
 
+    def spells(self, gap: Gap) -> list[Gap]:
+        """Its gap as it is to be stored. A period may have closed while the run had no ring."""
+        rest_began, rest_ended = self.run.rest
+        # Safeguard: a stored gap leaves out the time when its run was idle
+        if gap.since < rest_began and rest_ended < gap.until:
+            before = make_gap((gap.id, rest_began), gap.cause, gap.since, rest_began)
+            return [before, replace(gap, since=rest_ended)]
+        return [gap]
+
 
 def make_gap(key: object, cause: str, since: float, until: float) -> Gap:
     name = hashlib.blake2b(repr(key).encode(), digest_size=4).hexdigest()
