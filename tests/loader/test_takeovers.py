@@ -303,3 +303,13 @@ def test_a_host_that_a_rolled_back_ring_has_just_given_up_is_no_spare_of_the_nex
     saved = world.save(plan("c", {"east": "h2"}, standby="h2"))
     [ring] = world.ask(op.GetLoad(saved.generation)).load.plan.rings
     assert ring.standby == ("h2",)
+
+
+def test_a_host_that_an_operator_replaced_is_no_spare_of_a_plan_that_still_gives_it_stages():
+    world = World()
+    world.load(plan("a", EAST, standby="h1 h2"))
+    assert world.ask(op.Replace("h1", "h2")) == op.Done()
+    world["h1"].up = False
+    world.run(10)
+    world.load(plan("b", EAST, standby="h2"))
+    assert serving(world) == {("b", "h2")} and "h1" not in standbys(world)[0]

@@ -63,8 +63,11 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
         )
         # A plan on today's hosts has the standby in use already, and no word of the host it freed.
         stand_ins = set(placed.hosts).intersection(ring.standby)
-        given_up = (host for host in review.state.given_up if replaced.get(host) in stand_ins)
-        freed = {*substitutions, *given_up}
+        freed = {
+            host
+            for host in review.state.given_up
+            if host in substitutions or replaced.get(host) in stand_ins
+        }
         spares = tuple(host for host in proven if host in freed and host not in ring.standby)
         rings.append(replace(placed, standby=ring.standby + spares))
     return replace(plan, rings=tuple(rings)), tuple(notes.values())
