@@ -41,8 +41,8 @@ class Cluster:
             self.start_agent(name, name, Disk())
         self.operator = Operator(site, list(self.agents))
         self.lost_unloads: set[UnloadCommand] = set()
-        self.lost_loads: dict[int, float] = {}
-        """Numbers that were given out again, and when their first loads were lost."""
+        self.lost_loads: set[tuple[int | None, float]] = set()
+        """Loads whose numbers may be given out again: each one's, and when it was asked for."""
 
     def start_agent(self, name: str, machine: str, disk: Disk) -> None:
         self.agents[name] = Agent(self.site, name, machine, disk)

@@ -116,7 +116,7 @@ class Store(Process):
         for entry in commit.entries:
             self.world.note(f"journal {entry.sequence}: {str(entry.record)[:160]}")
             journal.entries += (msgspec.msgpack.encode(entry),)
-            journal.sequence = entry.sequence
+            journal.sequence = journal.ends[commit.term] = entry.sequence
             self._site.limits.journaled(entry.record)
             if isinstance(entry.record, LoadSaved):
                 self._note_load(entry.record.load)

@@ -9,7 +9,7 @@ from functools import partial
 
 from ringserve.loader import records
 from ringserve.loader.core import Loader
-from ringserve.proof.history import UnloadCommand
+from ringserve.proof.history import LoadCommand, UnloadCommand
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.protocol import operator as say
 from ringserve.protocol.control import Join
@@ -65,8 +65,12 @@ class Recoveries:
             self._unheard = {}
             self._expect_drains()
         elif isinstance(record, records.LoadSaved) and record.load.generation in self._unheard:
-            self._world.reached["limit: a number returned that only a lost store knew"] += 1
-            self._cluster.lost_loads |= self._unheard
+            self._cluster.lost_loads.update(
+                (event.generation, event.at)
+                for event in self._world.history
+                if isinstance(event, LoadCommand)
+                and event.at < self._unheard.get(event.generation or 0, 0)
+            )
 
     def _expect_drains(self) -> None:
         """Those of the assignment that was confirmed. With a plan named, any gateway's may come."""

@@ -89,6 +89,7 @@ def _play(cluster: Cluster) -> list[Event]:
     cluster.books.tick(ask=True)
     world.history.append(cluster.site.usage.report())
     world.reached["limit: unload lost with the journal"] += len(cluster.lost_unloads)
+    world.reached["limit: load lost with the journal, and its number"] += len(cluster.lost_loads)
     return [
         _for_the_checker(cluster, event) if isinstance(event, LoadCommand) else event
         for event in world.history
@@ -122,7 +123,7 @@ def _may_be_another_model(cluster: Cluster, load: LoadCommand) -> bool:
 
 def _is_lost(cluster: Cluster, event: Event) -> bool:
     if isinstance(event, LoadCommand):
-        return event.at < cluster.lost_loads.get(event.generation or 0, 0)
+        return (event.generation, event.at) in cluster.lost_loads
     return isinstance(event, UnloadCommand) and event in cluster.lost_unloads
 
 
