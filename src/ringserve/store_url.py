@@ -14,6 +14,8 @@ INVALID = (
 )
 HIDDEN = "(hidden)"
 _SECRET = re.compile(r"://[^/]*:.*@|password\s*=", re.DOTALL)
+_MAY_HOLD_AT = ("user", "password", "sslpassword")
+"""In any other setting, a bare @ may be where a password was meant to end."""
 
 
 def settings(url: str) -> dict[str, str]:
@@ -32,7 +34,7 @@ def settings(url: str) -> dict[str, str]:
     # Safeguard: the rest of a password is not dialled
     if (
         found is None
-        or "@" in f"{bare.get('host')}{bare.get('dbname')}"
+        or any("@" in str(value) for name, value in bare.items() if name not in _MAY_HOLD_AT)
         or "?password=" in f"{found.get('user')}{found.get('password')}".replace("&", "?")
         or not re.fullmatch(r"[\d,]*", str(found.get("port", "")))
     ):

@@ -22,6 +22,7 @@ from tests.postgres import postgres  # noqa: F401
 
 PARTS = re.compile("zebra|quokka")
 RESERVED = [*"@/:?#[]%&=, '\"\\\n\udcff", "%4", "%00", "@@", "@/", "/@", "?host=", "@[", "://"]
+RESERVED += ["@quokka?sslmode=", "@quokka/db?application_name="]
 FORMS = [
     "postgresql://ringserve:{password}@{server}/db",
     "postgres://ringserve:{password}@{server},{server}/db?sslmode=disable",
