@@ -48,6 +48,7 @@ def test_its_members_can_be_killed_and_restarted_and_it_resumes(cluster):
     plan = cluster.plan(EAST)
     cluster.up(plan, "--replicated")
     assert [len(cluster.role(role)) for role in ("loader", "etcd", "postgres")] == [3, 3, 3]
+    old_disk = cluster.copy_disk("etcd1")
     with unharmed_traffic(cluster):
         victims = [primary(cluster), cluster.node("etcd1")]
         for node in victims:
@@ -60,7 +61,13 @@ def test_its_members_can_be_killed_and_restarted_and_it_resumes(cluster):
     processes = [process for node in cluster.nodes for process in node.family()]
     assert cluster.down() == []
     assert not any(map(alive, processes))
+    # The others know etcd1 by the identity that it took at its restart.
+    shutil.rmtree(cluster.folder / "etcd-etcd1")
+    old_disk.rename(cluster.folder / "etcd-etcd1")
     cluster.up(plan)
+    wait_for(
+        lambda: "as a new member" in (cluster.folder / "etcd-etcd1/node.log").read_text(), "etcd1"
+    )
     assert len(cluster.role("postgres")) == 3
     assert answered_by(cluster) == generation
 

@@ -4,6 +4,7 @@ Nobody repairs anything: a member is only started again, or its network comes ba
 until a load is saved again, and until a key is bound, are reported against an aim of 30.
 """
 
+import shutil
 import signal
 from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
@@ -131,13 +132,25 @@ class Trial:
                 assert met and each.status in (410, 503), each
         loads = self.cluster.json("history")["loads"]
         assert [load["generation"] for load in loads] == self._generations
-        bill = self.cluster.json("usage", "--by", "generation")
-        assert bill["complete"]
-        for line, generation in zip(bill["generations"], self._generations, strict=True):
-            answers = {e.completion: e for e in run.traffic.exchanges if e.generation == generation}
-            prompt, _, answer = map(sum, zip(*(e.tokens for e in answers.values()), strict=True))
-            assert (line["prompt_tokens"], line["completion_tokens"]) == (prompt, answer)
+        self._judge_bill()
         wait_for(lambda: not self.cluster.json("status")["problems"], "a status with no problem")
+
+    def _judge_bill(self):
+        """A request runs while its key is being bound, so one that got no answer may have rows."""
+        exchanges = self.run.traffic.exchanges
+        bill = self.cluster.json("usage", "--by", "request")
+        assert bill["complete"]
+        lines = {line["id"]: line for line in bill["requests"]}
+        for completion_id, each in {e.completion: e for e in exchanges if e.chunks}.items():
+            line, (prompt, _, answer) = lines.pop(completion_id), each.tokens
+            billed = line["prompt_tokens"], line["completion_tokens"], line["rows"]
+            assert billed == (prompt, answer, prompt + answer - 1), line
+        print("UNANSWERED", [(l["result"], l["rows"], l["began"]) for l in lines.values()], [(e.status, e.error) for e in exchanges if not e.chunks])
+        for line in lines.values():
+            assert (line["result"], line["prompt_tokens"], line["completion_tokens"]) in [
+                ("refused", 0, 0),
+                ("unknown", 0, 0),
+            ], line
 
     def close(self):
         self.run.close()
@@ -193,11 +206,32 @@ def test_a_replica_that_is_too_old_or_half_copied_copies_the_primary(trial):
 
 def test_the_whole_store_comes_back_after_all_its_members_were_killed(trial):
     @contextmanager
-    def all_killed():
+    def all_killed(*old):
         with ExitStack() as stack:
             for node in trial.store.members.values():
                 stack.enter_context(trial.failing(node, "kill"))
+            for node in old:
+                shutil.rmtree(node.state_dir)
+                shutil.copytree(trial.old_disks[node], node.state_dir)
         yield
 
+    trial.copy_disks()
     trial.survives("kill", all_killed())
+    # No replica is up to take over, and the lock is still the primary's.
+    trial.survives("kill, and the primary's disk is old", all_killed(*trial.victims("primary")))
+    trial.judge()
+
+
+def test_a_primary_and_one_replica_come_back_without_the_other(trial):
+    @contextmanager
+    def two_come_back():
+        [gone] = trial.victims("replica")
+        with trial.failing(gone, "kill"):
+            with ExitStack() as stack:
+                for node in trial.store.members.values():
+                    if node is not gone:
+                        stack.enter_context(trial.failing(node, "kill"))
+            yield
+
+    trial.survives("kill", two_come_back())
     trial.judge()

@@ -3,7 +3,8 @@
 import http.client
 import json
 import ssl
-from contextlib import closing
+from collections.abc import Sequence
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
@@ -36,3 +37,9 @@ class Asker:
                 return json.load(response) if is_json else None
         except (OSError, http.client.HTTPException) as error:
             raise NoAnswerError from error
+
+    def ask_any(self, hosts: Sequence[str], port: int, path: str, body: Any) -> Any:
+        for host in hosts:
+            with suppress(NoAnswerError):
+                return self.ask(host, port, path, body)
+        raise NoAnswerError

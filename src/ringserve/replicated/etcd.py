@@ -17,19 +17,22 @@ from ringserve.replicated.asking import Asker, NoAnswerError
 from ringserve.replicated.folders import PORTS
 
 RETRY_S = 0.5
+OTHERS_START_S = 15
+"""How long a member that cannot run on its own disk waits for the other two."""
 
 
-def rejoin(asker: Asker, settings: Mapping[str, str]) -> bool:
-    """Return whether this member is now a new one, with an empty folder."""
+def other_hosts(settings: Mapping[str, str]) -> list[str]:
     hosts = [peer.partition("=")[0] for peer in settings["ETCD_INITIAL_CLUSTER"].split(",")]
-    hosts.remove(settings["ETCD_NAME"])
+    return [host for host in hosts if host != settings["ETCD_NAME"]]
+
+
+def rejoin(asker: Asker, settings: Mapping[str, str], patience_s: float = 0) -> bool:
+    """Return whether this member is now a new one, with an empty folder."""
+    give_up_at = time.monotonic() + patience_s
     own = [settings["ETCD_INITIAL_ADVERTISE_PEER_URLS"]]
 
     def ask(path: str, **request: Any) -> Any:
-        for host in hosts:
-            with suppress(NoAnswerError):
-                return asker.ask(host, PORTS["etcd"], f"/v3/{path}", request)
-        raise NoAnswerError
+        return asker.ask_any(other_hosts(settings), PORTS["etcd"], f"/v3/{path}", request)
 
     has_left = False
     while True:
@@ -37,7 +40,10 @@ def rejoin(asker: Asker, settings: Mapping[str, str]) -> bool:
             ask("kv/range", key="AA==")  # Only a majority answers a read.
         except NoAnswerError:
             if not has_left:
-                return False
+                if time.monotonic() >= give_up_at:
+                    return False
+                time.sleep(RETRY_S)
+                continue
         with suppress(NoAnswerError):
             for member in ask("cluster/member/list")["members"]:
                 if member["peerURLs"] == own:

@@ -18,9 +18,8 @@ import psutil
 
 from ringserve.errors import RingserveError
 from ringserve.files import make_folder
-from ringserve.replicated import patroni
+from ringserve.replicated import etcd, old_primary, patroni
 from ringserve.replicated.asking import Asker
-from ringserve.replicated.etcd import rejoin
 from ringserve.stage.linux import adopt_orphans
 
 Program = subprocess.Popen[bytes]
@@ -54,30 +53,42 @@ def _etcd_settings(folder: Path) -> dict[str, str]:
 
 def run_etcd(folder: Path, state_dir: Path) -> int:
     settings = _etcd_settings(folder) | {"ETCD_DATA_DIR": str(state_dir / "data")}
-    lock = _take(state_dir)
-    is_new = rejoin(Asker(folder), settings)
-    settings["ETCD_INITIAL_CLUSTER_STATE"] = "existing" if is_new else "new"
-    return _wait_for(_start(["etcd"], settings, state_dir, lock))
+    lock, asker, stopped = _take(state_dir), Asker(folder), threading.Event()
+
+    def run(state: str) -> int:
+        state_setting = {"ETCD_INITIAL_CLUSTER_STATE": state}
+        return _wait_for(_start(["etcd"], settings | state_setting, state_dir, lock), stopped)
+
+    if not etcd.rejoin(asker, settings):
+        status = run("new")
+        # When all three start at once, the others reject an old or empty disk only now.
+        if stopped.is_set() or not etcd.rejoin(asker, settings, etcd.OTHERS_START_S):
+            return status
+    return run("existing")
 
 
 def run_postgres(folder: Path, state_dir: Path) -> int:
     initdb = shutil.which("initdb", path=_search_path())
     assert initdb
+    programs, peers = Path(initdb).resolve().parent, _etcd_settings(folder)
+    host, lock, asker = peers["ETCD_NAME"], _take(state_dir), Asker(folder)
+    hosts = [host, *etcd.other_hosts(peers)]
+    old_primary.wait_if_old(asker, host, hosts, programs, state_dir / "data")
     settings = {
-        "PATRONI_POSTGRESQL_BIN_DIR": str(Path(initdb).resolve().parent),
+        "PATRONI_POSTGRESQL_BIN_DIR": str(programs),
         "PATRONI_POSTGRESQL_DATA_DIR": str(state_dir / "data"),
         "PATRONI_POSTGRESQL_PGPASS": str(state_dir / "pgpass"),
     }
     argv = [sys.executable, "-P", "-m", "patroni", str(folder / "patroni.yml")]
-    program = _start(argv, settings, state_dir, _take(state_dir))
+    program = _start(argv, settings, state_dir, lock)
 
     def end_if_it_hangs() -> None:
-        patroni.watch(Asker(folder), _etcd_settings(folder)["ETCD_NAME"])
+        patroni.watch(asker, host)
         print("Patroni does not answer, so this member ends", file=sys.stderr)
         os.kill(program.pid, signal.SIGKILL)
 
     threading.Thread(target=end_if_it_hangs, daemon=True).start()
-    return _wait_for(program)
+    return _wait_for(program, threading.Event())
 
 
 def _take(state_dir: Path) -> int:
@@ -101,11 +112,17 @@ def _start(argv: list[str], settings: Mapping[str, str], state_dir: Path, lock: 
     return subprocess.Popen(argv, env=environment, pass_fds=[lock], process_group=0)
 
 
-def _wait_for(program: Program) -> int:
-    for number in (signal.SIGTERM, signal.SIGINT, signal.SIGHUP):
-        signal.signal(number, lambda number, _: os.kill(program.pid, number))
+def _wait_for(program: Program, stopped: threading.Event) -> int:
+    def pass_on(number: int, _: object) -> None:
+        stopped.set()
+        os.kill(program.pid, number)
+
+    numbers = (signal.SIGTERM, signal.SIGINT, signal.SIGHUP)
+    handlers = {number: signal.signal(number, pass_on) for number in numbers}
     while (ended := os.wait())[0] != program.pid:
         pass
+    for number, handler in handlers.items():
+        signal.signal(number, handler)
     # Without its Patroni, a primary would go on as one after another had been promoted.
     with suppress(ChildProcessError):
         while True:
