@@ -10,7 +10,7 @@ import subprocess
 import threading
 import time
 import urllib.request
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import dataclass
 
 import psutil
@@ -89,7 +89,7 @@ class Cluster:
             return subprocess.Popen(argv, start_new_session=True, **streams, **self.user)
 
     def start(self, node):
-        with self.lock, self.network.on(node.machine) if node.machine else suppress():
+        with self.lock, self.network.on(node.machine) if node.machine else nullcontext():
             node.pid, node.held = self._spawn(list(map(str, node.argv)), node.name).pid, False
         self.note("start", node=node.name)
 
@@ -200,6 +200,7 @@ class Cluster:
 
     def copy_disk(self, node):
         strike(pids := node.family(), signal.SIGSTOP)
+        shutil.rmtree(f"{node.state_dir}.old", ignore_errors=True)
         subprocess.run(["cp", "-a", node.state_dir, f"{node.state_dir}.old"], check=True)
         strike(pids, signal.SIGCONT)
 

@@ -93,7 +93,9 @@ class Operator:
         if kind == "rollback":
             result = self.run("rollback", *own, kind=kind)
             loads = self.cluster.run("history").get("loads", [])
-            folders = [row["model"] for row in loads if row["generation"] == result.get("generation")]
+            folders = [
+                row["model"] for row in loads if row["generation"] == result.get("generation")
+            ]
             weights = int(folders[0][-1]) if folders else weights
         elif kind == "rollback to":
             generation, facts["weights"] = rng.choice(self.done[-5:])
