@@ -2,17 +2,19 @@
 
 import http.client
 import shutil
+import signal
 import ssl
 from contextlib import closing
 
+import psutil
 import psycopg
 import pytest
 
 from ringserve.cli.local.replicas import shortcoming
 from ringserve.errors import RingserveError
-from ringserve.proof.local import wait_for
+from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.plans import ring
-from ringserve.proof.processes import alive
+from ringserve.proof.processes import alive, send_signal
 from ringserve.replicated import members, patroni
 from tests.cli.clients import answered_by, unharmed_traffic
 from tests.postgres import need_replicated_store
@@ -70,6 +72,23 @@ def test_its_members_can_be_killed_and_restarted_and_it_resumes(cluster):
     )
     assert len(cluster.role("postgres")) == 3
     assert answered_by(cluster) == generation
+
+
+def test_a_first_start_that_was_interrupted_goes_on(cluster):
+    need_replicated_store()
+    plan = cluster.plan(EAST)
+    argv = [*RINGSERVE, "up", plan.path, "--replicated", "--port", "0", "--cluster", cluster.folder]
+    with (cluster.root / "first.txt").open("wb") as log:
+        first = cluster.spawn(argv, log)
+
+    def logs():
+        return "".join(path.read_text() for path in cluster.folder.glob("postgres-*/node.log"))
+
+    wait_for(lambda: "Success. You can now" in logs(), "initdb to end")
+    send_signal(psutil.Process(first.pid).children(recursive=True), signal.SIGKILL)
+    first.wait()
+    cluster.up(plan, "--replicated")
+    assert answered_by(cluster) == 1
 
 
 def test_it_listens_on_loopback_and_each_certificate_opens_only_its_own_doors(cluster):

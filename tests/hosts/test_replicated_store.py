@@ -10,6 +10,7 @@ from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 from itertools import count
 
+import psycopg
 import pytest
 
 from ringserve.proof.history import Fault, now
@@ -145,7 +146,8 @@ class Trial:
             line, (prompt, _, answer) = lines.pop(completion_id), each.tokens
             billed = line["prompt_tokens"], line["completion_tokens"], line["rows"]
             assert billed == (prompt, answer, prompt + answer - 1), line
-        print("UNANSWERED", [(l["result"], l["rows"], l["began"]) for l in lines.values()], [(e.status, e.error) for e in exchanges if not e.chunks])
+        refusals = sum(each.status == 503 for each in exchanges)
+        assert sum(line["result"] == "refused" for line in lines.values()) <= refusals
         for line in lines.values():
             assert (line["result"], line["prompt_tokens"], line["completion_tokens"]) in [
                 ("refused", 0, 0),
@@ -234,4 +236,33 @@ def test_a_primary_and_one_replica_come_back_without_the_other(trial):
             yield
 
     trial.survives("kill", two_come_back())
+    trial.judge()
+
+
+def test_a_server_that_is_still_copying_the_primary_confirms_no_commit(trial):
+    log = trial.cluster.root / f"{trial.victims('primary')[0].name}.txt"
+    first, second = (
+        trial.store.members[f"postgres-{machine}"]
+        for machine in MACHINES
+        if machine != trial.store.primary()
+    )
+
+    def replicas_at_a_commit():
+        with psycopg.connect(trial.store.url, target_session_attrs="read-write") as server:
+            server.execute("CREATE TABLE probe ()")
+            server.commit()
+            return server.execute("SELECT COUNT(replay_lsn) FROM pg_stat_replication").fetchone()
+
+    @contextmanager
+    def only_a_copy():
+        seen = len(log.read_text())
+        with trial.failing(first, "kill"):
+            trial.cluster.kill(second, whole_host=True)
+            wait_for(lambda: "(*)" in log.read_text()[seen:], "any stream to count")
+            committing = in_background(replicas_at_a_commit)
+            with trial.failing(second, "wipe"):
+                assert committing.result() == (1,)
+                yield
+
+    trial.survives("wipe", only_a_copy())
     trial.judge()

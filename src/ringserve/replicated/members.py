@@ -18,7 +18,7 @@ import psutil
 
 from ringserve.errors import RingserveError
 from ringserve.files import make_folder
-from ringserve.replicated import etcd, old_primary, patroni
+from ringserve.replicated import etcd, old_primary, patroni, roles
 from ringserve.replicated.asking import Asker
 from ringserve.stage.linux import adopt_orphans
 
@@ -87,6 +87,9 @@ def run_postgres(folder: Path, state_dir: Path) -> int:
         print("Patroni does not answer, so this member ends", file=sys.stderr)
         os.kill(program.pid, signal.SIGKILL)
 
+    threading.Thread(
+        target=roles.make_once_primary, args=(asker, host, folder), daemon=True
+    ).start()
     threading.Thread(target=end_if_it_hangs, daemon=True).start()
     return _wait_for(program, threading.Event())
 

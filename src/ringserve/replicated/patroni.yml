@@ -52,10 +52,6 @@ bootstrap:
     - encoding: UTF8
     - locale: C
     - data-checksums
-  post_bootstrap: >-
-    psql --no-psqlrc --set ON_ERROR_STOP=1
-    --command "CREATE ROLE ringserve LOGIN IN ROLE pg_read_all_stats"
-    --command "CREATE DATABASE ringserve OWNER ringserve"
 
 postgresql:
   listen: "$listen:7432"
@@ -86,7 +82,9 @@ postgresql:
   # A server that cannot be wound back to the new primary's history copies the primary instead.
   remove_data_directory_on_rewind_failure: true
   basebackup:
-    checkpoint: fast
+    - checkpoint: fast
+    # While no replica is up, any stream with a slot confirms commits, even that of half a copy.
+    - no-slot
 
 # `ringserve store postgres` ends the server if Patroni hangs, so no machine needs to be reset.
 watchdog:
