@@ -1,10 +1,13 @@
 """`up --replicated`, and what the shipped store lets in."""
 
 import http.client
+import json
 import shutil
 import signal
 import ssl
+from base64 import b64encode
 from contextlib import closing
+from pathlib import Path
 
 import psutil
 import psycopg
@@ -15,9 +18,9 @@ from ringserve.errors import RingserveError
 from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive, send_signal
-from ringserve.replicated import members, patroni
+from ringserve.replicated import members, old_primary, patroni
 from tests.cli.clients import answered_by, unharmed_traffic
-from tests.postgres import need_replicated_store
+from tests.postgres import need_replicated_store, postgres  # noqa: F401
 
 EAST = ring("east", "h1", 12)
 
@@ -180,3 +183,30 @@ def test_a_replica_gives_up_its_data_only_while_both_others_have_it(own, leader,
     assert bool(patroni.stuck_at({"members": listed}, "a")) == stuck
     assert not patroni.stuck_at({"members": listed}, "b")
     assert not patroni.stuck_at({"members": listed, "pause": True}, "a")
+
+
+class Etcd:
+    """Holds Patroni's keys. Once `a` has given up the lock, `b` leads."""
+
+    def __init__(self, optime, history):
+        self.keys = {"leader": "a", "status": json.dumps({"optime": optime}), "history": history}
+
+    def ask_any(self, hosts, port, path, body):
+        if path.endswith("txn"):
+            self.keys["leader"] = "b"
+        pairs = [{"key": old_primary.KEYS + key, "value": self.keys[key]} for key in self.keys]
+        return {"kvs": [{k: b64encode(v.encode()).decode() for k, v in p.items()} for p in pairs]}
+
+
+@pytest.mark.parametrize(
+    ("lacks", "history", "leader"), [(0, "[]", "a"), (2**20, "[]", "b"), (0, "[[1, 0]]", "b")]
+)
+def test_a_primary_keeps_its_lock_only_with_all_its_log(postgres, lacks, history, leader):  # noqa: F811
+    postgres.database()
+    [(data, end, programs)] = postgres.execute(
+        "SELECT current_setting('data_directory'), pg_current_wal_flush_lsn() - '0/0', setting"
+        " FROM pg_config WHERE name = 'BINDIR'"
+    )
+    etcd = Etcd(int(end) + lacks, history)
+    old_primary.wait_if_old(etcd, "a", ["a"], Path(programs), Path(data))
+    assert etcd.keys["leader"] == leader
