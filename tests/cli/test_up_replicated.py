@@ -7,6 +7,7 @@ import signal
 import ssl
 from base64 import b64encode
 from contextlib import closing
+from os import fsdecode
 from pathlib import Path
 
 import psutil
@@ -208,5 +209,5 @@ def test_a_primary_keeps_its_lock_only_with_all_its_log(postgres, lacks, history
         " FROM pg_config WHERE name = 'BINDIR'"
     )
     etcd = Etcd(int(end) + lacks, history)
-    old_primary.wait_if_old(etcd, "a", ["a"], Path(programs), Path(data))
+    old_primary.wait_if_old(etcd, "a", ["a"], Path(fsdecode(programs)), Path(fsdecode(data)))
     assert etcd.keys["leader"] == leader
