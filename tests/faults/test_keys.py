@@ -27,12 +27,12 @@ def test_a_key_that_was_never_answered_is_free_after_a_reload(cluster, start):
     assert next(each for each in tries if each.status != 503).generation == 2
 
 
-def lose_the_store(cluster, run, how):
+def lose_the_store(cluster, run, how, tables=TABLES):
     """Answer under a key at gw1, load other weights, and take the store back to before both."""
     old_disk = cluster.copy_disk("loader")
     first = run.ask(completion(), key="k")
     assert first.generation == 1
-    cluster.load(cluster.plan(EAST, model=cluster.model(2), **TABLES))
+    cluster.load(cluster.plan(EAST, model=cluster.model(2), **tables))
     cluster.kill("gw1")
     cluster.wipe("loader", old_disk if how == "old" else None)
     if how == "empty":
@@ -65,7 +65,7 @@ def test_a_key_that_the_store_lost_comes_back_from_its_gateway(cluster, start, h
     await_keys(cluster, awaited=False)
     assert answer_of(run, first.body, "k").status == 410
     assert answer_of(run, first.body, "new").generation == 2
-    run.judge(may_fail=["store_unavailable", "generation_retired"])
+    run.judge(may_fail=["store_unavailable"])
 
 
 def test_a_key_that_is_lost_with_the_store_and_its_gateway_is_new_once_that_is_forgotten(
@@ -122,3 +122,15 @@ def test_a_store_that_loses_only_the_key_that_its_dying_loader_has_just_bound_is
     cluster.restart("loader")
     wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
     assert "the key store lacks commits that gateway gw1" in cluster.run("status").stdout
+
+
+def test_a_lost_key_costs_no_request_if_its_gateway_is_there_for_the_recovery(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2)
+    first = lose_the_store(cluster, run, "old", {"stand_in": BRISK})
+    for node in "gw1", "loader":
+        cluster.restart(node)
+    cluster.recover()
+    settle(cluster)
+    assert run.ask(first.body, key="k", gateway=1).status == 410
+    assert run.ask(first.body, key="new", gateway=1).generation == 2
+    run.judge()

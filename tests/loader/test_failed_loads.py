@@ -376,3 +376,15 @@ def test_a_rollback_goes_no_further_after_a_failed_swap_that_had_stopped_a_ring(
     assert world.ask(op.Wait(3)).restores == 2
     roll_back(world)
     assert serving(world) == {("b", "h1"), ("b", "h2")}
+
+
+def test_the_deadline_of_a_first_load_that_serves_in_part_comes_though_commits_are_slow():
+    world = World()
+    world["h1"].slow_starts.add("a")
+    waiting = world.begin(op.Wait(world.save(plan("a", place_s=10)).generation))
+    for _ in range(30):
+        world.frozen = True
+        world.run(1.6)
+        world.frozen = False
+        world.step()
+    assert "h1" in why(world.answer(waiting, within_s=0))

@@ -5,34 +5,9 @@ from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import Leave
+from tests.loader.losses import LOSSES, ON_H1, loaded
 from tests.loader.scenes import never_starts, serving
 from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, why
-
-ON_H1, ON_H2 = (plan("a", {"east": host}, place_s=20) for host in ("h1", "h2"))
-LOSSES = {
-    "lost": lambda world, copy: world.lose_journal(),
-    "backup": World.restore,
-    "snapshot": World.put_back,
-}
-
-
-@pytest.fixture(params=[*LOSSES, "lost twice"])
-def lose(request):
-    """Takes the world, and a copy of its store from before what the test is about."""
-
-    def twice(world, copy):
-        world.lose_journal()
-        world.recover()
-        world.run(3)
-        world.lose_journal()
-
-    return LOSSES.get(request.param, twice)
-
-
-def loaded(first=None, hosts="h1 h2 h3 h4", gateways="g1"):
-    world = World(hosts, gateways)
-    world.load(first or plan("a"))
-    return world, world.backup()
 
 
 def live(world):

@@ -263,3 +263,47 @@ def test_a_node_s_checkpoint_by_a_fast_clock_comes_back_though_the_ledger_forgot
                 assert await world.usage() == (5, "")
 
     story(tell)
+
+
+@pytest.mark.parametrize("accepted", ["before", "after"])
+def test_rows_that_a_dead_run_left_are_counted_through_every_loss_of_the_ledger(quick, accepted):
+    books = quick
+    books.checkpoint(10)
+    books.silent.add("h2")
+    books.checkpoint(10)
+    if accepted == "before":
+        books.accept_all()
+    books.now += 10
+    left = [part("east", 2, (number, number, 0, 10, NOW + 11)) for number in (1, 2)]
+    books.restart("h2", closing=False, left=left)
+    books.checkpoint(10)
+    books.accept_all()
+    period = {"by": "stage", "until": books.now}
+    lines, _ = books.export(**period)
+    assert (books.rows(), books.gaps()) == (20, "")
+    for _ in range(2):
+        books.now += 100
+        books.lose_ledger()
+        books.checkpoint(10)
+        books.accept_all()
+        assert (books.export(**period)[0], books.gaps()) == (lines, "")
+
+
+def test_what_a_dead_run_left_does_not_make_its_gap_longer_after_a_loss_of_the_ledger(quick):
+    books = quick
+    books.silent.add("h2")
+    books.checkpoint(10)
+    books.leave("h2")
+    books.checkpoint(10)
+    period = {"since": NOW + 15, "until": books.now}
+    assert not books.gaps(**period)
+    books.now += 10
+    books.restart("h2", closing=False, left=[part("east", 2, (1, 1, 0, 10, NOW + 1))])
+    books.now += 10
+    books.lose_ledger()
+    books.checkpoint(10)
+    books.accept_loss()
+    (gap,) = (gap for gap in books.ask()[1].gaps if not gap.accepted)
+    assert (gap.since, gap.until) == (NOW, NOW + 10)
+    books.accept_all()
+    assert (books.rows(**period), books.gaps(**period), books.rows()) == (0, "", 10)

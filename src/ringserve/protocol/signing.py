@@ -32,6 +32,8 @@ NOTICE = b"ringserve tombstone\0"
 NOTICES_CACHED = 4096
 _SEALED = msgspec.msgpack.Decoder(Assignment | bytes)
 PLAIN_SEAL_BYTES = 1 << 20
+NUMBER_LIMIT = 2**62
+"""A recovery moves past the numbers that it believes, and the store must still hold the result."""
 
 
 @dataclass(frozen=True, eq=False)
@@ -85,6 +87,9 @@ class Signer:
         signers = self.signers
         sealed = self._unsealed(known.seal) if known.seal else None
         if sealed is None:
+            return None
+        # Safeguard: a memory that is out of range is not believed
+        if max(sealed.term, sealed.sequence, sealed.highest_generation) >= NUMBER_LIMIT:
             return None
         tombstones = sealed.tombstones
         for notice in known.notices:

@@ -1,0 +1,156 @@
+"""`recover` when the nodes are late, dead, or disagree about what came last."""
+
+import pytest
+
+from ringserve.protocol import operator as op
+from tests.health.scenes import loaded as with_a_standby
+from tests.loader.losses import ON_H1, ON_H2, loaded
+from tests.loader.scenes import always, in_force, pause, previous, serving
+from tests.loader.world import PIN, World, placement, plan, signed, why
+
+
+def test_a_ring_that_answers_through_the_loss_is_never_held_back(lose):
+    world, copy = loaded(plan("b", {"east": "h1"}), "h1 h2")
+    world.load(ON_H1)
+    world["h2"].up = False
+    always(world, lambda: serving(world) == {("a", "h1")})
+    lose(world, copy)
+    world.run(30)
+    assert world.recover() == op.Done()
+    world.run(30)
+
+
+@pytest.mark.parametrize("field", ["term", "sequence", "highest_generation"])
+def test_a_memory_that_is_out_of_range_raises_no_number(field):
+    world, _ = loaded()
+    world["h1"].known = signed(world["h1"].known, **{field: 2**62})
+    world.lose_journal()
+    assert world.recover() == op.Done()
+    state = world.replayed()
+    assert max(world.term, state.sequence, state.next_generation) < 2**62
+
+
+def test_a_later_copy_that_is_put_back_after_a_recovery_halts_the_loader_again():
+    world, first = loaded()
+    world.load(plan("b"))
+    second = world.backup()
+    for copy in first, second:
+        world.put_back(copy)
+        assert "halted" in world.problems()
+        assert world.recover() == op.Done()
+        world.run(1)
+        assert world.placed() == placement(2, plan("b"))
+
+
+def test_a_serving_load_whose_hosts_are_late_is_not_superseded(lose):
+    world = World()
+    world["h2"].slow_models.add("a")
+    world["h4"].slow_models.add("b")
+    world.save(plan("a", {"east": "h1 h2"}))
+    world.run(1)
+    copy = world.backup()
+    world["h2"].slow_models.clear()
+    assert world.ask(op.Wait(1)) == op.Settled(1)
+    world.save(plan("b", {"east": "h3 h4"}))
+    world.run(1)
+    world.set_up(False, "h1", "h2")
+    lose(world, copy)
+    assert world.recover() == op.Done()
+    for up in False, True:
+        world.set_up(up, "h1", "h2")
+        world.run(6)
+    assert world.routes() == {(1, "east")}
+
+
+def test_a_reload_that_was_under_way_leaves_the_old_weights_as_the_way_back(lose):
+    world, copy = loaded()
+    world["g1"].busy = True
+    world["h4"].slow_starts.add("b")
+    world.save(plan("b"))
+    world.run(1)
+    lose(world, copy)
+    world.recover()
+    world["g1"].busy = False
+    world["h4"].slow_starts.clear()
+    assert world.ask(op.Wait(2)) == op.Settled(2)
+    assert previous(world) == "a"
+
+
+@pytest.mark.parametrize("forgetful", [[], ["h1", "h2", "h3", "h4"]])
+def test_an_amendment_that_had_failed_is_no_part_of_the_way_back(lose, forgetful):
+    world, copy = loaded()
+    world.ask(op.Amend(plan("a", {"east": "h1 h2", "south": "mistyped"}), PIN))
+    assert "no agent has joined" in why(world.ask(op.Wait(1)))
+    world.run(1)
+    for name in forgetful:
+        world[name].known = None
+    lose(world, copy)
+    world.recover()
+    world.run(10)
+    assert world.states() == {1: "serving"}
+    world.load(plan("b"))
+    assert world.ask(op.GetLoad("previous")).load.plan == plan("a")
+
+
+def begin_a_move():
+    world, copy = loaded(ON_H1, "h1 h2")
+    world["h2"].slow_starts.add("a")
+    world.ask(op.Amend(ON_H2, PIN, wait=False))
+    world.run(1)
+    return world, copy
+
+
+def ends_on(world):
+    world["h2"].slow_starts.clear()
+    world.set_up(True, *world.nodes)
+    world.run(10)
+    return {host for *_, host in world.placed()}
+
+
+@pytest.mark.parametrize("away", [[], ["h1"]])
+def test_a_host_that_missed_the_call_off_does_not_bring_the_move_back(lose, away):
+    world, copy = begin_a_move()
+    world["h2"].up = False
+    world.run(25)
+    world["h2"].up = True
+    world.set_up(False, *away)
+    lose(world, copy)
+    world.recover()
+    world.run(10)
+    assert ends_on(world) == {"h1"}
+
+
+@pytest.mark.parametrize("end", ["amendment", "deadline"])
+def test_a_move_that_had_begun_does_not_wait_for_its_host_for_ever(lose, end):
+    world, copy = begin_a_move()
+    world["h2"].up = False
+    lose(world, copy)
+    world.recover()
+    world.ask(op.Amend(ON_H1, PIN)) if end == "amendment" else world.run(25)
+    assert ends_on(world) == {"h1"}
+
+
+def test_a_move_that_had_begun_needs_no_word_from_the_dead_host_that_it_leaves(lose):
+    world, copy = begin_a_move()
+    world["h1"].up = False
+    lose(world, copy)
+    world.recover()
+    world["h2"].slow_starts.clear()
+    world.run(10)
+    world.ask(op.Amend(ON_H2, PIN))
+    world.run(10)
+    assert world.placed() == {(1, "east", "h2")}
+
+
+def test_a_ring_serves_after_a_recovery_from_a_gateway_that_had_missed_two_moves():
+    world = with_a_standby()
+    pause(world, "h3", 20)
+    world.run(30)
+    stale = world["g1"].known
+    for old, new in ("h7", "h3"), ("h3", "h7"):
+        assert isinstance(world.ask(op.Replace(old, new)), op.Done)
+    world["g1"].known = stale
+    world.lose_journal()
+    assert world.recover() == op.Done()
+    world.run(70)
+    assert in_force(world)[1] == "h1 h2 h7 h4" and world.problems() == {}
