@@ -1,7 +1,8 @@
 """Keeps one node running, records its stages from the process list, and kills or pauses them.
 
 node.py RECORD SEED MEAN_GAP_S FAULTS_FOR_S COMMAND...
-While RECORD.hold exists, the node is ended with the signal that it names, and stays down.
+While RECORD.hold exists, the node is ended with the signal that it names, and stays down, with
+all that it had started.
 """
 
 import contextlib
@@ -71,6 +72,8 @@ def main(record, seed, gap_s, for_s, *command):
                     killed = True
                     strike([child.pid], signal.Signals[how := hold.read_text()])
                     note("kill node" if how == "SIGKILL" else "stop node")
+                if not child:  # Its keeper would wait a minute for another agent.
+                    strike(descendants(os.getpid()), signal.SIGKILL)
             elif not child and now > start_at:
                 child, killed = subprocess.Popen(command), False
                 note("start", pid=child.pid, port=port)
