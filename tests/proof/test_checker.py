@@ -318,6 +318,13 @@ def test_a_stage_that_has_moved_keeps_its_process_too(moved):
     assert rules(moved) == {(2, "healthy stage disturbed")}
 
 
+def test_a_stage_that_was_killed_while_the_list_was_read_was_not_disturbed(honest):
+    honest["late list"] = Processes(50, (NEW[0], replace(NEW[1], pid=32)), took_s=0.2)
+    assert rules(honest | {"kill": Fault(50.1, 50.1, "kill", "stage", "h2")}) == set()
+    too_late = Fault(50.3, 50.3, "kill", "stage", "h2")
+    assert rules(honest | {"kill": too_late}) == {(2, "healthy stage disturbed")}
+
+
 def test_a_stage_may_start_anew_if_it_was_moved_away_and_back_between_two_lists(honest):
     disturbed = (2, "healthy stage disturbed")
     honest["late list"] = Processes(50, (NEW[0], replace(NEW[1], pid=32)))

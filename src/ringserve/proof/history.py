@@ -141,6 +141,8 @@ class Processes(Struct, frozen=True, tag=True):
     stages: tuple[StageProcess, ...]
     hosts: tuple[str, ...] | None = None
     """The hosts that the list covers, if not all."""
+    took_s: float = 0
+    """How long it took to read. It may show what happened in that time."""
 
 
 class Fault(Struct, frozen=True, tag=True):

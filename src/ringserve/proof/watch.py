@@ -48,7 +48,8 @@ class Watch:
     def _run(self) -> None:
         last = Processes(0, ())
         while not self._stop.wait(LOOK_S):
-            listing = Processes(now(), tuple(self._stages()), self._hosts)
+            at = now()
+            listing = Processes(at, tuple(self._stages()), self._hosts, now() - at)
             if listing.stages != last.stages or listing.at > last.at + 1:
                 self._history.append(last := listing)
 

@@ -57,9 +57,10 @@ def _current_stages_stay(facts: Facts, verdict: Verdict) -> None:
                 each.old == stage.host and each.at <= then.at <= each.ended_at
                 for each in facts.replaces
             )
+            read_by = listing.at + listing.took_s
             had_fault = any(
                 fault.name == stage.host and fault.kind != "slow"
-                for fault in facts.faults_during(then.at - facts.slack.stop_s, listing.at)
+                for fault in facts.faults_during(then.at - facts.slack.stop_s, read_by)
             )
             moved = (
                 was_elsewhere
