@@ -226,3 +226,32 @@ The swap that stopped no ring, and the bug, were found by recording, for each te
 floor from the intent. It passed over a rollback whose default it did not know, and never tried `--old-hosts` or two rings at a time. It now does all three, and checks
 each settling. It still has one strategy in a run, and no command that is refused or joins. With two rings at a time, `swap` passed 119,441 states of two commands and a fault,
 126,716 with `dead_rings`, and 70,379 of three commands.
+
+## The other tests, after marks, recovery and births
+
+Four more models each reviewed changes that they had not written.
+
+| Tests of | Verdict |
+|---|---|
+| Answers and models | Five had become weaker, and are back: an exact bill, 1,500 texts against the grammar, two leads and one row of mentioned tags, and `up` after the journal has dropped its load. The first and the last hid bugs |
+| Gateways and keys | Two checks had gone, and are back: the released hashes of chats, and a key log that ends in zeros. A new test of how a conversation's answer is known found three bugs |
+| The store, at first mostly by name | Three scenarios are back. A helper that wrote one halt entry, where the store writes two, hid a bug |
+| The store again, by each body | See below |
+
+The last review compared the syntax trees of the 561 test functions that `10161ba` had in `tests/usage`, `tests/faults`, `tests/cli` and the loader's
+files on stores, keys and recovery. 285 are unchanged, 78 have changed, and 198 are renamed or gone. It read all 276 differences, the old-journal
+scenarios of rollbacks and moves, and the edits that testers and reviewers made to existing tests. Most of what is gone tested a detector, a witness,
+a digest or a copy of keys. It restored 20 tests whose promise still holds after `recover`.
+
+| What had no test any more | Result |
+|---|---|
+| A signed memory with a number out of range | **A bug.** Its check had gone with the merging of memories. `recover` then overflowed the journal's numbers, or left no generation to give out. Such a memory is not believed |
+| Late, dead or stale nodes in a recovery: routes, begun moves, the way back, unloads that the journal missed, two moves with one number (12) | They pass, in `test_recovery_with_stale_nodes.py` |
+| A resend in every order of the logs, and random resends through losses of the ledger (3) | They pass, in `test_resends.py` |
+| What a dead run left, through a loss of the ledger (2) | They pass |
+| A fault test of a lost key had gained a short queue and two excused errors | One excuse was needless, and is gone. The old scenario is back, with its limits and no excuse |
+| A deadline under slow commits had gone from two rings to one | Both are tested |
+
+**Weaker, by the [design](marks.md).** A key that is lost with both the store and its gateway is a new key. An accepted loss may change a period that only the lost
+ledger had closed. A command that only hosts had heard is lost, but for an unload, and a begun move is called off. A recovery from a stale gateway can make a spare of a
+host that an operator has since replaced. One weakening is no part of the design: a database role without `pg_read_all_stats` no longer notices an archiver or an asynchronous replica.

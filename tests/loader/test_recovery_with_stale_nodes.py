@@ -5,7 +5,7 @@ import pytest
 from ringserve.protocol import operator as op
 from tests.health.scenes import loaded as with_a_standby
 from tests.loader.losses import ON_H1, ON_H2, loaded
-from tests.loader.scenes import always, in_force, pause, previous, serving
+from tests.loader.scenes import EAST, always, in_force, never_starts, pause, previous, serving
 from tests.loader.world import PIN, World, placement, plan, signed, why
 
 
@@ -154,3 +154,52 @@ def test_a_ring_serves_after_a_recovery_from_a_gateway_that_had_missed_two_moves
     assert world.recover() == op.Done()
     world.run(70)
     assert in_force(world)[1] == "h1 h2 h7 h4" and world.problems() == {}
+
+
+@pytest.mark.parametrize("next_fails", [False, True])
+def test_weights_whose_unload_the_journal_missed_are_no_default_later(lose, next_fails):
+    world, _ = loaded(ON_H1)
+    world.load(plan("b", EAST))
+    copy = world.backup()
+    world.ask(op.Unload(2))
+    lose(world, copy)
+    world.recover()
+    never_starts(world, "b")
+    if next_fails:
+        world["h1"].bad_models.add("c")
+    world.load(plan("c", EAST))
+    world.run(3)
+    assert getattr(world.ask(op.GetLoad("previous")), "load", None) is None
+
+
+@pytest.mark.parametrize("copy_has_the_canary", [False, True])
+def test_weights_that_were_unloaded_beside_a_canary_are_no_default_later(lose, copy_has_the_canary):
+    world, _ = loaded(ON_H1)
+    world.load(plan("b", EAST))
+    before = world.backup()
+    world.load(plan("x", EAST), share=0.1)
+    during = world.backup()
+    world.ask(op.Unload(2))
+    lose(world, during if copy_has_the_canary else before)
+    world.recover()
+    world.ask(op.Promote(3))
+    assert world.ask(op.Wait(3)) == op.Settled(3)
+    assert getattr(world.ask(op.GetLoad("previous")), "load", None) is None
+
+
+@pytest.mark.parametrize("returning", [["h7"], ["h7", "g2"]])
+def test_one_of_two_moves_that_an_unnoticed_copy_gave_one_number_is_left(returning):
+    world, copy = loaded(ON_H1, "h1 h2 h3 h7 h8", "g1 g2")
+    world.set_up(False, "g1", "h1", "h2", "h3", "h8")
+    world.run(4)
+    assert isinstance(world.ask(op.Replace("h1", "h7")), op.Done)
+    world.set_up(False, "g2", "h7")
+    world.set_up(True, "g1", "h2", "h3", "h8")
+    world.put_back(copy)
+    world.run(6)
+    world.ask(op.Replace("h1", "h8"))
+    assert world["h7"].running() == world["h8"].running() != {}
+    world.set_up(True, *returning)
+    assert world.recover() == op.Done()
+    world.run(2)
+    assert in_force(world)[1] == "h8" and world.placed() == {(1, "east", "h8")}
