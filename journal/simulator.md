@@ -185,3 +185,18 @@ generation 2, and no gateway reported it, so both lines had its hash. The rule w
 The rule now allows just this case: each line that shares a hash must have exactly the rows that ran in its generation.
 It also refuses two things that the old rule passed: a completion's id on another generation's line, and one request under
 both its id and its hash. Eight forged reports test it.
+
+## Fresh seeds under `recover`
+
+The first 2,065 fresh seeds passed, with excuses that were wider than the stated limits. With narrower ones, and with renames, 8 of
+the next 8,219 failed. Three were the product's, and five were the simulator's own.
+
+- **What was for good no longer is.** `recover` takes one assignment whole, so a node may have seen later news than it. A head that had
+  handed over never served again, and the other hosts refused its placement new epochs (551476251216). Reading for the same mistake found
+  it in the gateway, where a ring's state could only rise. Giving every ring a new placement at a recovery would also cure the first,
+  but would replay every stream. So nodes follow the newest assignment, and only tombstones are permanent. No seed had shown the
+  gateway's bug, since no rule asked whether gateways can use the rings. One now does.
+- **A standby list is no proof of recovery.** A new load inherited a spare from a list that no target kept up (678936156856), and one
+  that an operator had replaced (678936158706). Only a host that the loader gave up is inherited now, and only from a target's ring.
+- **A wrong guess.** The first excuse for a number that returns dropped every load that was asked for before the loss. That included one
+  which the operator repeated afterwards, and two seeds failed on it.
