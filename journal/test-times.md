@@ -31,7 +31,9 @@ The longest cases take 200 s each.
 | All, pytest alone | 21 | 32, shared | 13.1 |
 | The quick tests | 8 | 8, shared | 3.2, for 17 minutes of CPU time |
 
-Each is one run, and none of the new ones had a quiet machine. WORKERS
+Each is one run, and none of the new ones had a quiet machine. With 28 workers the slow tests alone took
+about 10 minutes, against 11.7 with 21. That is a small gain, and the one false failure that load caused came in that
+run (the checker dated a process list from before it was read), so the default stays at 21.
 
 A test is slow if it uses one of the fixtures in `tests/conftest.py`. That rule missed the simulator, the exhaustive model
 and two tests that start clusters from a script, which are marked by hand. It goes by names, so it also takes
