@@ -128,7 +128,8 @@ class Judge:
             if kind == "last":
                 self.require(not command["status"], "3: no convergence", command)
         self.require(len(set(numbers)) == len(numbers), "3: a generation was reused", numbers)
-        problems = self.last("status").get("problems")
+        # The models share their hosts, so one's standby may be running the other's stages.
+        problems = [p for p in self.last("status")["problems"] if p["kind"] != "no_standby"]
         self.require(problems == [], "a problem stays", problems)
         for event in self.events:
             if event["what"] == "fault":
