@@ -30,14 +30,14 @@ class KeyKeeper:
         self._sending: tuple[Send, SendKeys] | None = None
         """The link and the recovery that `_rest` is for. Any other gets the log from its start."""
         self._rest: Iterator[Bound] = iter(())
-        self._served_at = 0.0
+        self._first_term = 0
         self._has_begun = False
         self._due = asyncio.Event()
 
-    def serving(self, unix_time: float) -> None:
-        """The gateway has an assignment, so from this time on it may answer under keys."""
-        if not self._served_at:
-            self._served_at = unix_time
+    def serving(self, term: int) -> None:
+        """The gateway has an assignment, so from this term on it may answer under keys."""
+        if not self._first_term:
+            self._first_term = term
             self._due.set()
 
     def keep(self, key: Bound) -> None:
@@ -55,10 +55,10 @@ class KeyKeeper:
             self._due.clear()
             keys, self._waiting = self._waiting, []
             wanted, self._wanted = self._wanted, None
-            if self._served_at and not self._has_begun:
+            if self._first_term and not self._has_begun:
                 self._has_begun = True
                 with suppress(OSError):  # The first key tries again, and reports a failure.
-                    await asyncio.to_thread(self._log.begin, self._served_at)
+                    await asyncio.to_thread(self._log.begin, self._first_term)
             if to_log := [key for key in keys if key.generation]:
                 # Safeguard: a key is logged before its answer leaves
                 await asyncio.to_thread(self._log.add, *to_log)
@@ -82,7 +82,7 @@ class KeyKeeper:
             send(page)
 
     def _read_page(self, recovered_at: float) -> KeyPage:
-        return KeyPage(recovered_at, tuple(islice(self._rest, PAGE)), self._log.begun_at())
+        return KeyPage(recovered_at, tuple(islice(self._rest, PAGE)), self._log.begun_in())
 
     def _try_again(self, send: Send, order: SendKeys) -> None:
         if not (self._wanted or self._sending):

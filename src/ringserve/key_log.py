@@ -1,7 +1,7 @@
 """A gateway's copy of the idempotency keys that it has answered under, a file an hour.
 
 Every call blocks. Keys are not synced: the copy is there for the loss of another machine's disk.
-The log also says when it was begun, so that one on a new disk does not pass for the whole.
+The log also says in which term it was begun, so that one on a new disk does not pass for the whole.
 """
 
 import logging
@@ -32,21 +32,23 @@ class KeyLog:
         self._folder = state_dir / "keys"
         self._hour = 0
         self._failing = False
+        self._term = math.inf
 
-    def begin(self, unix_time: float) -> None:
+    def begin(self, term: float) -> None:
         """Make the log, unless there is one. Raise `OSError` if the disk refuses."""
+        self._term = term
         if not self._folder.exists():
             draft = self._folder.with_suffix(".new")
             draft.mkdir(mode=0o700, exist_ok=True)
-            write_durably(draft / BEGUN, repr(unix_time).encode())
+            write_durably(draft / BEGUN, repr(term).encode())
             draft.rename(self._folder)
 
-    def begun_at(self) -> float:
-        """On the cluster's clock. It is infinite if there is no log, or if its date is damaged."""
+    def begun_in(self) -> float:
+        """The term. It is infinite if there is no log, or if that file of it is damaged."""
         try:
             return float((self._folder / BEGUN).read_bytes())
         except FileNotFoundError:
-            return 0 if self._folder.exists() else math.inf  # Earlier formats have no date.
+            return 0 if self._folder.exists() else math.inf  # Earlier formats have no term.
         except ValueError:
             return math.inf
 
@@ -54,7 +56,7 @@ class KeyLog:
         entries = [ENTRY.pack(*astuple(key)[1:]) for key in keys]
         try:
             if (hour := int(time.time() // HOUR_S)) > self._hour:
-                self.begin(keys[0].at)
+                self.begin(self._term)
                 self._turn_to(hour)
             with open(self._folder / f"{self._hour}{SUFFIX}", "ab") as file:
                 if torn := file.tell() % ENTRY.size:

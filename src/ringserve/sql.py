@@ -52,6 +52,10 @@ ARCHIVER = (
     "an archiver of the log confirms commits in a replica's place, so a failover could lose "
     "them; name only replicas in synchronous_standby_names"
 )
+UNSEEN = (
+    "something is streaming the log, and this role cannot see whether a failover could lose "
+    "commits; grant it pg_read_all_stats"
+)
 LOSES_COMMITS = (LAGGING, ARCHIVER)
 """With these, no load or key is confirmed."""
 STREAMS = (
@@ -60,7 +64,7 @@ STREAMS = (
     " FROM pg_stat_replication"
 )
 """Whether each confirms commits, and whether it could be promoted. Without pg_read_all_stats a role
-sees neither, and only the nodes' marks show that a failover has lost commits."""
+gets NULL for the first."""
 OUR_SESSIONS = "FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user"
 
 DEFAULTS = {
@@ -189,11 +193,14 @@ class Database:
             return LAGGING
         if fsync == "off":
             return NO_FSYNC
+        # Safeguard: a role that cannot see the replicas says so
+        if any(confirms is None for confirms, _ in streams):
+            return UNSEEN
         if whole_pages == "off":
             return TORN_PAGES
         if self.fails_over and not synchronous.strip():
             return NOT_SYNCHRONOUS
-        following = sum(replays or confirms is None for confirms, replays in streams)
+        following = sum(replays for _, replays in streams)
         if following < (wanted := self._servers - 1):
             return f"the primary has {following} of its {wanted} replicas; bring the others back"
         return ""

@@ -8,6 +8,7 @@ import shlex
 import shutil
 import subprocess
 
+import psutil
 import pytest
 
 from ringserve.proof.local import HANG_S, wait_for
@@ -126,6 +127,24 @@ def test_recover_changes_nothing_until_the_operator_confirms_or_names_a_plan(clu
     ]
     settle(cluster)
     assert generation > 1 and {stage.generation for stage in cluster.stages()} == {generation}
+
+
+def test_recover_stops_nothing_for_a_plan_that_a_host_cannot_run(cluster):
+    cluster.up(cluster.plan(EAST))
+    stages = cluster.stages()
+    cluster.wipe("loader")
+    cluster.make_journal()
+    cluster.restart("loader")
+    wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
+    plan = cluster.plan(EAST, model=cluster.model(2))
+    with cluster.paused("loader"):
+        command = cluster.spawn(cluster.argv("recover", "--plan", plan))
+        # It dials only once it has pinned the weights, so the hosts will find other bytes.
+        wait_for(psutil.Process(command.pid).net_connections, "the command to dial")
+        shutil.copytree(cluster.model(1), plan.model, dirs_exist_ok=True)
+    refusal = command.communicate(timeout=HANG_S)[1]
+    assert "nothing was changed, since the plan cannot run on h1" in refusal
+    assert "halted" in cluster.problems() and cluster.stages() == stages
 
 
 def test_recover_with_yes_takes_no_absent_loader_for_a_lost_journal(cluster, tmp_path):

@@ -22,7 +22,7 @@ from ringserve.protocol.keys import PAGE, RETENTION_S
 from ringserve.protocol.marks import Mark, Marked
 from tests.loader.world import World, plan
 
-COUNT, AT = 2 * PAGE + 7, 1.8e9
+COUNT, AT, TERM = 2 * PAGE + 7, 1.8e9, 7
 
 
 def logged(number, generation=1):
@@ -52,8 +52,9 @@ class Core:
     def signed_mark(self):
         return Mark(1, 1, self.counts[-1])
 
-    def recover(self, *gateways):
-        at = AT + len(self.state.recoveries)
+    def recover(self, *gateways, clock_off_s=0):
+        at = AT + clock_off_s + len(self.state.recoveries)
+        self.state.terms = [SimpleNamespace(term=TERM + 1 + len(self.state.recoveries))]
         self.state.recoveries += (SimpleNamespace(at=at, gateways=gateways),)
 
 
@@ -114,7 +115,7 @@ async def cluster(folder, core=None):
         (folder / name).mkdir(exist_ok=True)
         keepers[name] = KeyKeeper(log := KeyLog(folder / name))
         if is_new and name != "blank":
-            log.begin(AT - 1)
+            log.begin(TERM)
             if name == "g1":
                 log.add(*map(logged, range(COUNT)))
 
@@ -200,7 +201,7 @@ def test_a_gateway_on_a_new_disk_is_awaited_until_it_is_forgotten(tmp_path, has_
             c.core.recover("g1")
             g1 = c.link("g1", "blank")
             if has_served:
-                g1.keeper.serving(AT + 5)
+                g1.keeper.serving(TERM + 1)
             await until(lambda: g1.pages)
             await c.ask()
             assert await c.ask(0) == [None]
@@ -208,6 +209,22 @@ def test_a_gateway_on_a_new_disk_is_awaited_until_it_is_forgotten(tmp_path, has_
             await until(lambda: not c.service.awaited())
             c.core.state.gateways.add("g1")
             assert await c.ask(0) == [9]
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("clock_off_s", [-3600, 3600])
+def test_the_recovering_loader_s_clock_does_not_decide_which_logs_are_whole(tmp_path, clock_off_s):
+    async def main():
+        async with cluster(tmp_path) as c:
+            c.core.recover("g1", "g2", clock_off_s=clock_off_s)
+            g1, g2 = c.link("g1", "blank"), c.link("g2")
+            g1.keeper.serving(TERM + 1)
+            await until(lambda: g1.pages and g2.pages)
+            for _ in g1, g2:  # Pages and questions take turns.
+                await c.ask()
+            await c.ask()
+            assert c.service.awaited() == ["g1"]
 
     asyncio.run(main())
 
@@ -341,13 +358,14 @@ def test_a_stalled_disk_holds_up_a_key_and_no_page_overtakes_it(tmp_path):
     async def main():
         keeper, heard = KeyKeeper(Slow(tmp_path)), []
         async with running(keeper.run(heard.append)):
+            keeper.serving(TERM)
             keeper.keep(logged(1))
             await until(lambda: heard or stalled.is_set())
             keeper.send_page(heard.append, SendKeys(AT))
             assert not heard
             go_on.set()
             await until(lambda: len(heard) == 2)
-        assert heard == [logged(1), KeyPage(AT, (logged(1),), AT - 1)]
+        assert heard == [logged(1), KeyPage(AT, (logged(1),), TERM)]
 
     asyncio.run(main())
 
@@ -371,7 +389,7 @@ def test_a_log_of_earlier_formats_opens_whole_and_counts_as_older_than_any_recov
     (folder / f"{hour}.v1").write_bytes(struct.pack("<16s16sQd?", *fields))
     (folder / f"{hour}.v2").write_bytes(struct.pack("<16s16sQd?Q", *fields, 77))
     log = KeyLog(tmp_path)
-    log.begin(AT)
+    log.begin(TERM)
     log.add(logged(1))
     old = [Bound(0, b"h" * 16, 3, b"k" * 16, AT, load_id) for load_id in (77, 0)]
-    assert list(log.newest_first()) == [logged(1), *old] and log.begun_at() == 0
+    assert list(log.newest_first()) == [logged(1), *old] and log.begun_in() == 0

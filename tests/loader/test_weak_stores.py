@@ -18,6 +18,7 @@ from ringserve.loader.core import Commit
 from ringserve.loader.key_store import Keys
 from ringserve.loader.store import Store
 from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
 from ringserve.protocol.control import Bind
 from ringserve.protocol.operator import Amend, Settled, Unload, Unloaded, Wait
 from ringserve.sql import Database, StoreError
@@ -77,10 +78,29 @@ def test_an_archiver_of_the_log_is_no_replica(request, name, role):
             wait_for(lambda: server.execute(f"{streams} AND state = 'streaming'"), "the archiver")
             database = Database(url.replace("ringserve@", f"{role}@"), "keys")
             with closing(database), database.transaction():
-                assert not database.weakness()
+                assert database.weakness() == (sql.UNSEEN if role == "plain" else "")
         finally:
             archiver.kill()
     wait_for(lambda: not server.execute(streams), "the archiver to have gone")
+
+
+def test_a_role_that_cannot_see_the_replicas_says_so(cluster):
+    with closing(Postgres()) as primary:
+        primary.execute("CREATE ROLE plain LOGIN")
+        primary.execute("GRANT CREATE ON SCHEMA public TO plain")
+        url = primary.url("postgres").replace("ringserve@", "plain@")
+        with closing(Database(url, "keys")) as database, database.transaction():
+            assert not database.weakness()
+        with closing(Postgres(replica_of=primary)) as replica:
+            wait_for(lambda: primary.execute("SELECT 1 FROM pg_stat_replication"), "the replica")
+            both = primary.url("postgres", replica).replace("ringserve@", "plain@")
+            assert "pg_read_all_stats" in cluster.run("init", "--store", both, check=False).stderr
+            cluster.up(cluster.plan(ring("east", "h1", 12)), "--store", url)
+            assert "pg_read_all_stats" in (cluster.root / "up.log").read_text()
+            assert "pg_read_all_stats" in cluster.run("status", check=False).stdout
+            set_on(primary, "synchronous_standby_names", "*")
+            primary.execute("GRANT pg_read_all_stats TO plain")
+            wait_for(lambda: not cluster.problems(), "the grant to take effect")
 
 
 def test_while_a_replica_lags_no_plan_is_saved_but_unload_succeeds():

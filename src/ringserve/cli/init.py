@@ -7,7 +7,7 @@ from pathlib import Path
 
 from ringserve import credentials
 from ringserve.cli import loader, options
-from ringserve.cli.terminal import show_result
+from ringserve.cli.terminal import say, show_result
 from ringserve.cluster import SETTINGS_FILE, Settings
 from ringserve.errors import RingserveError
 from ringserve.files import make_folder
@@ -56,7 +56,8 @@ def run(args: argparse.Namespace) -> None:
 def create_cluster(folder: Path, journal: str | Path, loaders: Iterable[str]) -> str:
     settings = Settings(secrets.token_hex(8), tuple(loaders))
     # The journal goes first: if one exists already, its cluster's credentials must stay.
-    store.create(journal, settings.cluster_id)
+    if weakness := store.create(journal, settings.cluster_id):
+        say(f"Warning: PostgreSQL: {weakness}")
     credentials.issue(folder)
     settings.write(folder)
     return settings.cluster_id

@@ -6,6 +6,7 @@ import sys
 import time
 from pathlib import Path
 
+from ringserve.backends.interface import Pin
 from ringserve.cli import changes, loader, options
 from ringserve.cli.client import QUIET_S, Client, whoami
 from ringserve.cli.terminal import listed, say, show_result, when
@@ -16,7 +17,17 @@ from ringserve.plan.file import read_plan
 from ringserve.plan.schema import Plan
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import dial_loader
-from ringserve.protocol.operator import Done, GetOffer, Offer, Recover, Saved, Settled, Wait
+from ringserve.protocol.operator import (
+    CheckHosts,
+    Done,
+    GetOffer,
+    HostsChecked,
+    Offer,
+    Recover,
+    Saved,
+    Settled,
+    Wait,
+)
 from ringserve.sql import StoreError
 
 NODES_S = 10.0
@@ -65,7 +76,7 @@ def run(args: argparse.Namespace) -> None:
     for line in _shown(offer):
         say(line)
     if given:
-        _check_hosts(given[0], offer)
+        _check_hosts(client, *given)
     elif not args.yes:
         _confirm()
     signed = changes.signature(args)
@@ -151,11 +162,12 @@ def _shown(offer: Offer) -> list[str]:
     return lines
 
 
-def _check_hosts(plan: Plan, offer: Offer) -> None:
+def _check_hosts(client: Client, plan: Plan, pin: Pin) -> None:
     """All that runs is stopped before the plan is loaded, so a mistake must show first."""
-    hosts = {host for ring in plan.rings for host in ring.hosts}
-    if unknown := sorted(hosts - set(offer.agents)):
-        raise RingserveError(f"nothing was changed, since no agent is named {listed(unknown)}")
+    checked = client.call(CheckHosts(plan, pin), HostsChecked)
+    verdicts = *checked.errors.items(), *checked.gateways.items()
+    if faults := [f"{name}: {error}" for name, error in verdicts if error]:
+        raise RingserveError(f"nothing was changed, since the plan cannot run on {listed(faults)}")
 
 
 def _confirm() -> None:

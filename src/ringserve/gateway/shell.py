@@ -311,8 +311,8 @@ class Shell:
     def _from_loader(self, message: Assignment | Bound | Current | Hold) -> None:
         if isinstance(message, Current):
             self._settings.state.keep_mark(message.mark)
-            if self._core.rings.assignment:
-                self._keeper.serving(message.unix_time)
+        elif isinstance(message, Assignment):
+            self._keeper.serving(message.term)
         self._core.from_loader(clock.now(), message)
         self._settings.state.keep(self._core.rings.known)
         self._act()

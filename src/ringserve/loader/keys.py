@@ -160,7 +160,7 @@ class KeyService:
         if page.keys:
             await self._call(worker, partial(self._keys.take_back, page.keys))
             link.send(SendKeys(page.recovered_at))
-        elif ends_whole_log(page):
+        elif ends_whole_log(page, self._core.state.terms[0].term):
             await self._call(worker, partial(self._keys.stop_awaiting, link.peer.name))
             log.info("gateway %s has sent its log of idempotency keys", link.peer.name)
         else:

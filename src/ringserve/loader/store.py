@@ -59,20 +59,24 @@ class DeposedError(StoreError):
     """Another loader has taken over."""
 
 
-def create(location: str | Path, cluster_id: str, *, lost: bool = False) -> None:
-    """Make a journal in a PostgreSQL database or a folder. `lost` says that there once was one."""
+def create(location: str | Path, cluster_id: str, *, lost: bool = False) -> str:
+    """Make a journal in a PostgreSQL database or a folder, and return any weakness of that store.
+
+    `lost` says that there once was one.
+    """
     if isinstance(location, Path):
         make_folder(location)
     with closing(Database(location, "journal")) as database, database.transaction():
         if database.has_table("leader"):
             raise RingserveError(f"{database.path or 'the database'} already holds a journal")
-        if database.fails_over and not lost and (weakness := database.weakness()):
+        if (weakness := database.weakness()) and database.fails_over and not lost:
             raise RingserveError(f"PostgreSQL: {weakness}")
         for table in TABLES:
             database.execute(table)
         database.execute("INSERT INTO leader VALUES (?, ?, 0, 0, '')", (FORMAT, cluster_id))
         if lost:
             _append(database, 0, marks.halt("its journal was lost", time.time()))
+    return weakness
 
 
 def is_missing(location: str | Path) -> bool:

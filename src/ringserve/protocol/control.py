@@ -341,8 +341,8 @@ class KeyPage(Struct, frozen=True, tag=True):
 
     recovered_at: float
     keys: tuple[Bound, ...]
-    begun_at: float
-    """When the log was begun, on the cluster's clock."""
+    begun_in: float
+    """The term in which the log was begun. It is infinite if there is no log."""
 
 
 AgentToLoader = Join | AgentStatus | Verified

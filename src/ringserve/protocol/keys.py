@@ -46,9 +46,10 @@ def after_return(held: Bound | None, logged: Bound) -> Bound:
     return held if held and held.generation and held.at >= logged.at else logged
 
 
-def ends_whole_log(page: KeyPage) -> bool:
+def ends_whole_log(page: KeyPage, recovered_in: int) -> bool:
+    """`recovered_in` is the recovery's term. Unlike its time, that follows all earlier ones."""
     # Safeguard: a log on a new disk ends no wait
-    return not page.keys and page.begun_at < page.recovered_at
+    return not page.keys and page.begun_in < recovered_in
 
 
 def is_certain(held: Bound | None, recovered_at: float) -> bool:

@@ -45,7 +45,7 @@ PAGE = 5
 @dataclass
 class KeyLog:
     keys: list[Bound] = field(default_factory=list)
-    begun_at: float = math.inf
+    begun_in: float = math.inf
 
 
 @dataclass
@@ -100,14 +100,14 @@ class Gateway(Process):
             start = self._sent[1] if self._sent[0] == message.recovered_at else 0
             keys = tuple(self.key_log.keys[start : start + PAGE])
             self._sent = message.recovered_at, start + len(keys)
-            self._loader.send(KeyPage(message.recovered_at, keys, self.key_log.begun_at))
+            self._loader.send(KeyPage(message.recovered_at, keys, self.key_log.begun_in))
             return
         if isinstance(message, Bound) and message.generation:
             self.key_log.keys.append(message)
         if isinstance(message, Current):
             self.mark = message.mark
-            if self.core.rings.assignment:
-                self.key_log.begun_at = min(self.key_log.begun_at, message.unix_time)
+        if isinstance(message, Assignment):
+            self.key_log.begun_in = min(self.key_log.begun_in, message.term)
         self._feed(self.core.from_loader, self.clock, message)
 
     def call(self, call: Call, hang_up_s: float | None) -> None:

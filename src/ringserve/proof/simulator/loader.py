@@ -98,13 +98,13 @@ class Store(Process):
     def lacks_logs(self, recovered_at: float, gateways: set[str]) -> bool:
         return any((recovered_at, name) not in self.journal.logs_sent for name in gateways)
 
-    def take_back(self, gateway: str, page: KeyPage) -> SendKeys | None:
+    def take_back(self, gateway: str, page: KeyPage, recovered_in: int) -> SendKeys | None:
         journal = self.journal
         journal.key_commits += 1
         for key in page.keys:
             self.world.reached["key given back"] += key.request not in journal.keys
             journal.keys[key.request] = after_return(journal.keys.get(key.request), key)
-        if ends_whole_log(page):
+        if ends_whole_log(page, recovered_in):
             journal.logs_sent |= {(page.recovered_at, gateway)}
         return SendKeys(page.recovered_at) if page.keys else None
 
@@ -224,7 +224,8 @@ class Loader(Process):
         if isinstance(message, Bind):
             self._bind(leader, end, message)
         elif isinstance(message, KeyPage):
-            self._use_keys(leader, end, partial(self._store.take_back, name, message))
+            term = leader.state.terms[0].term
+            self._use_keys(leader, end, partial(self._store.take_back, name, message, term))
         else:
             leader.node_said(self.clock, link, message)
             leader.check_invariants()
