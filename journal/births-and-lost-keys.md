@@ -41,7 +41,7 @@ does not know waits until all have. Nothing is copied in normal running.
 
 The first draft took any gateway's last page as the end of its log. A gateway that had lost its disk with the store
 then vouched with an empty log, and a resend got a second answer. The old copies on hosts had covered that case. So a log
-now records when it was begun, and one that is younger than the recovery does not count. The operator must `forget` that
+now records the term in which it was begun (a time failed under a recovering loader's wrong clock), and one that is younger than the recovery does not count. The operator must `forget` that
 gateway, and so accepts the loss knowingly.
 
 Two rules replaced the corrections of restored keys' times. The later of two bindings wins, and nothing expires for a
