@@ -92,7 +92,11 @@ class Gateway(Process):
         self._feed(self.core.loader_linked, self.clock, self.machine, self.mark)
         self._sent = 0, 0
 
-    def _from_loader(self, message: LoaderToGateway | SendKeys | Verify) -> None:
+    def _from_loader(
+        self, message: LoaderToGateway | SendKeys | Verify | tuple[Mark, Bound]
+    ) -> None:
+        if isinstance(message, tuple):
+            self.mark, message = message
         if isinstance(message, Verify):
             self._loader.send(Verified(message.question))
             return

@@ -247,8 +247,10 @@ class Loader(Process):
         def done(answer: Bound | SendKeys | None) -> None:
             if leader is self.core:
                 leader.counted("keys", self._store.journal.key_commits)
-                if answer:
+                if isinstance(answer, SendKeys):
                     end.send(answer)
+                elif answer and leader.sure:
+                    end.send((leader.signed_mark(), answer))  # A key comes with its mark.
 
         self._ask_store(commit, done)
 
