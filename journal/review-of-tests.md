@@ -254,4 +254,4 @@ a digest or a copy of keys. It restored 20 tests whose promise still holds after
 
 **Weaker, by the [design](marks.md).** A key that is lost with both the store and its gateway is a new key. An accepted loss may change a period that only the lost
 ledger had closed. A command that only hosts had heard is lost, but for an unload, and a begun move is called off. A recovery from a stale gateway can make a spare of a
-host that an operator has since replaced. One weakening is no part of the design: a database role without `pg_read_all_stats` no longer notices an archiver or an asynchronous replica.
+host that an operator has since replaced. One weakening is no part of the design: a database role without `pg_read_all_stats` no longer refuses commits beside an archiver or an asynchronous replica. `status` asks for the grant.
