@@ -244,15 +244,19 @@ class Loader(Process):
     def _use_keys(
         self, leader: core.Loader, end: End, commit: Callable[[], Bound | SendKeys | None]
     ) -> None:
+        def leads() -> bool:
+            """The store of keys refuses a loader that has been deposed."""
+            return leader is self.core and self._store.journal.lead.holder == self.machine
+
         def done(answer: Bound | SendKeys | None) -> None:
-            if leader is self.core:
+            if leads():
                 leader.counted("keys", self._store.journal.key_commits)
                 if isinstance(answer, SendKeys):
                     end.send(answer)
                 elif answer and leader.sure:
                     end.send((leader.signed_mark(), answer))  # A key comes with its mark.
 
-        self._ask_store(commit, done)
+        self._ask_store(lambda: commit() if leads() else None, done)
 
     def _ask_for_logs(self, leader: core.Loader) -> None:
         if leader.sure and leader.state.recoveries:
