@@ -89,7 +89,7 @@ Each new median lies inside the old range.
 ## The gateway and the loader
 
 All of a cluster's processes speed up and slow down together from run to run, which hides a small change in one of them. So this table gives
-CPU time as a percentage of what the agents and stages took in the same run. Their own time was within 3% of the old in the second pair's
+CPU time as a percentage of what the agents and stages took in the same run. Their own time was within 1% of the old in the second pair's
 chat runs, and within 5% in its streams.
 
 | Workload | Gateway, old | Gateway, new | Loader, old | Loader, new |
@@ -108,7 +108,7 @@ In the last run, the new code was 84% good at 3,800 and refused 828 requests, wi
 
 - The first `streams` of that run, which took its first 110 s, was the fastest of all 18. The next two were slow, and so were both chat
   clusters, whose windows lasted until about 200 s. The three clusters shared no process and no core.
-- Agents and stages took 17 to 29% more CPU time a row than in the old run of that pair. With the same code in the second pair, they did not.
+- Agents and stages took 18 to 28% more CPU time a row than in the old run of that pair. With the same code in the second pair, they did not.
 - The old code looked much the same with seed 91300931, just after its host had been busy: 425 µs a row and first tokens after 32 s,
   with 2% stolen.
 
