@@ -289,3 +289,16 @@ def test_a_deposed_loader_marks_nothing_that_the_ledger_booked_after_its_last_co
     world.core.counted("ledger", 7)
     world.core.counted("ledger", 8)
     assert world.problems() == {}
+
+
+def test_a_ledger_from_before_an_announced_count_halts_a_loader_that_died_at_once(world):
+    world.core.counted("ledger", 6)
+    world.run(1)
+    world.core.counted("ledger", 7)
+    commits = world.core.announce()
+    while world.core.announced < commits:
+        world.step()
+    assert {node.mark.ledger for node in world.nodes.values()} == {7}
+    world.restart()
+    world.core.counted("ledger", 6)
+    assert "ledger" in world.problems()["halted"]

@@ -21,7 +21,7 @@ from ringserve.protocol import control, operator, signing
 from ringserve.protocol.control import RingState
 from ringserve.protocol.handshake import WIRE_VERSION, Hello
 from ringserve.protocol.health import RESTART_S, Neighbour
-from ringserve.protocol.marks import Mark, next_term
+from ringserve.protocol.marks import Mark, Marked, next_term
 from ringserve.protocol.sessions import RingReport
 
 UNIX_TIME = 1_800_000_000
@@ -291,6 +291,8 @@ class World:
             self.core.node_said(self.now, node.link, verified)
         elif isinstance(message, control.Current):
             node.recovering, node.mark = message.recovering, message.mark
+        elif isinstance(message, Marked):
+            node.mark = message.mark
         elif isinstance(message, control.Hold) and node.known:
             self._retire(node, message.notices)
 

@@ -307,3 +307,15 @@ def test_what_a_dead_run_left_does_not_make_its_gap_longer_after_a_loss_of_the_l
     assert (gap.since, gap.until) == (NOW, NOW + 10)
     books.accept_all()
     assert (books.rows(**period), books.gaps(**period), books.rows()) == (0, "", 10)
+
+
+def test_a_report_leaves_only_after_a_mark_of_all_that_the_ledger_holds(story):
+    async def tell(world):
+        async with world.loader(), world.agent() as reporter:
+            await run_stage(reporter)
+            for _ in range(3):
+                before = world.journal.counts[-1] if world.journal.counts else 0
+                await world.usage()
+                assert world.journal.announced > before
+
+    story(tell)

@@ -31,6 +31,7 @@ class Journal:
             runs={}, live={}, past={}, recoveries=(), halted="", highest_generation=0
         )
         self.counts = []
+        self.announced = 0
         self._ahead_s = time.time() - clock.now()
 
     @property
@@ -46,6 +47,12 @@ class Journal:
 
     def counted(self, part, commits):
         self.counts.append(commits)
+
+    def announce(self):
+        """As in the core, the mark leaves with a later commit."""
+        commits = self.counts[-1]
+        asyncio.get_running_loop().call_later(0.03, setattr, self, "announced", commits)
+        return commits
 
     def drop_runs(self, numbers):
         pass

@@ -43,6 +43,7 @@ from ringserve.protocol.control import (
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, serve, stay_with_loader
+from ringserve.protocol.marks import Marked
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.usage import Delivered
 from ringserve.stage.flags import ReadyFlags
@@ -53,7 +54,7 @@ from ringserve.usage.reporter import Reporter
 LAST_WORD_S = 0.005
 """The event loop writes what is sent only on a later turn."""
 SHUT_DOWN_S = 3.0
-_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent)
+_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | Marked)
 _FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered)
 log = logging.getLogger(__name__)
 
@@ -201,6 +202,8 @@ class Shell:
                 self._core.assign(message, clock.now())
             elif isinstance(message, Current):
                 self._core.current(message.asked_at, clock.now())
+                self._state.keep_mark(message.mark)
+            elif isinstance(message, Marked):
                 self._state.keep_mark(message.mark)
             elif isinstance(message, Hold):
                 self._core.held(message.notices, clock.now())

@@ -45,7 +45,7 @@ from ringserve.loader.state import State
 from ringserve.protocol import control, operator
 from ringserve.protocol.control import SILENT_S, STATUS_S
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.marks import Mark, Part
+from ringserve.protocol.marks import Mark, Marked, Part
 from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
 from ringserve.protocol.signing import Signer
 
@@ -147,6 +147,9 @@ class Loader:
         self.durable: Mark | None = None
         """The mark of the last commit."""
         self._mark = Mark(0, 0)
+        self.announced = 0
+        """The ledger's count in the last mark that went to every node at once."""
+        self._to_announce = 0
         self._shown_marks = False
         self._assigned = 0
         self._review_gap_s = 0.0
@@ -254,8 +257,17 @@ class Loader:
             if isinstance(message, control.Current):
                 message = replace(message, mark=mark())
             self.out.append(Send(link, message))
+        if self.announced < min(self._to_announce, self.durable.ledger) and is_acting:
+            self.out += (Send(node.link, Marked(mark())) for node in self.fleet.joined())
+            self.announced = self.durable.ledger
         self._review.messages = []
         self._requests = {link: r for link, r in self._requests.items() if not r.answered}
+
+    def announce(self) -> int:
+        """Send all nodes a mark of what the ledger holds. Return what `announced` must reach."""
+        self._to_announce = self.marks.newest().ledger
+        self._news = True
+        return self._to_announce
 
     def signed_mark(self) -> Mark:
         """It has only counts that this term was seen to outlast, or a successor's could be lower.
@@ -535,6 +547,7 @@ class Loader:
             return operator.Done()
         recovery.recover(self._review, request, self._name, self.marks.term_of_recovery())
         self.marks.begin_again()
+        self.announced = self._to_announce = 0
         self._shown_marks = True
         for node in self.fleet.joined():
             node.first_sent = 0

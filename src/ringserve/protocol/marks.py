@@ -27,6 +27,6 @@ class Mark(Struct, frozen=True):
 
 
 class Marked(Struct, frozen=True, tag=True):
-    """Goes ahead of the keys that a gateway is told of, so that no answer outruns its mark."""
+    """Goes ahead of bound keys and of usage reports, so that neither outruns its mark."""
 
     mark: Mark

@@ -381,7 +381,14 @@ class LedgerService:
                     await asyncio.wait_for(link.drain(), QUIET_S)
                 except TimeoutError:
                     raise LinkError("the command has stopped reading") from None
+        await self._announce()
         return search.answer()
+
+    async def _announce(self) -> None:
+        """Otherwise a ledger from before a period closed could be put back with no halt."""
+        loader = self._loader
+        commits = loader.announce()
+        await _wait_for(lambda: loader.announced >= commits or not loader.sure)
 
     async def _is_sure(self, through: float) -> bool:
         """Whether the journal has every run that began before that time, and has lost nothing."""
