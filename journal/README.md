@@ -135,6 +135,7 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [The cost of the fixes](cost-of-the-fixes.md) | Chat through a reload, and 800 streams with the checks of memory |
 | [The record of clients' requests, after the fixes](record-after-the-fixes.md) |  |
 | [Which known issues are limits](true-limits.md) |  |
+| [What the control plane costs](cost-of-the-control-plane.md) |  |
 | [A record of the control plane under faults](record-of-the-control-plane.md) |  |
 | [How long the tests take](test-times.md) |  |
 

@@ -79,3 +79,8 @@ nodes know nothing later, which no design can avoid: what nobody in reach knows 
   now clears every pointer to a live load, and a recovery keeps no way back that would start at once.
 - **A gateway that was stopped cleanly was off the roster,** so nobody waited for its keys. It now stays on `recover`'s list for a day.
 - **A rebuilt ledger did not know of a fast clock,** so it never told the nodes to take their checkpoints back, and no report was complete again.
+
+## A report ahead of its mark
+
+The full suite, on a crowded machine, found a usage report that left the loader before any node held a mark that covered it
+(`test_a_resend_adds_no_rows_after_the_ledger_forgot...`). The loader now sends the nodes a mark ahead of each report.

@@ -200,3 +200,7 @@ the next 8,219 failed. Three were the product's, and five were the simulator's o
   that an operator had replaced (678936158706). Only a host that the loader gave up is inherited now, and only from a target's ring.
 - **A wrong guess.** The first excuse for a number that returns dropped every load that was asked for before the loss. That included one
   which the operator repeated afterwards, and two seeds failed on it.
+
+Of 10,000 more from 894215507654, at `a4eaf20`, one failed, and the rule was wrong (894215517572). A swap stopped a ring while one of
+its hosts was lost, and an unload brought the ring back. The rule asked that all its processes be new, but the lost host had not
+heard of the stop. Now a process may remain, only on a host whose fault is still in force.

@@ -404,6 +404,19 @@ def test_a_ring_may_start_anew_only_whole_and_after_a_later_load(honest, models)
     assert rules(honest) == {(2, "healthy stage disturbed")}
 
 
+def test_a_ring_may_start_anew_while_a_lost_host_has_yet_to_hear_of_its_stop(honest, models):
+    disturbed = {(2, "healthy stage disturbed")}
+    honest["before"] = Processes(19, NEW)
+    honest["returning"] = Processes(25, (replace(NEW[0], pid=30), NEW[1]))
+    honest["late list"] = Processes(50, (replace(NEW[0], pid=30), replace(NEW[1], pid=31)))
+    swap = LoadCommand(20, 24, models[1], RINGS, 3, False, "it failed")
+    lost = Fault(21, 40, "pause", "agent", "h2")
+    assert rules(honest | {"swap": swap, "lost": lost}) == set()
+    assert rules(honest | {"lost": lost}) == disturbed
+    for heard in (replace(lost, kind="slow"), replace(lost, ended_at=22), replace(lost, at=26)):
+        assert rules(honest | {"swap": swap, "lost": heard}) == disturbed
+
+
 @pytest.mark.parametrize(
     ("hosts", "has_stopped", "is_allowed"),
     [("h2 h4", True, True), ("h5 h4", True, False), ("h2 h4", False, False)],

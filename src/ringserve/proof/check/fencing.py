@@ -79,13 +79,20 @@ def _current_stages_stay(facts: Facts, verdict: Verdict) -> None:
 def _ring_returned(facts: Facts, stage: StageProcess, then: Processes, now: Processes) -> bool:
     """Whether an amendment or a later load may have stopped the ring, which is now wanted again.
 
-    One that had ended before the cluster last came to rest can stop nothing.
+    One that had ended before the cluster last came to rest can stop nothing. The whole ring stops,
+    except on a host that is still out of touch.
     """
+    out_of_touch = {
+        fault.name
+        for fault in facts.faults
+        if fault.role == "agent" and fault.kind != "slow" and fault.at <= now.at <= fault.ended_at
+    }
     before, after = (
         {
             each.pid
             for each in listing.stages
-            if each.ring == stage.ring and each.generation == stage.generation
+            if (each.generation, each.ring) == (stage.generation, stage.ring)
+            and each.host not in out_of_touch
         }
         for listing in (then, now)
     )
