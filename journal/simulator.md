@@ -203,4 +203,5 @@ the next 8,219 failed. Three were the product's, and five were the simulator's o
 
 Of 10,000 more from 894215507654, at `a4eaf20`, one failed, and the rule was wrong (894215517572). A swap stopped a ring while one of
 its hosts was lost, and an unload brought the ring back. The rule asked that all its processes be new, but the lost host had not
-heard of the stop. Now a process may remain, only on a host whose fault is still in force.
+heard of the stop. Now a process may remain, only on a host that has been out of touch since before the load ended. A review found that the
+first wording also excused a slow link and a later pause.

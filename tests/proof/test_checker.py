@@ -437,3 +437,18 @@ def test_a_load_that_failed_leaves_the_good_one_whole(honest, models):
     honest["load 2"] = replace(honest["load 2"], rings=both)
     honest["swap"] = LoadCommand(20, 30, models[1], both, 3, False, "it failed")
     assert (3, "missing stage") in rules(honest)
+
+
+@pytest.mark.parametrize(
+    ("kind", "at"),
+    [("pause", 30), ("slow link", 21), ("cut from the other hosts", 21), ("bursts of loss", 21)],
+)
+def test_a_host_that_could_hear_of_the_stop_excuses_no_restart(honest, models, kind, at):
+    honest["before"] = Processes(19, NEW)
+    honest["still"] = Processes(28, NEW)
+    honest["returning"] = Processes(35, (replace(NEW[0], pid=30), NEW[1]))
+    honest["late list"] = Processes(50, (replace(NEW[0], pid=30), NEW[1]))
+    swap = LoadCommand(20, 24, models[1], RINGS, 3, False, "it failed")
+    assert rules(honest | {"swap": swap, "lost": Fault(at, 40, kind, "agent", "h2")}) == {
+        (2, "healthy stage disturbed")
+    }

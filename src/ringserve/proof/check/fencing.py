@@ -6,6 +6,9 @@ from ringserve.proof.check.facts import Facts
 from ringserve.proof.check.verdict import Verdict
 from ringserve.proof.history import Processes, StageProcess
 
+STILL_HEARS = ("slow", "slow link", "cut from the other hosts", "bursts of loss")
+"""Faults of a host under which it still hears the loader."""
+
 
 def check(facts: Facts, verdict: Verdict) -> None:
     _retired_stages_stop(facts, verdict)
@@ -82,10 +85,24 @@ def _ring_returned(facts: Facts, stage: StageProcess, then: Processes, now: Proc
     One that had ended before the cluster last came to rest can stop nothing. The whole ring stops,
     except on a host that is still out of touch.
     """
+    settled_at = max((s.at for s in facts.settlements if s.at <= then.at), default=-math.inf)
+    ends = [
+        load.ended_at
+        for load in facts.loads
+        if load.at <= now.at and facts.is_of(stage.generation, load.name)
+        if (
+            not load.rings or (load.amends and load.ended_at > settled_at)
+            if load.generation == stage.generation
+            else (load.generation or math.inf) > stage.generation and load.ended_at > settled_at
+        )
+    ]
+    if not ends:
+        return False
     out_of_touch = {
         fault.name
         for fault in facts.faults
-        if fault.role == "agent" and fault.kind != "slow" and fault.at <= now.at <= fault.ended_at
+        if fault.role == "agent" and fault.kind not in STILL_HEARS
+        if fault.at <= min(max(ends), now.at) and now.at <= fault.ended_at
     }
     before, after = (
         {
@@ -96,14 +113,7 @@ def _ring_returned(facts: Facts, stage: StageProcess, then: Processes, now: Proc
         }
         for listing in (then, now)
     )
-    settled_at = max((s.at for s in facts.settlements if s.at <= then.at), default=-math.inf)
-    return before.isdisjoint(after) and any(
-        not load.rings or (load.amends and load.ended_at > settled_at)
-        if load.generation == stage.generation
-        else (load.generation or math.inf) > stage.generation and load.ended_at > settled_at
-        for load in facts.loads
-        if load.at <= now.at and facts.is_of(stage.generation, load.name)
-    )
+    return before.isdisjoint(after)
 
 
 def _moved_away_and_back(facts: Facts, host: str, since: float, until: float) -> bool:
