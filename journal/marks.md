@@ -83,4 +83,5 @@ nodes know nothing later, which no design can avoid: what nobody in reach knows 
 ## A report ahead of its mark
 
 The full suite, on a crowded machine, found a usage report that left the loader before any node held a mark that covered it
-(`test_a_resend_adds_no_rows_after_the_ledger_forgot...`). The loader now sends the nodes a mark ahead of each report.
+(`test_a_resend_adds_no_rows_after_the_ledger_forgot...`). The loader now sends the nodes a mark ahead of each report,
+and fails the report if it cannot. It does not wait for them to store it, which leaves a short window as a stated limit.

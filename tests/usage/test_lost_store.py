@@ -319,3 +319,20 @@ def test_a_report_leaves_only_after_a_mark_of_all_that_the_ledger_holds(story):
                 assert world.journal.announced > before
 
     story(tell)
+
+
+def test_a_report_fails_if_its_mark_cannot_leave(story, monkeypatch):
+    async def tell(world):
+        async with world.loader(), world.agent() as reporter:
+            await run_stage(reporter)
+            await world.usage()
+
+            def never_leaves():
+                monkeypatch.setattr(service, "JOURNAL_S", 0)
+                return world.journal.announced + 1
+
+            world.journal.announce = never_leaves
+            with pytest.raises(RingserveError, match="cannot tell the nodes"):
+                await world.usage()
+
+    story(tell)

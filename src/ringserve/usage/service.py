@@ -372,7 +372,8 @@ class LedgerService:
         await self._share()
 
     async def _search(self, link: Link, query: wire.Query) -> wire.Answer:
-        search = Search(self._db, query, await self._collect(query.until))
+        collected = await self._collect(query.until)
+        search = Search(self._db, query, collected)
         steps = search.steps()
         while (lines := await self._call(lambda: next(steps, None))) is not None:
             for at in range(0, len(lines), LINES_AT_ONCE):
@@ -381,7 +382,8 @@ class LedgerService:
                     await asyncio.wait_for(link.drain(), QUIET_S)
                 except TimeoutError:
                     raise LinkError("the command has stopped reading") from None
-        await self._announce()
+        if collected.is_sure:  # Otherwise no period closes.
+            await self._announce()
         return search.answer()
 
     async def _announce(self) -> None:
@@ -389,6 +391,8 @@ class LedgerService:
         loader = self._loader
         commits = loader.announce()
         await _wait_for(lambda: loader.announced >= commits or not loader.sure)
+        if loader.announced < commits:
+            raise StoreError("it cannot tell the nodes of this report; see `ringserve status`")
 
     async def _is_sure(self, through: float) -> bool:
         """Whether the journal has every run that began before that time, and has lost nothing."""
