@@ -13,11 +13,11 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from random import Random
 
-from ringserve.node import raise_file_limit
 from ringserve.proof.local import LocalCluster, wait_for
 from ringserve.proof.mix import Mix
 from ringserve.proof.plans import ring
 from ringserve.proof.trial import Trial
+from ringserve.protocol.node import raise_file_limit
 
 FAULT_S = 20
 

@@ -14,8 +14,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import compare
 
-from ringserve.bench.traffic import ChatTraffic
-from ringserve.bench.workloads import WORKLOADS
+from ringserve.proof.bench.traffic import ChatTraffic
+from ringserve.proof.bench.workloads import WORKLOADS
 
 CORES = 8
 FIRST_TOKEN_S = 1.3

@@ -18,9 +18,9 @@ import psycopg
 import pytest
 
 from ringserve.cli.local.ports import reserve
-from ringserve.errors import RingserveError
+from ringserve.loader.replicated.members import check_installed
 from ringserve.proof.local import wait_for
-from ringserve.replicated.members import check_installed
+from ringserve.system.errors import RingserveError
 
 
 def _binaries():

@@ -1,4 +1,4 @@
-"""Cores do no I/O, and agents and stages hold no HTTP or SQL."""
+"""Packages import in one direction, cores do no I/O, and agents and stages hold no HTTP or SQL."""
 
 import ast
 import subprocess
@@ -10,25 +10,28 @@ import pytest
 import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
+LAYERS = "system rows backends protocol usage head host gateway loader migrate proof cli"
+"""Each imports only from those before it. `migrate` has a test of its own below."""
 SHELLS = {
-    "agent": "children data_plane keeping pool sender_process shell stages verify",
-    "api": "",
-    "gateway": "parse_pool metrics reply shell site tenants",
+    "gateway": "key_keeper key_log parse_pool metrics reply shell site tenants",
+    "gateway/api": "",
     "head": "",
-    "health": "",
-    "keeper": "handover messages process",
-    "loader": "key_store keys reserve shell store witness",
-    "mirror": "image sender shell",
-    "protocol": "handshake link lobby trust",
-    "stage": "arena flags linux loading process",
+    "head/schedule": "",
+    "host/agent": "children data_plane keeping pool sender_process shell stages verify",
+    "host/health": "",
+    "host/keeper": "handover messages process",
+    "host/mirror": "image sender shell",
+    "host/stage": "arena flags loading process",
+    "loader": "backup key_store keys reserve shell store usage_service",
+    "protocol": "cluster credentials handshake link lobby node state_file tcp trust",
 }
 """Every other module of these packages is part of a core."""
 IO = {
     *("asyncio", "select", "selectors", "socket", "ssl", "subprocess", "threading", "uvloop"),
     *("concurrent", "fcntl", "io", "logging", "mmap", "os", "pathlib", "shutil", "sqlite3"),
-    *("datetime", "secrets", "time", "uuid", "ringserve.clock", "ringserve.files", "ringserve.sql"),
-    *("ringserve.key_keeper", "ringserve.key_log", "ringserve.web"),
-    *(f"ringserve.{package}.{name}" for package in SHELLS for name in SHELLS[package].split()),
+    *("datetime", "secrets", "time", "uuid", "ringserve.gateway.web"),
+    *("ringserve.system.clock", "ringserve.system.files", "ringserve.system.sql"),
+    *(f"ringserve/{at}/{name}".replace("/", ".") for at in SHELLS for name in SHELLS[at].split()),
 }
 SHAPES = {"ringserve.protocol.handshake.Hello"}
 """Plain messages that live beside I/O."""
@@ -37,7 +40,7 @@ CORES = [
     for package, shells in SHELLS.items()
     for path in sorted((SOURCE / package).glob("*.py"))
     if path.stem not in shells.split()
-] + [SOURCE / name for name in ("answer.py", "rows.py", "usage/accounting.py")]
+] + [SOURCE / name for name in ("backends/answer.py", "rows.py", "usage/accounting.py")]
 
 
 def imports(path):
@@ -52,6 +55,15 @@ def within(names, packages):
     return [name for name in names if any(f"{name}.".startswith(f"{p}.") for p in packages)]
 
 
+def test_packages_import_only_from_those_below_them():
+    layers = LAYERS.split()
+    assert {path.stem for path in SOURCE.glob("[!_]*")} == {*layers, "examples", "py"}
+    for index, layer in enumerate(layers):
+        above = [f"ringserve.{name}" for name in layers[index + 1 :] if name != "migrate"]
+        for path in (*SOURCE.glob(f"{layer}.py"), *SOURCE.glob(f"{layer}/**/*.py")):
+            assert within(imports(path), above) == [], path
+
+
 @pytest.mark.parametrize("path", CORES, ids=lambda path: f"{path.parent.name}/{path.name}")
 def test_a_core_imports_no_io_and_no_clock(path):
     assert within(set(imports(path)) - SHAPES, IO) == []
@@ -63,7 +75,7 @@ def test_an_agent_and_the_stages_that_it_forks_hold_no_http_or_sql():
         "registry.preload(); print(*sys.modules)"
     )
     loaded = subprocess.check_output([sys.executable, "-c", program], text=True).split()
-    assert "ringserve.stage.process" in loaded
+    assert "ringserve.host.stage.process" in loaded
     banned = (
         "http",
         "httptools",
@@ -71,9 +83,9 @@ def test_an_agent_and_the_stages_that_it_forks_hold_no_http_or_sql():
         "prometheus_client",
         "sqlite3",
         "psycopg",
-        "ringserve.web",
+        "ringserve.gateway.web",
     )
-    assert within(loaded, (*banned, "ringserve.api", "ringserve.gateway", "ringserve.sql")) == []
+    assert within(loaded, (*banned, "ringserve.gateway", "ringserve.system.sql")) == []
 
 
 def test_no_statement_needs_a_newer_sqlite_than_rhel_9_has():

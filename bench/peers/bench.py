@@ -23,12 +23,12 @@ from driver import Driver, Request, Ring, start_closed_loops
 from hosts import Hosts
 from stand_in import Plan, word
 
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.backends.reference import Reference
 from ringserve.backends.stand_in import write_model
-from ringserve.bench.meter import MachineMeter
-from ringserve.bench.record import Traffic
 from ringserve.cli.options import speeds
+from ringserve.proof.bench.meter import MachineMeter
+from ringserve.proof.bench.record import Traffic
 
 CHAT_TAIL_S = 240
 Figures = dict[str, Any]

@@ -11,9 +11,9 @@ from driver import Driver, Request, Tally
 from stand_in import word
 
 from ringserve.backends.reference import Reference
-from ringserve.bench import record
-from ringserve.bench.score import Figures, score
-from ringserve.bench.traffic import ChatTraffic, Turn
+from ringserve.proof.bench import record
+from ringserve.proof.bench.score import Figures, score
+from ringserve.proof.bench.traffic import ChatTraffic, Turn
 
 LOAD_S = 10
 RELOAD_AT_S = 20

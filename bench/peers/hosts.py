@@ -3,7 +3,7 @@
 from contextlib import AbstractContextManager, nullcontext
 from pathlib import Path
 
-from ringserve.bench.hosts import Speeds, shape
+from ringserve.proof.bench.hosts import Speeds, shape
 from ringserve.proof.machines import Network
 
 STAGES_PER_HOST = 2

@@ -16,7 +16,7 @@ import xxhash
 
 from ringserve.backends.stand_in._kernel import run_layers
 from ringserve.backends.stand_in.weights import Lanes, read_tensors, tensor_names
-from ringserve.stage.linux import wake_on_time
+from ringserve.system.linux import wake_on_time
 
 LANES = 4096
 HEAD = 3

@@ -23,7 +23,7 @@ from statistics import median
 
 from systems import SYSTEMS
 
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import resolve_model
 

@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from ringserve.agent.core import AgentCore
+from ringserve.host.agent.core import AgentCore
 from ringserve.protocol.control import AssignedLoad, Assignment, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.sessions import Ended, Open

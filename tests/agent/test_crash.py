@@ -5,8 +5,8 @@ import sys
 
 CRASH = """
 import logging, os, time
-from ringserve import logs
-from ringserve.agent.shell import _fail_hard
+from ringserve.system import logs
+from ringserve.host.agent.shell import _fail_hard
 
 logs.FLUSH_S = 60
 write = os.write

@@ -6,18 +6,18 @@ from functools import partial
 import numpy as np
 import pytest
 
-from ringserve.agent.instructions import ToLoader
-from ringserve.agent.pool import Pool
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.backends.reference import sequence_table
 from ringserve.backends.registry import backend_named
 from ringserve.backends.stand_in.weights import write_model
+from ringserve.host.agent.instructions import ToLoader
+from ringserve.host.agent.pool import Pool
+from ringserve.host.stage import weights
+from ringserve.host.stage.blocks import Blocks, cache_bytes
+from ringserve.host.stage.core import StageCore
+from ringserve.host.stage.messages import Done, Run
+from ringserve.host.stage.weights import DamagedError
 from ringserve.protocol.fence import RingId
-from ringserve.stage import weights
-from ringserve.stage.blocks import Blocks, cache_bytes
-from ringserve.stage.core import StageCore
-from ringserve.stage.messages import Done, Run
-from ringserve.stage.weights import DamagedError
 from tests.safeguards import rig
 
 RING = RingId(7, 1234, "east")

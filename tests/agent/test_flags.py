@@ -1,8 +1,8 @@
 import threading
 
-from ringserve import clock
-from ringserve.stage.flags import WORDS, Outcome, ReadyFlags
-from ringserve.stage.linux import memory_file
+from ringserve.host.stage.flags import WORDS, Outcome, ReadyFlags
+from ringserve.system import clock
+from ringserve.system.linux import memory_file
 
 
 def test_only_its_own_writer_sets_a_flag():
@@ -43,7 +43,7 @@ def test_a_flag_whose_word_was_taken_again_never_looks_set():
 
 
 def test_setting_a_flag_wakes_every_waiter(monkeypatch):
-    monkeypatch.setattr("ringserve.stage.flags.PATIENCE_S", 1000)
+    monkeypatch.setattr("ringserve.host.stage.flags.PATIENCE_S", 1000)
     flags, outcomes = ReadyFlags(memory_file("flags")), []
     flag = flags.new()
     waiters = [

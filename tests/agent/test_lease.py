@@ -1,4 +1,4 @@
-from ringserve.agent.lease import Lease
+from ringserve.host.agent.lease import Lease
 
 
 def test_a_lease_runs_from_the_stamp_and_not_from_the_proof():

@@ -4,8 +4,8 @@ import asyncio
 import signal
 from types import SimpleNamespace
 
-from ringserve.agent import instructions as do
-from ringserve.agent.shell import Shell
+from ringserve.host.agent import instructions as do
+from ringserve.host.agent.shell import Shell
 from ringserve.proof.local import wait_for
 from ringserve.proof.processes import alive, send_signal
 from ringserve.protocol.control import Verified

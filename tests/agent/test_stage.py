@@ -6,12 +6,12 @@ import numpy as np
 import pytest
 
 from ringserve.backends.interface import Layout
+from ringserve.host.stage.blocks import Blocks, cache_bytes
+from ringserve.host.stage.core import StageCore, StepError
+from ringserve.host.stage.messages import Done, NotStarted, Run
+from ringserve.host.stage.sums import Summed
 from ringserve.protocol.fence import RingId
 from ringserve.rows import BLOCK_ROWS, ENTRY
-from ringserve.stage.blocks import Blocks, cache_bytes
-from ringserve.stage.core import StageCore, StepError
-from ringserve.stage.messages import Done, NotStarted, Run
-from ringserve.stage.sums import Summed
 
 RING = RingId(7, 1234, "east")
 LAYOUT = Layout((), 0, 0)

@@ -11,12 +11,12 @@ from unittest.mock import Mock
 import psutil
 import pytest
 
-from ringserve.agent.children import Children
-from ringserve.agent.verify import verify
-from ringserve.errors import RingserveError
+from ringserve.host.agent.children import Children
+from ringserve.host.agent.verify import verify
+from ringserve.host.stage.messages import Inspect
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import Verify
-from ringserve.stage.messages import Inspect
+from ringserve.system.errors import RingserveError
 from tests.cli.clients import answered_by
 from tests.loader.world import PIN, plan
 
@@ -94,7 +94,7 @@ def test_a_check_of_weights_that_cannot_start_is_answered():
 
 def test_short_time_slices_are_inherited_and_leave_the_nice_value():
     program = (
-        "import os; from ringserve.stage.linux import take_short_time_slices as take; "
+        "import os; from ringserve.system.linux import take_short_time_slices as take; "
         "os.nice(3); take(); print(os.nice(0), flush=True); os.system('cat /proc/self/sched')"
     )
     printed = subprocess.check_output([sys.executable, "-c", program], text=True).splitlines()

@@ -3,10 +3,10 @@
 import numpy as np
 from llguidance import LLTokenizer
 
-from ringserve.api.constraints import Constraint
-from ringserve.api.grammar.answers import grammar
-from ringserve.backends.llama import matcher as llg
-from ringserve.backends.llama.grammar import allowed_tokens
+from ringserve.backends.sampling import matcher as llg
+from ringserve.backends.sampling.grammar import allowed_tokens
+from ringserve.gateway.api.constraints import Constraint
+from ringserve.gateway.api.grammar.answers import grammar
 
 BYTES = LLTokenizer("byte")
 TEXT = {"type": "string"}

@@ -6,14 +6,14 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from ringserve.answer import Finish
-from ringserve.api.events import Arguments, Call, Content, End, Reasoning, joined
-from ringserve.api.ids import CompletionId
-from ringserve.api.reading import Reader, Style
-from ringserve.api.request import Ask
-from ringserve.api.response import ChatEncoder, CompletionEncoder, Heading
-from ringserve.api.thinking import Thinking
-from ringserve.api.tool_calls import Calling
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.events import Arguments, Call, Content, End, Reasoning, joined
+from ringserve.gateway.api.ids import CompletionId
+from ringserve.gateway.api.reading import Reader, Style
+from ringserve.gateway.api.request import Ask
+from ringserve.gateway.api.response import ChatEncoder, CompletionEncoder, Heading
+from ringserve.gateway.api.thinking import Thinking
+from ringserve.gateway.api.tool_calls import Calling
 
 CALL = '{"name": "f", "arguments": {"a": 1}}'
 WORDS = [

@@ -20,14 +20,14 @@ from msgspec.json import encode
 
 pytest.importorskip("llguidance")
 
-from ringserve.api.constraints import Constraint, Function
-from ringserve.api.grammar import patterns, spellings
-from ringserve.api.grammar.answers import grammar, write
-from ringserve.api.grammar.formats import FORMATS
-from ringserve.api.grammar.patterns import matches
-from ringserve.api.grammar.rules import Rules
 from ringserve.backends.interface import PromptError
-from ringserve.backends.llama import matcher as llg
+from ringserve.backends.sampling import matcher as llg
+from ringserve.gateway.api.constraints import Constraint, Function
+from ringserve.gateway.api.grammar import patterns, spellings
+from ringserve.gateway.api.grammar.answers import grammar, write
+from ringserve.gateway.api.grammar.formats import FORMATS
+from ringserve.gateway.api.grammar.patterns import matches
+from ringserve.gateway.api.grammar.rules import Rules
 from tests.api.grammars import BYTES, TEXT, WHOLE, closed, compiled, takes, wandered
 
 

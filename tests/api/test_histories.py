@@ -7,7 +7,7 @@ import pytest
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
-from ringserve.api.errors import ApiError
+from ringserve.gateway.api.errors import ApiError
 from tests.api.turns import HI, THINKS, choice, prompt, scripted, tools
 from tests.backends.models import CALLING_TEMPLATES
 

@@ -13,10 +13,10 @@ from msgspec.json import encode
 
 pytest.importorskip("llguidance")
 
-from ringserve.api.constraints import Constraint, Function
-from ringserve.api.grammar.answers import write
 from ringserve.backends.interface import PromptError
-from ringserve.backends.llama import matcher as llg
+from ringserve.backends.sampling import matcher as llg
+from ringserve.gateway.api.constraints import Constraint, Function
+from ringserve.gateway.api.grammar.answers import write
 from tests.api.grammars import BYTES, TEXT, WHOLE, closed, takes
 
 STORED = json.loads(Path(__file__).with_name("library-schemas.json").read_bytes())

@@ -13,10 +13,10 @@ pytest.importorskip("llguidance")
 
 from llguidance import LLTokenizer, TokenizerWrapper
 
-from ringserve.api.constraints import Constraint, Function
-from ringserve.api.grammar.answers import write
 from ringserve.backends.interface import PromptError
-from ringserve.backends.llama import matcher as llg
+from ringserve.backends.sampling import matcher as llg
+from ringserve.gateway.api.constraints import Constraint, Function
+from ringserve.gateway.api.grammar.answers import write
 from tests.api.grammars import BYTES, WHOLE, closed, takes, wandered
 
 NUMBER = {"type": "number"}

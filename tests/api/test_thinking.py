@@ -10,16 +10,16 @@ pytest.importorskip("ml_dtypes")
 from llguidance import LLTokenizer
 from msgspec.json import encode
 
-from ringserve.answer import Finish
-from ringserve.api.constraints import Constraint, Function
-from ringserve.api.events import Call, Content, Reasoning, joined
-from ringserve.api.grammar.answers import write
-from ringserve.api.reading import Reader, Style
-from ringserve.api.thinking import Thinking
-from ringserve.api.tool_calls import Calling
-from ringserve.backends.llama.matcher import compiled
-from ringserve.backends.llama.vocabulary import THINK_TAGS
+from ringserve.backends.answer import Finish
+from ringserve.backends.sampling.matcher import compiled
+from ringserve.backends.text.vocabulary import THINK_TAGS
 from ringserve.cli.reference import answer
+from ringserve.gateway.api.constraints import Constraint, Function
+from ringserve.gateway.api.events import Call, Content, Reasoning, joined
+from ringserve.gateway.api.grammar.answers import write
+from ringserve.gateway.api.reading import Reader, Style
+from ringserve.gateway.api.thinking import Thinking
+from ringserve.gateway.api.tool_calls import Calling
 from tests.api.turns import OPENING, THINKS, choice, scripted, tools
 
 TAGS = [("<think>", "</think>"), ("[THINK]", "[/THINK]")]

@@ -7,10 +7,10 @@ import pytest
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
-from ringserve.api.errors import ApiError
-from ringserve.api.request import parse
 from ringserve.backends.reference import Reference
 from ringserve.cli.reference import answer
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.request import parse
 from tests.api.turns import HI, OPENING, PLACE, THINKS, choice, pieces, prompt, scripted, tools
 from tests.backends.models import CALLING_TEMPLATES, edit_json, real_model, scripted_model
 
@@ -246,7 +246,7 @@ def test_a_plain_request_that_spells_a_token_is_another_one_under_other_rules(mo
         return [parse(json.dumps(body).encode(), chat=True).input_hash("t") for body in bodies]
 
     before = hashes()
-    monkeypatch.setattr("ringserve.api.request.RULES", b"next")
+    monkeypatch.setattr("ringserve.gateway.api.request.RULES", b"next")
     assert [a == b for a, b in zip(before, hashes(), strict=True)] == [True, False, False] * 2
 
 

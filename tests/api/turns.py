@@ -2,9 +2,9 @@
 
 import json
 
-from ringserve.api import tokenize
 from ringserve.backends.reference import Reference
 from ringserve.cli.reference import answer
+from ringserve.gateway.api import tokenize
 from tests.backends.models import CALLING_TEMPLATES, scripted_model
 
 HI = [{"role": "user", "content": "Hi"}]

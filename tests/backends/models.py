@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import safetensors.numpy
 
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.backends.interface import ModelError
 from ringserve.backends.reference import sequence_table
 from ringserve.backends.registry import backend_for, resolve_model

@@ -16,19 +16,19 @@ import pytest
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
-from ringserve import confined
-from ringserve.answer import Finish, Options
-from ringserve.api.constraints import Constraint
-from ringserve.api.errors import ApiError
-from ringserve.api.grammar import answers
-from ringserve.attachments import attachment
 from ringserve.backends import prompts
+from ringserve.backends.answer import Finish, Options
+from ringserve.backends.attachments import attachment
 from ringserve.backends.features import Sampling
-from ringserve.backends.llama import grammar, matcher
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_for
+from ringserve.backends.sampling import grammar, matcher
+from ringserve.gateway.api.constraints import Constraint
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.grammar import answers
 from ringserve.head.core import IDLE_PROBE_S
 from ringserve.rows import HAS_SAMPLER, SAMPLE
+from ringserve.system import confined
 from tests.backends.models import edit_json, tiny_model
 from tests.backends.test_sampler import HI, choice, with_schema
 

@@ -14,14 +14,14 @@ import pytest
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
-from ringserve.answer import Finish, Options
 from ringserve.backends import llama
+from ringserve.backends.answer import Finish, Options
 from ringserve.backends.conformance import Conformance
 from ringserve.backends.interface import ModelError
 from ringserve.backends.llama.engine import CHOICE
-from ringserve.backends.llama.sampling import pick
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import backend_for
+from ringserve.backends.sampling.draw import pick
 from tests.backends.models import (
     assert_agrees_with_transformers,
     edit_json,

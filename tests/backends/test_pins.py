@@ -11,7 +11,7 @@ from msgspec.structs import replace
 pytest.importorskip("ringserve.backends.llama._kernel")
 pytest.importorskip("tokenizers")
 
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.llama.backend import Llama
@@ -20,7 +20,7 @@ from ringserve.backends.registry import adapted, renewed
 from ringserve.backends.stand_in.backend import StandIn
 from ringserve.backends.stand_in.weights import write_model
 from ringserve.migrate.pins import as_earlier_written
-from ringserve.plan.diff import same_model
+from ringserve.protocol.plan.diff import same_model
 from tests.backends.models import edit_tensors, tiny_model
 
 STORED = json.loads(Path(__file__).with_name("earlier-pins.json").read_bytes())

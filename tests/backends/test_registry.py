@@ -7,8 +7,6 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from ringserve.api.prompt import prepare
-from ringserve.api.request import Ask
 from ringserve.backends import registry
 from ringserve.backends.conformance import Conformance, ConformanceError
 from ringserve.backends.features import RULES
@@ -16,7 +14,9 @@ from ringserve.backends.folder import WEIGHTS, open_tensors
 from ringserve.backends.interface import Backend, Layout, Pin
 from ringserve.backends.registry import resolve_model
 from ringserve.backends.stand_in import backend, layers, write_model
-from ringserve.stage import weights
+from ringserve.gateway.api.prompt import prepare
+from ringserve.gateway.api.request import Ask
+from ringserve.host.stage import weights
 
 PLUG_IN = """
 from msgspec.structs import replace

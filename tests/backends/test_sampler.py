@@ -11,16 +11,16 @@ import pytest
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
-from ringserve.answer import Finish, Options
-from ringserve.api import tokenize
-from ringserve.api.errors import ApiError
-from ringserve.attachments import attachment
+from ringserve.backends.answer import Finish, Options
+from ringserve.backends.attachments import attachment
 from ringserve.backends.conformance import Conformance
 from ringserve.backends.features import Sampling
-from ringserve.backends.llama import grammar
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_for
+from ringserve.backends.sampling import grammar
 from ringserve.cli.reference import answer
+from ringserve.gateway.api import tokenize
+from ringserve.gateway.api.errors import ApiError
 from ringserve.head.tables import probe_table
 from ringserve.rows import HAS_SAMPLER, SAMPLE
 from tests.backends.models import (

@@ -9,14 +9,14 @@ import safetensors.numpy
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from ringserve import clock
-from ringserve.answer import Finish, Options
+from ringserve.backends.answer import Finish, Options
 from ringserve.backends.conformance import Conformance
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_for, backend_named
 from ringserve.backends.stand_in import backend, layers, write_model
 from ringserve.backends.stand_in.weights import LANES, ROW_BYTES
+from ringserve.system import clock
 
 VECTORS = json.loads(Path(__file__).with_name("stand-in-vectors.json").read_bytes())
 REASONS = {Finish.END_TOKEN: "stop", Finish.LENGTH: "length"}

@@ -6,11 +6,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from ringserve.answer import Finish
-from ringserve.api.events import Arguments, Call, Content
-from ringserve.api.reading import Reader, Style
-from ringserve.api.thinking import Thinking
-from ringserve.api.tool_calls import Calling, CallParser
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.events import Arguments, Call, Content
+from ringserve.gateway.api.reading import Reader, Style
+from ringserve.gateway.api.thinking import Thinking
+from ringserve.gateway.api.tool_calls import Calling, CallParser
 
 ARGUMENTS = r'{"a": {"b": "}\" </tool_call> \\"}, "c": [1, {}]}'
 CALL = '{"name": "f", "arguments": ' + ARGUMENTS + "}"

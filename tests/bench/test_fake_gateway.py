@@ -10,7 +10,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
 
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.backends.reference import Reference
 from ringserve.backends.stand_in import write_model
 

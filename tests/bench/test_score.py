@@ -3,10 +3,10 @@
 import msgspec
 import pytest
 
-from ringserve.bench.record import UNFINISHED, Load, Record, Request, Traffic, merge
-from ringserve.bench.report import summary
-from ringserve.bench.score import miss, score
-from ringserve.errors import RingserveError
+from ringserve.proof.bench.record import UNFINISHED, Load, Record, Request, Traffic, merge
+from ringserve.proof.bench.report import summary
+from ringserve.proof.bench.score import miss, score
+from ringserve.system.errors import RingserveError
 
 
 def request(due=100, wait=1, gap=0.1, prompt_tokens=400, **changes):

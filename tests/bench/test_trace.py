@@ -5,9 +5,9 @@ import json
 
 import pytest
 
-from ringserve.bench.trace import TraceTraffic
-from ringserve.bench.traffic import count_tokens
-from ringserve.errors import RingserveError
+from ringserve.proof.bench.trace import TraceTraffic
+from ringserve.proof.bench.traffic import count_tokens
+from ringserve.system.errors import RingserveError
 
 AZURE = """TIMESTAMP,ContextTokens,GeneratedTokens
 2023-11-16 18:17:03.9799600,4808,10

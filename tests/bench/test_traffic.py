@@ -9,8 +9,8 @@ import pytest
 
 from ringserve.backends.reference import Reference
 from ringserve.backends.stand_in import write_model
-from ringserve.bench.traffic import ChatTraffic, count_tokens, unique_turns
-from ringserve.mixes import MIXES
+from ringserve.head.schedule.mixes import MIXES
+from ringserve.proof.bench.traffic import ChatTraffic, count_tokens, unique_turns
 
 
 def length(text):

@@ -5,11 +5,11 @@ from codecs import BOM_UTF8
 import pytest
 import uvloop
 
-from ringserve import credentials
-from ringserve.cluster import SETTINGS_FILE, Cluster, Settings
-from ringserve.errors import RingserveError
+from ringserve.protocol import credentials
+from ringserve.protocol.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import dial
+from ringserve.system.errors import RingserveError
 
 
 @pytest.mark.parametrize("address", ["localhost..:7401", f"{'h' * 64}.localhost:7401", "[]:7401"])

@@ -15,11 +15,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.msgpack import Decoder
 from msgspec.structs import replace
 
-from ringserve import credentials
-from ringserve.cluster import Cluster, Settings
-from ringserve.net.joining import SOCKETS
+from ringserve.host.net.joining import SOCKETS
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
+from ringserve.protocol import credentials
+from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import Join
 from ringserve.protocol.fence import Refused, Tombstones
 from ringserve.protocol.handshake import Identity, LinkError, RejectedError
@@ -27,7 +27,7 @@ from ringserve.protocol.link import dial
 from ringserve.protocol.ring import Ask
 from ringserve.protocol.sessions import Cancel, HeadToGateway
 from ringserve.protocol.signing import Signer, refusal
-from ringserve.state_file import StateFile
+from ringserve.protocol.state_file import StateFile
 from tests.cli.clients import answered_by, unharmed_traffic
 
 

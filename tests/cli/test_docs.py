@@ -8,9 +8,9 @@ from pathlib import Path
 import msgspec
 
 from ringserve.cli import COMMANDS
-from ringserve.plan.parse import parse_plan, parse_toml
-from ringserve.plan.schema import Limits, Reload
 from ringserve.proof.plans import ring
+from ringserve.protocol.plan.parse import parse_plan, parse_toml
+from ringserve.protocol.plan.schema import Limits, Reload
 from tests.cli.clients import placed
 
 ROOT = Path(__file__).parents[2]

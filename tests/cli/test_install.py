@@ -54,7 +54,7 @@ def test_the_example_serves_through_a_reload(cluster, tmp_path, requirement):
             assert (installed / path.relative_to(checkout)).exists(), "missing from the package"
 
     # A gateway checks a plug-in's schemas with this, whatever its extras.
-    run(venv / "bin" / "python", "-c", "import ringserve.backends.llama.matcher")
+    run(venv / "bin" / "python", "-c", "import ringserve.backends.sampling.matcher")
 
     def command(*words):
         return cluster.spawn([venv / "bin" / "ringserve", *words, "--cluster", cluster.folder])

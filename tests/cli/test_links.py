@@ -8,10 +8,10 @@ import msgspec
 import pytest
 import uvloop
 
-from ringserve import credentials
-from ringserve.cluster import Cluster, Settings
 from ringserve.proof.local import HANG_S
+from ringserve.protocol import credentials
 from ringserve.protocol import link as links
+from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.trust import UNTRUSTED_CHECKS
 

@@ -1,12 +1,12 @@
 """`check` compares each need with the memory that would hold it."""
 
+from ringserve.backends.footprint import Footprint
 from ringserve.cli import memory
-from ringserve.footprint import Footprint
-from ringserve.host_memory import group_limits
-from ringserve.plan.schema import Limits, Plan, Reload
 from ringserve.proof.plans import ring
 from ringserve.protocol.operator import HostMemory
+from ringserve.protocol.plan.schema import Limits, Plan, Reload
 from ringserve.rows import BLOCK_ROWS, cache_blocks
+from ringserve.system.host_memory import group_limits
 
 GIB = 2**30
 LIMITS = Limits(cache_rows=2**16 * BLOCK_ROWS, mirror_rows=2**15 * BLOCK_ROWS)

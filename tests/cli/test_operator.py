@@ -5,9 +5,9 @@ import json
 import signal
 
 from ringserve.cli.client import whoami
-from ringserve.cluster import Cluster
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import PlanFile, ring
+from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
 from tests.cli.clients import answered_by, ask, more_answers, placed, unharmed_traffic

@@ -9,13 +9,13 @@ from urllib.parse import quote
 import psutil
 import pytest
 
-from ringserve import sql
 from ringserve.cli.local.ports import reserve
-from ringserve.errors import RingserveError
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import title
-from ringserve.sql import Database
+from ringserve.system import sql
+from ringserve.system.errors import RingserveError
+from ringserve.system.sql import Database
 from tests.cli.clients import answered_by
 from tests.faults.scenario import in_background
 from tests.postgres import postgres  # noqa: F401

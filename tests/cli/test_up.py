@@ -18,10 +18,10 @@ from ringserve.backends.interface import Pin
 from ringserve.cli.local.ports import reserve
 from ringserve.cli.local.processes import MAX_LOG_BYTES
 from ringserve.cli.local.start import _digests
-from ringserve.plan.schema import Limits, Plan, Reload
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
+from ringserve.protocol.plan.schema import Limits, Plan, Reload
 from tests.cli.clients import answered_by, ask, placed
 
 EAST = ring("east", "h1 h2", 12)

@@ -11,9 +11,9 @@ pytest.importorskip("tokenizers")
 
 from ringserve.backends.llama.backend import Llama
 from ringserve.cli.local.start import _digests, load_or_resume
-from ringserve.plan.schema import Plan
 from ringserve.proof.plans import ring
 from ringserve.protocol import operator as op
+from ringserve.protocol.plan.schema import Plan
 from tests.backends.models import tiny_model
 
 CALM = SimpleNamespace(nodes=(), problems=())

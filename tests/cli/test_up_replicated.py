@@ -15,11 +15,11 @@ import psycopg
 import pytest
 
 from ringserve.cli.local.replicas import shortcoming
-from ringserve.errors import RingserveError
+from ringserve.loader.replicated import members, old_primary, patroni
 from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive, send_signal
-from ringserve.replicated import members, old_primary, patroni
+from ringserve.system.errors import RingserveError
 from tests.cli.clients import answered_by, unharmed_traffic
 from tests.postgres import need_replicated_store, postgres  # noqa: F401
 

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import httpx
 
-from ringserve import key_log
 from ringserve.cli.local.ports import reserve
+from ringserve.gateway import key_log
 from ringserve.proof.local import HANG_S, RINGSERVE, wait_for
 from ringserve.proof.plans import ring
 from tests.backends.models import tiny_model

@@ -6,7 +6,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from ringserve.api.ids import parse_completion_id
+from ringserve.gateway.api.ids import parse_completion_id
 from ringserve.proof.local import wait_for
 from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle

@@ -5,10 +5,10 @@ import time
 
 import pytest
 
-from ringserve.net.tcp import DEAD_PEER_S
 from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.protocol.tcp import DEAD_PEER_S
 from ringserve.usage.record import Mapping
 from tests.faults.scenario import (
     BRISK,

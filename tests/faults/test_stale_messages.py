@@ -10,19 +10,20 @@ import pytest
 import uvloop
 from msgspec.structs import replace
 
-from ringserve.answer import Options
-from ringserve.cluster import Cluster
-from ringserve.net import joining
-from ringserve.net.meter import Meter, Path
-from ringserve.net.wire import Sender
+from ringserve.backends.answer import Options
+from ringserve.host.net import joining
+from ringserve.host.net.meter import Meter
+from ringserve.host.net.wire import Sender
+from ringserve.host.stage.arena import frame_bytes
 from ringserve.protocol import link as links
+from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.control import AgentToLoader, Current
 from ringserve.protocol.fence import Refused
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.ring import Alarm, Ask, Batch, Heartbeat, Lane, Returned
 from ringserve.protocol.sessions import Cancel, Confirm, HeadToGateway, Open
-from ringserve.stage.arena import frame_bytes
-from ringserve.state_file import StateFile
+from ringserve.protocol.state_file import StateFile
+from ringserve.protocol.tcp import Path
 from tests.faults.scenario import BRISK, EAST, ONCE
 
 

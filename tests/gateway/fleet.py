@@ -12,8 +12,8 @@ from random import Random
 
 from msgspec.structs import replace
 
-from ringserve.answer import Finish
-from ringserve.api.request import parse
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.request import parse
 from ringserve.gateway.core import TICK_S
 from ringserve.gateway.instructions import ToHead
 from ringserve.gateway.requests import Arrival

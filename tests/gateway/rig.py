@@ -8,9 +8,9 @@ from random import Random
 
 from msgspec.structs import replace
 
-from ringserve.api.request import parse
 from ringserve.backends.interface import Pin
 from ringserve.backends.stand_in.tokens import StandInTokenizer
+from ringserve.gateway.api.request import parse
 from ringserve.gateway.core import TICK_S, Gateway
 from ringserve.gateway.instructions import (
     Announce,
@@ -25,7 +25,6 @@ from ringserve.gateway.instructions import (
     ToLoader,
 )
 from ringserve.gateway.requests import Arrival
-from ringserve.plan.schema import Limits, Plan, Reload, Ring, Stage
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import (
     AssignedLoad,
@@ -38,6 +37,7 @@ from ringserve.protocol.control import (
     RingState,
 )
 from ringserve.protocol.fence import RingId, Tombstones
+from ringserve.protocol.plan.schema import Limits, Plan, Reload, Ring, Stage
 from ringserve.protocol.sessions import Open, RingReport, Tokens
 from ringserve.protocol.usage import Delivered, Delivery
 

@@ -3,8 +3,8 @@
 import numpy as np
 import pytest
 
-from ringserve.answer import Finish
-from ringserve.api.prompt import prepare
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.core import REDIAL_SILENT_S, STOPPING_WAIT_S
 from ringserve.gateway.instructions import Dial, LoadTokenizer, Tokenize
 from ringserve.gateway.routing import HOLD_S

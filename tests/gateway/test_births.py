@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.answer import Finish
-from ringserve.api.ids import digest, parse_completion_id
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.ids import digest, parse_completion_id
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.births import AHEAD_S, RECENT_S
 from ringserve.gateway.instructions import Passed, ToHead

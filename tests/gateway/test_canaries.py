@@ -6,12 +6,12 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from ringserve.agent.written import RECENT_ANSWERS
-from ringserve.answer import Finish
+from ringserve.backends.answer import Finish
 from ringserve.gateway.conversation import answer_key
 from ringserve.gateway.core import TICK_S
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.reply import Reply
+from ringserve.host.agent.written import RECENT_ANSWERS
 from ringserve.protocol.sessions import RingReport, Wrote
 from tests.gateway.rig import SERVING, Rig, load, ring_id
 from tests.safeguards.rig import GATEWAY, RING, Leader

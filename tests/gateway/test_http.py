@@ -9,7 +9,7 @@ from random import Random
 import httpx
 import pytest
 
-from ringserve.api.request import MAX_BODY_BYTES
+from ringserve.gateway.api.request import MAX_BODY_BYTES
 from ringserve.proof.local import HANG_S, wait_for
 from tests.gateway.wire import ANSWER, HELLO, connect, content, metric, post, receive, streamed
 

@@ -8,15 +8,15 @@ from unittest.mock import Mock
 import pytest
 import uvloop
 
-from ringserve import clock
-from ringserve.api import prompt, tokenize
-from ringserve.api.errors import ApiError
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway import site
 from ringserve.gateway.answers import ANNOUNCE_S
-from ringserve.web.connection import Connection
-from ringserve.web.output import Flusher
-from ringserve.web.tls import Tls
+from ringserve.gateway.api import prompt, tokenize
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.web.connection import Connection
+from ringserve.gateway.web.output import Flusher
+from ringserve.gateway.web.tls import Tls
+from ringserve.system import clock
 from tests.gateway.test_slow_clients import Front, serving, until
 from tests.gateway.wire import HELLO, post
 

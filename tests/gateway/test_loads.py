@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.answer import Finish
-from ringserve.api.ids import NO_LOAD, CompletionId, parse_completion_id
+from ringserve.backends.answer import Finish
 from ringserve.backends.interface import PromptError
 from ringserve.backends.stand_in.tokens import StandInTokenizer
+from ringserve.gateway.api.ids import NO_LOAD, CompletionId, parse_completion_id
 from ringserve.gateway.trials import ANSWER_TOKENS, RETRY_S, trial_prompt
 from ringserve.protocol.control import Bind, Bound, Unreachable
 from ringserve.protocol.sessions import Ended

@@ -6,14 +6,14 @@ from unittest.mock import Mock
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
-from ringserve.answer import Finish
-from ringserve.api.errors import ApiError
+from ringserve.backends.answer import Finish
 from ringserve.gateway import metrics
+from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.origins import Origins
 from ringserve.gateway.site import Access, Site
 from ringserve.gateway.tenants import ApiKeys
-from ringserve.web.connection import Connection
-from ringserve.web.output import Flusher
+from ringserve.gateway.web.connection import Connection
+from ringserve.gateway.web.output import Flusher
 from tests.gateway.rig import SERVING, Rig, load
 
 

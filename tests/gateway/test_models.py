@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from ringserve.answer import Finish, Options
+from ringserve.backends.answer import Finish, Options
 from ringserve.gateway import metrics
 from ringserve.gateway.tally import MAX_GENERATIONS
 from ringserve.head.closing import ROLLED_BACK

@@ -2,9 +2,9 @@
 
 import pytest
 
-from ringserve.api.errors import ApiError
-from ringserve.errors import RingserveError
+from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.origins import Origins
+from ringserve.system.errors import RingserveError
 
 ALLOWED = b"Access-Control-Allow-Origin"
 

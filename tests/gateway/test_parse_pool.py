@@ -4,10 +4,10 @@ import asyncio
 import threading
 from functools import partial
 
-from ringserve.api.errors import ApiError
 from ringserve.backends.prompts import SCHEMA_LIMITS
-from ringserve.confined import Postponed, postponable, run
+from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.parse_pool import ParsePool
+from ringserve.system.confined import Postponed, postponable, run
 
 
 def test_tenants_take_turns_and_dropped_jobs_never_run():

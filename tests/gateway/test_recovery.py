@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.answer import Finish
+from ringserve.backends.answer import Finish
 from ringserve.gateway import metrics
 from ringserve.gateway.answers import ANNOUNCE_S
 from ringserve.gateway.core import STOPPING_WAIT_S
@@ -12,10 +12,10 @@ from ringserve.gateway.pacing import WINDOW_BYTES
 from ringserve.gateway.rings import RECOVERY_GAP_S
 from ringserve.gateway.routing import HOLD_S
 from ringserve.head.closing import ROLLED_BACK
-from ringserve.plan.schema import Reload, Ring, Stage
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Assignment, Bind, Bound, Current, Unreachable
 from ringserve.protocol.fence import Move, Tombstones
+from ringserve.protocol.plan.schema import Reload, Ring, Stage
 from ringserve.protocol.sessions import Cancel, Ended, Progress, RingReport, Tokens
 from ringserve.protocol.signing import refusal
 from ringserve.protocol.usage import Delivered, Delivery

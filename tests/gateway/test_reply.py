@@ -5,10 +5,10 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from ringserve.answer import Finish
-from ringserve.api.reading import Style
-from ringserve.api.thinking import Thinking
-from ringserve.api.tool_calls import Calling
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.reading import Style
+from ringserve.gateway.api.thinking import Thinking
+from ringserve.gateway.api.tool_calls import Calling
 from ringserve.gateway.reply import Reply
 from tests.gateway.rig import SERVING, Rig, load
 

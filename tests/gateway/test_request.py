@@ -7,11 +7,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from ringserve.api.errors import ApiError
-from ringserve.api.fields import LABELS, NEUTRAL
-from ringserve.api.prompt import prepare
-from ringserve.api.request import SUPPORTED, parse
 from ringserve.backends.stand_in.tokens import StandInTokenizer
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.fields import LABELS, NEUTRAL
+from ringserve.gateway.api.prompt import prepare
+from ringserve.gateway.api.request import SUPPORTED, parse
 
 HELLO = [{"role": "user", "content": "Hello, ring."}]
 OPTIONS = sorted(SUPPORTED - {"messages", "prompt"})
@@ -118,7 +118,7 @@ def test_an_earlier_refusal_is_the_assistants_text():
 def test_a_resend_across_a_change_of_the_rules_for_schemas_is_another_request(monkeypatch):
     bodies = {}, {"top_k": 3}, {"tools": TOOLS}, {"response_format": {"type": "json_object"}}
     before = [read(messages=HELLO, **body).input_hash("t") for body in bodies]
-    monkeypatch.setattr("ringserve.api.request.RULES", b"next")
+    monkeypatch.setattr("ringserve.gateway.api.request.RULES", b"next")
     after = [read(messages=HELLO, **body).input_hash("t") for body in bodies]
     assert [a == b for a, b in zip(before, after, strict=True)] == [True, True, False, False]
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ringserve.answer import Finish
+from ringserve.backends.answer import Finish
 from ringserve.gateway.draining import LINGER_S
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import Tombstones

@@ -5,7 +5,7 @@ import json
 import pytest
 from msgspec.structs import replace
 
-from ringserve.api.request import parse
+from ringserve.gateway.api.request import parse
 from ringserve.protocol.control import Bind, Bound
 from tests.gateway.rig import SERVING, Rig, load
 

@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from ringserve.answer import Finish
+from ringserve.backends.answer import Finish
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.balance import Homes
 from ringserve.gateway.draining import LINGER_S

@@ -13,16 +13,16 @@ from unittest.mock import Mock
 import pytest
 import uvloop
 
-from ringserve import clock
-from ringserve.answer import Finish
+from ringserve.backends.answer import Finish
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.instructions import Begin, Fail, Passed, Text
 from ringserve.gateway.origins import Origins
 from ringserve.gateway.site import Access, Site
 from ringserve.gateway.tenants import BUDGET_BYTES
+from ringserve.gateway.web.connection import UNREAD_S, Connection
+from ringserve.gateway.web.output import SEND_BYTES, Flusher, Output
 from ringserve.proof.local import HANG_S
-from ringserve.web.connection import UNREAD_S, Connection
-from ringserve.web.output import SEND_BYTES, Flusher, Output
+from ringserve.system import clock
 from tests.certificates import certificate
 from tests.gateway.rig import SERVING, Rig, load
 from tests.gateway.wire import HELLO, post

@@ -7,13 +7,13 @@ from pathlib import Path
 
 import pytest
 
-from ringserve.api.errors import ApiError
-from ringserve.errors import RingserveError
-from ringserve.files import SETTLED_LOOKS, keep_reading
+from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.tenants import ApiKeys, Budget
+from ringserve.gateway.web import https
 from ringserve.proof.local import HANG_S
 from ringserve.protocol.sessions import Share
-from ringserve.web import https
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import SETTLED_LOOKS, keep_reading
 from tests.certificates import certificate
 
 

@@ -7,9 +7,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec import msgpack
 
-from ringserve.answer import Ending, Finish, Options
-from ringserve.api.logprobs import ChatNotes, CompletionNotes
-from ringserve.api.text import AnswerText
+from ringserve.backends.answer import Ending, Finish, Options
+from ringserve.gateway.api.logprobs import ChatNotes, CompletionNotes
+from ringserve.gateway.api.text import AnswerText
 
 WORDS = st.text("abé🙂", max_size=6)
 STOPS = st.lists(WORDS.filter(bool).map(str.encode), max_size=3).map(tuple)

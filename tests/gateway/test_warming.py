@@ -3,9 +3,9 @@
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
-from ringserve.answer import Finish
-from ringserve.api.errors import ApiError
-from ringserve.api.request import parse
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.request import parse
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.warming import HALF_LIFE, WARM_S
 from ringserve.protocol.sessions import Cancel, Ended

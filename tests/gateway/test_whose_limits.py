@@ -3,13 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.answer import Finish
-from ringserve.api.request import parse
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.request import parse
 from ringserve.gateway.draining import LINGER_S
 from ringserve.gateway.requests import Arrival
 from ringserve.head.closing import ROLLED_BACK, WHY
-from ringserve.plan.schema import Limits
 from ringserve.protocol.control import Current
+from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.sessions import Ended, Share
 from tests.gateway.rig import DRAINING, LIMITS, SERVING, WAITING, Client, Rig, load, ring_id
 from tests.safeguards.rig import retirement

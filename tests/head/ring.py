@@ -15,18 +15,18 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
-from ringserve.answer import Finish, Options
-from ringserve.attachments import samplers
+from ringserve.backends.answer import Finish, Options
+from ringserve.backends.attachments import samplers
 from ringserve.backends.registry import backend_for
 from ringserve.head import survey
 from ringserve.head.core import Head
 from ringserve.head.scheduler import Scheduler
-from ringserve.plan.schema import Limits, Ring, Stage
+from ringserve.host.stage.seals import Seals, seals_bytes
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.plan.schema import Limits, Ring, Stage
 from ringserve.protocol.ring import Alarm, Heartbeat, Lane, Returned, StageCost
 from ringserve.protocol.sessions import Ended, Open, Progress, Tokens
 from ringserve.rows import ENTRY, HAS_SAMPLER, MAY_END, SAMPLE, cache_blocks
-from ringserve.stage.seals import Seals, seals_bytes
 
 RING = RingId(1, 1, "ring")
 TICK_S = 0.25

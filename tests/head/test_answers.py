@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from ringserve.attachments import MAX_ATTACHMENT_BYTES, MAX_SAMPLER_BYTES
+from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES, MAX_SAMPLER_BYTES
 from ringserve.backends.reference import Reference
 from ringserve.backends.stand_in.weights import write_model
 from ringserve.head.room import Room

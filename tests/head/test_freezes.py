@@ -1,6 +1,6 @@
 """Nothing that clients or operators do makes a sound head stand still."""
 
-from ringserve.plan.schema import Limits
+from ringserve.protocol.plan.schema import Limits
 from tests.head.effort import lines_run
 from tests.head.ring import Pipeline
 

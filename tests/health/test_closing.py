@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.head import closing
 from ringserve.loader.drains import UNHEARD_S
 from ringserve.protocol.control import RingState

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.plan.schema import Limits
 from ringserve.protocol.control import SILENT_S, GatewayStatus
+from ringserve.protocol.plan.schema import Limits
 from tests.gateway.rig import SERVING, Rig, load
 
 

@@ -2,8 +2,8 @@
 
 import pytest
 
-from ringserve.plan.diff import on_running_hosts
 from ringserve.protocol import operator as op
+from ringserve.protocol.plan.diff import on_running_hosts
 from tests.health.scenes import RING, cut_off, loaded, spares
 from tests.loader.scenes import in_force, lose, roll_back
 from tests.loader.world import PIN, Node, plan, why

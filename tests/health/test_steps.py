@@ -5,8 +5,8 @@ import asyncio
 import pytest
 from msgspec.structs import replace
 
+from ringserve.host.stage.messages import Done, Run
 from ringserve.protocol.ring import Lane
-from ringserve.stage.messages import Done, Run
 from tests.agent.test_stage import RING, Stage
 from tests.safeguards.rig import Follower
 

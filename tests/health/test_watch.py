@@ -4,7 +4,7 @@ from itertools import count
 
 import pytest
 
-from ringserve.health.watch import Watch
+from ringserve.host.health.watch import Watch
 from ringserve.protocol.health import Intake, Pulse
 from tests.safeguards.rig import Follower
 

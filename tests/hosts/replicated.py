@@ -9,9 +9,9 @@ import psutil
 import psycopg
 
 from ringserve.cli.local.replicas import shortcoming
+from ringserve.loader.replicated.asking import Asker, NoAnswerError
 from ringserve.proof.local import RINGSERVE, Node, wait_for
 from ringserve.proof.processes import alive, send_signal
-from ringserve.replicated.asking import Asker, NoAnswerError
 from tests.postgres import need_replicated_store
 
 MACHINES = ("db1", "db2", "db3")

@@ -5,9 +5,9 @@ from contextlib import closing
 
 import pytest
 
-from ringserve.net.tcp import DEAD_PEER_S
 from ringserve.proof.history import now
 from ringserve.proof.plans import ring
+from ringserve.protocol.tcp import DEAD_PEER_S
 from tests.faults.scenario import BRISK, ONCE, Scenario
 
 HOSTS = "h1", "h2", "h3"

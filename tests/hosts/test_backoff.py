@@ -6,8 +6,8 @@ from contextlib import closing
 
 import pytest
 
-from ringserve.net.tcp import RETRANSMIT_S, TCP_RTO_MAX_MS, tune
 from ringserve.proof.local import wait_for
+from ringserve.protocol.tcp import RETRANSMIT_S, TCP_RTO_MAX_MS, tune
 from tests.hosts.network import Network
 
 

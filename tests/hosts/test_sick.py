@@ -10,12 +10,12 @@ from dataclasses import replace
 import psutil
 import pytest
 
-from ringserve.errors import RingserveError
 from ringserve.proof import sickness
 from ringserve.proof.history import now
 from ringserve.proof.local import LocalCluster, wait_for
 from ringserve.proof.machines import BRIDGE_ADDRESS, Network, tool
 from ringserve.proof.plans import ring
+from ringserve.system.errors import RingserveError
 from tests.faults.scenario import BRISK, ONCE, Scenario, in_background
 from tests.hosts.network import current, enter
 

@@ -4,12 +4,12 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Layout
-from ringserve.keeper.holdings import SECOND_CRASH_S, Holdings, StageId, StageNote, WeightsId
-from ringserve.keeper.staging import RETRY_S, Shelf, WeightsNote, to_park
+from ringserve.host.keeper.holdings import SECOND_CRASH_S, Holdings, StageId, StageNote, WeightsId
+from ringserve.host.keeper.staging import RETRY_S, Shelf, WeightsNote, to_park
+from ringserve.host.stage.messages import Failed
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import Load, Staged, Staging
 from ringserve.protocol.fence import RingId
-from ringserve.stage.messages import Failed
 from tests.loader.world import PIN, plan
 
 LAYOUT = Layout((4,), 1000, 10)

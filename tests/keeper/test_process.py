@@ -9,16 +9,16 @@ import sys
 import psutil
 import pytest
 
-from ringserve.keeper import handover
+from ringserve.host.keeper import handover
 from ringserve.proof.local import HANG_S
-from ringserve.stage.linux import Descriptor, is_readable
+from ringserve.system.linux import Descriptor, is_readable
 
 AGENT = """
 import sys
 from ringserve.proof.local import HANG_S
-from ringserve.keeper import handover, process
-from ringserve.keeper.messages import Hold, send
-from ringserve.stage.linux import Descriptor
+from ringserve.host.keeper import handover, process
+from ringserve.host.keeper.messages import Hold, send
+from ringserve.system.linux import Descriptor
 process.ORPHAN_S = float(sys.argv[3])
 keeper = process.Keeper(handover.bind(handover.address(sys.argv[1], "h1")), "signed")
 channel = keeper.fork([])

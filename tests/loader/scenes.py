@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from ringserve.plan.schema import Limits
 from ringserve.protocol import operator as op
+from ringserve.protocol.plan.schema import Limits
 from tests.loader.world import PIN, World, plan, why
 
 EAST = {"east": "h1"}

@@ -26,9 +26,9 @@ from ringserve.loader import intent as intents
 from ringserve.loader.intent import Intent, Target
 from ringserve.loader.reconcile import Add, Advance, DropCanary, FallBack, reconcile
 from ringserve.loader.room import Room, Seen
-from ringserve.plan import schema
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.plan import schema
 
 WAITING, PLACING, SERVING, DRAINING, _ = RingState
 STANDBY = "4"

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.plan.schema import Limits
 from ringserve.protocol import operator as op
+from ringserve.protocol.plan.schema import Limits
 from tests.loader.scenes import (
     BOTH,
     EAST,

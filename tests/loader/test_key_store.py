@@ -13,7 +13,7 @@ from ringserve.loader.key_store import Keys
 from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Bind, Bound
 from ringserve.protocol.keys import PAGE, RETENTION_S
-from ringserve.sql import Database, StoreError
+from ringserve.system.sql import Database, StoreError
 from tests.postgres import Postgres, postgres  # noqa: F401
 
 AT, KEY = 1.8e9, b"k" * 16
@@ -32,8 +32,8 @@ def location(request, tmp_path):
 @pytest.fixture
 def later(monkeypatch):
     """Moves the clock that cannot be set, by that many seconds from the start."""
-    monkeypatch.setattr("ringserve.clock.now", lambda: 0)
-    return lambda seconds: monkeypatch.setattr("ringserve.clock.now", lambda: seconds)
+    monkeypatch.setattr("ringserve.system.clock.now", lambda: 0)
+    return lambda seconds: monkeypatch.setattr("ringserve.system.clock.now", lambda: seconds)
 
 
 @contextmanager

@@ -11,15 +11,16 @@ from unittest.mock import Mock
 
 import pytest
 
-from ringserve import clock, key_keeper, key_log
-from ringserve.key_keeper import KeyKeeper
-from ringserve.key_log import KeyLog
+from ringserve.gateway import key_keeper, key_log
+from ringserve.gateway.key_keeper import KeyKeeper
+from ringserve.gateway.key_log import KeyLog
 from ringserve.loader import keys
 from ringserve.loader.keys import KeyService
 from ringserve.protocol.control import SILENT_S, Bind, Bound, KeyPage, SendKeys
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import PAGE, RETENTION_S
 from ringserve.protocol.marks import Mark, Marked
+from ringserve.system import clock
 from tests.loader.world import World, plan
 
 COUNT, AT, TERM = 2 * PAGE + 7, 1.8e9, 7

@@ -7,18 +7,18 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from ringserve.errors import RingserveError
 from ringserve.loader import generations, records
 from ringserve.loader import intent as intents
 from ringserve.loader.assignments import Assignments
 from ringserve.loader.intent import Intent, Target
 from ringserve.loader.journal import Journal
 from ringserve.loader.state import State
-from ringserve.plan.parse import MAX_STAGES
-from ringserve.plan.schema import Plan, Ring, Stage
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Load
 from ringserve.protocol.link import MAX_MESSAGE_BYTES
+from ringserve.protocol.plan.parse import MAX_STAGES
+from ringserve.protocol.plan.schema import Plan, Ring, Stage
+from ringserve.system.errors import RingserveError
 from tests.loader.world import PIN, World, plan
 
 

@@ -6,13 +6,13 @@ from unittest.mock import Mock
 
 import pytest
 
-from ringserve import clock
 from ringserve.loader import records, shell
 from ringserve.loader.core import Loader
 from ringserve.loader.state import State
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Join
-from ringserve.sql_worker import Worker
+from ringserve.system import clock
+from ringserve.system.sql_worker import Worker
 
 PATIENCE_S = 30
 

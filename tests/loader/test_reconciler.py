@@ -2,7 +2,7 @@
 
 import pytest
 
-from ringserve.plan.schema import Reload
+from ringserve.protocol.plan.schema import Reload
 from tests.loader.small_world import KINDS, explore
 
 RELOADS = {

@@ -9,8 +9,8 @@ import pytest
 
 from ringserve.loader import shell, store
 from ringserve.loader.store import Store
-from ringserve.sql import Database, StoreError
-from ringserve.sql_worker import Worker
+from ringserve.system.sql import Database, StoreError
+from ringserve.system.sql_worker import Worker
 from ringserve.usage import tables
 from tests.loader.stores import lacking, lead_once
 from tests.postgres import postgres  # noqa: F401

@@ -3,12 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.answer import Options
-from ringserve.plan.diff import on_todays_rings
-from ringserve.plan.schema import Plan, Reload
+from ringserve.backends.answer import Options
 from ringserve.proof.plans import ring
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
+from ringserve.protocol.plan.diff import on_todays_rings
+from ringserve.protocol.plan.schema import Plan, Reload
 from ringserve.protocol.sessions import Ended, Open
 from tests.loader.scenes import (
     EAST,

@@ -4,11 +4,10 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from ringserve import credentials
-from ringserve.cluster import Cluster, Settings
 from ringserve.loader.records import RunsNoted
 from ringserve.loader.store import ENTRY
-from ringserve.protocol import signing
+from ringserve.protocol import credentials, signing
+from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId, Tombstones
 from ringserve.protocol.operator import Done, Forget, Unload

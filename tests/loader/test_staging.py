@@ -2,8 +2,8 @@
 
 from msgspec.structs import replace
 
-from ringserve.plan.schema import Limits
 from ringserve.protocol.operator import Amend, Drain, Replace, Settled, Wait
+from ringserve.protocol.plan.schema import Limits
 from tests.loader.world import PIN, World, plan
 
 EAST = {"east": "h1 h1 h2 h3"}

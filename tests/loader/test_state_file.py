@@ -4,10 +4,10 @@ import asyncio
 
 import uvloop
 
-from ringserve import state_file
 from ringserve.proof.local import HANG_S, wait_for
+from ringserve.protocol import state_file
 from ringserve.protocol.marks import Mark
-from ringserve.state_file import StateFile
+from ringserve.protocol.state_file import StateFile
 from tests.safeguards.rig import RETIRED, RING, assignment
 
 

@@ -6,7 +6,6 @@ from contextlib import closing
 import msgspec
 import pytest
 
-from ringserve.errors import RingserveError
 from ringserve.loader import store
 from ringserve.loader.core import Commit
 from ringserve.loader.election import ALONE_S, TAKEOVER_S, Isolation, Lead, Standby
@@ -16,7 +15,8 @@ from ringserve.loader.state import State
 from ringserve.loader.store import DeposedError, Store
 from ringserve.proof.local import wait_for
 from ringserve.protocol.marks import Mark
-from ringserve.sql import Database, StoreError
+from ringserve.system.errors import RingserveError
+from ringserve.system.sql import Database, StoreError
 from tests.postgres import Postgres, postgres  # noqa: F401
 
 

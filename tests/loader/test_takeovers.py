@@ -3,10 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.plan.diff import on_running_hosts
-from ringserve.plan.schema import Limits
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
+from ringserve.protocol.plan.diff import on_running_hosts
+from ringserve.protocol.plan.schema import Limits
 from tests.loader.scenes import (
     EAST,
     PAIR,

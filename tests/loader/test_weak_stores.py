@@ -12,8 +12,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from ringserve import sql, sql_worker
-from ringserve.loader import store
+from ringserve.loader import backup, store
 from ringserve.loader.core import Commit
 from ringserve.loader.key_store import Keys
 from ringserve.loader.store import Store
@@ -21,8 +20,8 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import Bind
 from ringserve.protocol.operator import Amend, Settled, Unload, Unloaded, Wait
-from ringserve.sql import Database, StoreError
-from ringserve.usage import backup
+from ringserve.system import sql, sql_worker
+from ringserve.system.sql import Database, StoreError
 from tests.loader.stores import lacking, lead_once
 from tests.loader.test_store import joined, lead, set_on, weakness
 from tests.loader.world import PIN, World, plan, why

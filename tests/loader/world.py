@@ -9,12 +9,11 @@ import msgspec
 from ringserve import __version__
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import Pin
-from ringserve.health.links import links
+from ringserve.host.health.links import links
 from ringserve.loader import marks
 from ringserve.loader.core import TICK_S, Close, Commit, Loader
 from ringserve.loader.records import Entry
 from ringserve.loader.state import State
-from ringserve.plan.schema import Plan, Reload
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol import control, operator, signing
@@ -22,6 +21,7 @@ from ringserve.protocol.control import RingState
 from ringserve.protocol.handshake import WIRE_VERSION, Hello
 from ringserve.protocol.health import RESTART_S, Neighbour
 from ringserve.protocol.marks import Mark, Marked, next_term
+from ringserve.protocol.plan.schema import Plan, Reload
 from ringserve.protocol.sessions import RingReport
 
 UNIX_TIME = 1_800_000_000

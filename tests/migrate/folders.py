@@ -7,8 +7,8 @@ from pathlib import Path
 
 from ringserve.backends.stand_in import write_model
 from ringserve.cli.local.ports import HOST, reserve
-from ringserve.cluster import Cluster, Settings
 from ringserve.proof.local import wait_for
+from ringserve.protocol.cluster import Cluster, Settings
 from tests.migrate.write import API_KEYS
 
 RELEASES = ["0.5.0", "0.6.0", "325b3d3", "0.7.0"]

@@ -11,10 +11,10 @@ from ringserve.backends.registry import backend_for
 from ringserve.backends.stand_in import write_model
 from ringserve.cli.local.layout import Memory
 from ringserve.cli.local.start import _digests
-from ringserve.plan.schema import Plan
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.plans import ring
+from ringserve.protocol.plan.schema import Plan
 from tests.cli import clients
 from tests.migrate import folders
 from tests.migrate.write import LINES, WEST, complete

@@ -11,11 +11,11 @@ import pytest
 
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import Pin
-from ringserve.errors import RingserveError
 from ringserve.loader.store import Store
 from ringserve.migrate.journal import Import
 from ringserve.protocol import operator as op
-from ringserve.state_file import StateFile
+from ringserve.protocol.state_file import StateFile
+from ringserve.system.errors import RingserveError
 from tests.loader.world import UNIX_TIME, World, plan, why
 
 WRITTEN = Path(__file__).with_name("written")

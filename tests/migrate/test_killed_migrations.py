@@ -9,10 +9,10 @@ from itertools import count
 
 import pytest
 
-from ringserve.cluster import Cluster
 from ringserve.loader.key_store import Keys
 from ringserve.loader.store import Store
-from ringserve.sql import Database
+from ringserve.protocol.cluster import Cluster
+from ringserve.system.sql import Database
 from ringserve.usage.ledger import Ledger
 from tests.migrate import folders
 from tests.postgres import postgres  # noqa: F401

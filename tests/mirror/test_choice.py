@@ -3,7 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
-from ringserve.mirror.choice import FULL_RING, HOST_SHARE, KEEP_S, STANDBY_SHARE, Mirror, Room
+from ringserve.head.mirroring import FULL_RING, HOST_SHARE, KEEP_S, STANDBY_SHARE, Mirror, Room
 from ringserve.protocol.mirror import PLACED
 from ringserve.rows import BLOCK_ROWS
 from tests.head.effort import lines_run

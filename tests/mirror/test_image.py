@@ -7,17 +7,17 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Layout, Pin
-from ringserve.mirror.image import Images
-from ringserve.mirror.sender import offer_of, records_of
-from ringserve.net.records import MAX_RECORD_BYTES
-from ringserve.plan.schema import Limits, Plan
+from ringserve.host.mirror.image import Images
+from ringserve.host.mirror.sender import offer_of, records_of
+from ringserve.host.net.records import MAX_RECORD_BYTES
+from ringserve.host.stage.blocks import Blocks, Touched, cache_bytes
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import Load, Staging
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.mirror import PLACED, Copy, Mirrored
+from ringserve.protocol.plan.schema import Limits, Plan
 from ringserve.rows import BLOCK_ROWS, ENTRY
-from ringserve.stage.blocks import Blocks, Touched, cache_bytes
 
 RING = RingId(7, 1234, "east")
 PLAN = Plan("m", "/model", (), limits=Limits(mirror_rows=3 * BLOCK_ROWS))

@@ -5,8 +5,8 @@ from contextlib import suppress
 
 import pytest
 
-from ringserve.monitor import tokens
-from ringserve.monitor.server import Monitor
+from ringserve.loader.monitor import tokens
+from ringserve.loader.monitor.server import Monitor
 from ringserve.protocol.link import advertised, bind
 
 CHROMIUM = shutil.which("chromium") or shutil.which("google-chrome")

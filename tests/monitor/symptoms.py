@@ -20,7 +20,7 @@ if __name__ == "__main__":
 
 from playwright.sync_api import sync_playwright
 
-from ringserve.monitor import tokens
+from ringserve.loader.monitor import tokens
 from ringserve.proof.local import LocalCluster, wait_for
 from ringserve.proof.mix import Mix
 from ringserve.proof.plans import ring

@@ -16,8 +16,8 @@ import httpx
 import pytest
 from msgspec.structs import replace
 
-from ringserve.monitor import tokens
-from ringserve.monitor.metrics import render
+from ringserve.loader.monitor import tokens
+from ringserve.loader.monitor.metrics import render
 from ringserve.proof.local import wait_for
 from ringserve.proof.mix import Mix
 from ringserve.proof.plans import ring

@@ -7,10 +7,10 @@ from pathlib import Path
 
 import httpx
 
-from ringserve.files import REREAD_S
-from ringserve.monitor import tokens
+from ringserve.loader.monitor import tokens
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.system.files import REREAD_S
 from tests.certificates import certificate
 
 DOCS = Path(__file__).parents[2] / "docs"

@@ -1,7 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.monitor import tokens
+from ringserve.loader.monitor import tokens
 from ringserve.protocol.operator import Problem
 from tests.monitor.statuses import fleet, takeover
 

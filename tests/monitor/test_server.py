@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
-from ringserve.errors import RingserveError
-from ringserve.monitor import metrics, server, tokens
+from ringserve.loader.monitor import metrics, server, tokens
 from ringserve.proof.local import wait_for
 from ringserve.protocol.handshake import split_address
+from ringserve.system.errors import RingserveError
 from tests.monitor.statuses import fleet
 
 

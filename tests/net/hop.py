@@ -10,18 +10,18 @@ from unittest.mock import Mock
 
 import uvloop
 
-from ringserve import credentials
-from ringserve.agent.buffer import Buffer
-from ringserve.agent.data_plane import DataPlane
-from ringserve.agent.link import Links
-from ringserve.cluster import Cluster, Settings
-from ringserve.net import sender_main
+from ringserve.host.agent.buffer import Buffer
+from ringserve.host.agent.data_plane import DataPlane
+from ringserve.host.agent.link import Links
+from ringserve.host.net import sender_main
+from ringserve.host.stage.flags import ReadyFlags
+from ringserve.protocol import credentials
+from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
 from ringserve.protocol.ring import Batch, Lane
-from ringserve.stage.flags import ReadyFlags
-from ringserve.stage.linux import memory_file
+from ringserve.system.linux import memory_file
 
 RING = RingId(1, 2, "east")
 ROW_BYTES = 16384

@@ -2,8 +2,8 @@
 
 import pytest
 
-from ringserve.net import cipher
-from ringserve.net.cipher import TAG_BYTES, Decryptor, Encryptor
+from ringserve.host.net import cipher
+from ringserve.host.net.cipher import TAG_BYTES, Decryptor, Encryptor
 from ringserve.protocol.handshake import LinkError
 
 SECRET, PREFIX, BODY = bytes(range(32)), b"prefix", b"rows" * 10

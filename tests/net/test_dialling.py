@@ -8,11 +8,9 @@ from contextlib import ExitStack, contextmanager
 import pytest
 import uvloop
 
-from ringserve import credentials
-from ringserve.cluster import Cluster, Settings
-from ringserve.net import tcp
 from ringserve.proof.local import HANG_S
-from ringserve.protocol import link
+from ringserve.protocol import credentials, link, tcp
+from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import Unreachable
 from ringserve.protocol.handshake import MESSAGES, Identity, LinkError
 

@@ -4,7 +4,7 @@ from itertools import accumulate
 
 import pytest
 
-from ringserve.net.gaps import Gaps
+from ringserve.host.net.gaps import Gaps
 
 
 @pytest.mark.parametrize(

@@ -2,7 +2,8 @@
 
 import pytest
 
-from ringserve.net.meter import FRESH_S, MIN_WINDOW_BYTES, QUEUE_S, Meter, Path
+from ringserve.host.net.meter import FRESH_S, MIN_WINDOW_BYTES, QUEUE_S, Meter
+from ringserve.protocol.tcp import Path
 
 BUCKET_BYTES = 256 << 10
 

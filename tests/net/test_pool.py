@@ -2,7 +2,7 @@
 
 import os
 
-from ringserve.agent.pool import Pool
+from ringserve.host.agent.pool import Pool
 from ringserve.protocol.ring import Lane
 
 ROW_BYTES = 16384

@@ -6,18 +6,18 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
-from ringserve.agent.arrivals import Arrivals
-from ringserve.agent.buffer import Buffer
-from ringserve.agent.link import WINDOW_ROWS, Links
-from ringserve.attachments import MAX_ATTACHMENT_BYTES
-from ringserve.net.records import ABORT, HEADER, LAST_ROWS, ROWS, Inbox, Outbox, Record
+from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
+from ringserve.host.agent.arrivals import Arrivals
+from ringserve.host.agent.buffer import Buffer
+from ringserve.host.agent.link import WINDOW_ROWS, Links
+from ringserve.host.net.records import ABORT, HEADER, LAST_ROWS, ROWS, Inbox, Outbox, Record
+from ringserve.host.stage.flags import PATIENCE_S, Outcome
 from ringserve.proof.simulator.data_plane import SimPool
 from ringserve.proof.simulator.flags import Flags
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.ring import Batch, Lane
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS
-from ringserve.stage.flags import PATIENCE_S, Outcome
 
 RING, OTHER = RingId(1, 2, "east"), RingId(2, 3, "east")
 RECORD_BYTES = 100

@@ -10,18 +10,17 @@ import time
 
 import pytest
 
-from ringserve import credentials
-from ringserve.net import joining, tcp
-from ringserve.net.joining import SOCKETS
-from ringserve.net.wire import shut_down
+from ringserve.host.net import joining
+from ringserve.host.net.joining import SOCKETS
+from ringserve.host.net.wire import shut_down
+from ringserve.host.stage.arena import BUFFERS
+from ringserve.host.stage.flags import Outcome
 from ringserve.proof.local import wait_for
-from ringserve.protocol import link
+from ringserve.protocol import credentials, link, tcp
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import ROWS, split_address
 from ringserve.protocol.health import FULL_SIZE_BYTES
 from ringserve.protocol.ring import Lane
-from ringserve.stage.arena import BUFFERS
-from ringserve.stage.flags import Outcome
 from tests.net.hop import RING, ROW_BYTES, WAIT_S, Hop, Host, Proxy, new_cluster
 
 BOTH_WIRES = pytest.mark.parametrize("change", [None, bytes], ids=["local", "remote"])

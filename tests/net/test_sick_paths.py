@@ -10,11 +10,9 @@ import msgspec
 import pytest
 import uvloop
 
-from ringserve import credentials
-from ringserve.cluster import Cluster, Settings
-from ringserve.net import tcp
 from ringserve.proof.local import HANG_S
-from ringserve.protocol import link
+from ringserve.protocol import credentials, link, tcp
+from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.handshake import Identity, LinkError
 
 SO_ATTACH_FILTER = 26

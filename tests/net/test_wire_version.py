@@ -7,9 +7,9 @@ import msgspec
 import pytest
 import uvloop
 
-from ringserve import __version__, credentials
-from ringserve.cluster import Cluster, Settings
-from ringserve.protocol import handshake, link
+from ringserve import __version__
+from ringserve.protocol import credentials, handshake, link
+from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.handshake import LENGTH, WIRE_VERSION, Identity, RejectedError
 
 

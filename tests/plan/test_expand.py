@@ -1,8 +1,8 @@
 import pytest
 
-from ringserve.plan.expand import expand, read_hosts, read_split
-from ringserve.plan.schema import Ring, Stage
-from ringserve.plan.values import PlanError
+from ringserve.protocol.plan.expand import expand, read_hosts, read_split
+from ringserve.protocol.plan.schema import Ring, Stage
+from ringserve.protocol.plan.values import PlanError
 
 TABLE = "ring,host,stages,device\neast,h1,2,\nwest,h3,1,cuda:1\neast,h2,,\n"
 RINGS = [

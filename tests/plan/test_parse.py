@@ -8,11 +8,11 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from ringserve.backends.stand_in import write_model
-from ringserve.plan.expand import ring_toml
-from ringserve.plan.file import MAX_FILE_CHARACTERS, read_plan
-from ringserve.plan.parse import check_depth, parse_plan, parse_toml
-from ringserve.plan.schema import Limits, Plan, Reload, Ring, Stage
-from ringserve.plan.values import NAME, PlanError
+from ringserve.protocol.plan.expand import ring_toml
+from ringserve.protocol.plan.file import MAX_FILE_CHARACTERS, read_plan
+from ringserve.protocol.plan.parse import check_depth, parse_plan, parse_toml
+from ringserve.protocol.plan.schema import Limits, Plan, Reload, Ring, Stage
+from ringserve.protocol.plan.values import NAME, PlanError
 from ringserve.rows import MAX_SESSIONS
 
 CLEAN = """\

@@ -8,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.stand_in.weights import write_model
-from ringserve.errors import RingserveError
 from ringserve.proof import history
 from ringserve.proof.check import check
 from ringserve.proof.history import (
@@ -28,6 +27,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
+from ringserve.system.errors import RingserveError
 
 BODY = {"prompt": "a b c d", "max_tokens": 5, "ignore_eos": True}
 RINGS = (ring("east", "h1 h2", 4),)

@@ -5,23 +5,23 @@ from itertools import count
 import numpy as np
 from msgspec.structs import replace
 
-from ringserve.agent import instructions as do
-from ringserve.agent.buffer import Buffer
-from ringserve.agent.core import TICK_S, AgentCore
-from ringserve.agent.membership import Way
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.backends.interface import Pin
-from ringserve.plan.schema import Limits, Plan
+from ringserve.host.agent import instructions as do
+from ringserve.host.agent.buffer import Buffer
+from ringserve.host.agent.core import TICK_S, AgentCore
+from ringserve.host.agent.membership import Way
+from ringserve.host.stage.messages import Done, Ready
+from ringserve.host.stage.seals import Seals, seals_bytes
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import RingId, Tombstones
+from ringserve.protocol.plan.schema import Limits, Plan
 from ringserve.protocol.ring import Batch, Heartbeat, Lane, Returned, StageCost
 from ringserve.protocol.sessions import Open
 from ringserve.protocol.signing import refusal
 from ringserve.rows import ENTRY, SAMPLE
-from ringserve.stage.messages import Done, Ready
-from ringserve.stage.seals import Seals, seals_bytes
 
 RING = RingId(7, 1234, "east")
 OTHER_LOAD = RingId(7, 99, "east")

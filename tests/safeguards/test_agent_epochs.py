@@ -5,11 +5,11 @@ import random
 import numpy as np
 import pytest
 
-from ringserve.agent import instructions as do
 from ringserve.head import survey
+from ringserve.host.agent import instructions as do
+from ringserve.host.stage.messages import NearlyDone, NotStarted
 from ringserve.protocol.ring import Alarm
 from ringserve.rows import STAMP
-from ringserve.stage.messages import NearlyDone, NotStarted
 from tests.safeguards.rig import EPOCH, LAPSE_S, RING, Follower
 
 LOSSES = {

@@ -4,13 +4,13 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from ringserve.agent import instructions as do
-from ringserve.agent.core import AgentCore
+from ringserve.host.agent import instructions as do
+from ringserve.host.agent.core import AgentCore
+from ringserve.host.stage.messages import Failed
 from ringserve.protocol.fence import Refused
 from ringserve.protocol.ring import Heartbeat
 from ringserve.protocol.sessions import Ended
 from ringserve.protocol.signing import Signer
-from ringserve.stage.messages import Failed
 from tests.safeguards.rig import (
     MOVED,
     OTHER_LOAD,

@@ -4,12 +4,12 @@ import time
 
 from msgspec.structs import replace
 
-from ringserve import clock
-from ringserve.agent import instructions as do
-from ringserve.agent.core import TICK_S
+from ringserve.host.agent import instructions as do
+from ringserve.host.agent.core import TICK_S
+from ringserve.host.stage.messages import Held, NearlyDone, NotStarted
 from ringserve.protocol.ring import Ask, Heartbeat
 from ringserve.protocol.sessions import Confirm, RingReport
-from ringserve.stage.messages import Held, NearlyDone, NotStarted
+from ringserve.system import clock
 from tests.safeguards.rig import GATEWAY, INCARNATION, LAPSE_S, LIMITS, RING, Follower, Leader
 
 

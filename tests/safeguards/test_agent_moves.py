@@ -5,13 +5,13 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from ringserve.agent import instructions as do
+from ringserve.host.agent import instructions as do
+from ringserve.host.stage.messages import NearlyDone, Ready
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.fence import Move, Refused, RingId, Tombstones
 from ringserve.protocol.ring import Heartbeat
 from ringserve.protocol.signing import refusal
-from ringserve.stage.messages import NearlyDone, Ready
 from tests.safeguards.rig import EPOCH, LAPSE_S, MOVED, RING, Agent, Follower, Leader, assignment
 
 

@@ -8,18 +8,18 @@ from unittest.mock import Mock
 
 import pytest
 
-from ringserve import clock
-from ringserve.errors import RingserveError
-from ringserve.files import write_durably
 from ringserve.loader.core import Loader
 from ringserve.loader.shell import Leadership
 from ringserve.loader.state import State
 from ringserve.loader.store import DeposedError
 from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.loader import SIGNER
-from ringserve.sql import Database, StoreError
-from ringserve.sql_worker import Worker
-from ringserve.state_file import StateFile
+from ringserve.protocol.state_file import StateFile
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import write_durably
+from ringserve.system.sql import Database, StoreError
+from ringserve.system.sql_worker import Worker
 from tests.faults.scenario import in_background
 from tests.postgres import Postgres, postgres  # noqa: F401
 from tests.safeguards.rig import RING, assignment

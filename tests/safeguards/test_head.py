@@ -4,12 +4,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from ringserve.agent import instructions as do
-from ringserve.agent.core import TICK_S
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.head.core import Head
 from ringserve.head.handover import bitmap_of
-from ringserve.plan.schema import Limits
+from ringserve.host.agent import instructions as do
+from ringserve.host.agent.core import TICK_S
+from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Alarm, Heartbeat, Lane
 from ringserve.protocol.sessions import Cancel, Ended, Open, Tokens
 from ringserve.rows import BLOCK_ROWS, PROBE, PROBE_ROWS

@@ -12,12 +12,12 @@ from ringserve.loader.journal import Journal
 from ringserve.loader.records import Entry, NodeJoined
 from ringserve.loader.retirement import witnesses
 from ringserve.loader.state import State
-from ringserve.plan.schema import Limits
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.marks import TERM_STEP
 from ringserve.protocol.operator import Amend, Failure, Save, Saved, Settled, Unload, Unloaded, Wait
+from ringserve.protocol.plan.schema import Limits
 from tests.loader.world import PIN, SIGNER, UNIX_TIME, World, plan
 
 

@@ -3,11 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.agent import instructions as do
-from ringserve.agent.buffer import Buffer
+from ringserve.host.agent import instructions as do
+from ringserve.host.agent.buffer import Buffer
+from ringserve.host.stage.messages import Done, Ready
 from ringserve.protocol.ring import Returned
 from ringserve.protocol.sessions import Tokens
-from ringserve.stage.messages import Done, Ready
 from tests.safeguards.rig import EPOCH, GATEWAY, RING, Agent, Follower, Leader
 
 HOSTS = "h1 h2 h1"

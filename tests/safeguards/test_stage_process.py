@@ -14,21 +14,16 @@ import msgspec
 import numpy as np
 import pytest
 
-from ringserve import clock
-from ringserve.agent.children import Child
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.backends.reference import sequence_table
 from ringserve.backends.stand_in.backend import StandIn
 from ringserve.backends.stand_in.weights import write_model
-from ringserve.protocol.fence import RingId
-from ringserve.protocol.handshake import LENGTH, frame
-from ringserve.rows import STAMP
-from ringserve.stage import messages
-from ringserve.stage.arena import Arena
-from ringserve.stage.blocks import Blocks
-from ringserve.stage.flags import Outcome, ReadyFlags
-from ringserve.stage.linux import Descriptor, memory_file
-from ringserve.stage.messages import (
+from ringserve.host.agent.children import Child
+from ringserve.host.stage import messages
+from ringserve.host.stage.arena import Arena
+from ringserve.host.stage.blocks import Blocks
+from ringserve.host.stage.flags import Outcome, ReadyFlags
+from ringserve.host.stage.messages import (
     Done,
     Failed,
     Held,
@@ -39,7 +34,12 @@ from ringserve.stage.messages import (
     Run,
     Source,
 )
-from ringserve.stage.sums import Summed
+from ringserve.host.stage.sums import Summed
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.handshake import LENGTH, frame
+from ringserve.rows import STAMP
+from ringserve.system import clock
+from ringserve.system.linux import Descriptor, memory_file
 from ringserve.usage import record
 
 RING = RingId(7, 1234, "east")
@@ -47,7 +47,7 @@ READY = Ready(StandIn().layout(None, None, range(2)))
 WAIT_S = 60
 STAGE = """
 import sys
-from ringserve.stage import process
+from ringserve.host.stage import process
 process.LOCK_WAIT_S = 0.05
 process.main(*map(int, sys.argv[1:]))
 """
@@ -208,7 +208,7 @@ def test_even_a_stopped_stage_dies_with_its_lifeline(slot):
 
 
 def test_a_child_whose_lifeline_was_dropped_first_exits():
-    script = "from ringserve.stage.linux import die_without; print(1); die_without(0); print(2)"
+    script = "from ringserve.system.linux import die_without; print(1); die_without(0); print(2)"
     script = f"import sys; sys.stdin.read(); {script}"
     done = subprocess.run([sys.executable, "-uc", script], input=b"", capture_output=True)
     assert done.stdout == b"1\n"
@@ -217,7 +217,7 @@ def test_a_child_whose_lifeline_was_dropped_first_exits():
 def test_even_a_stopped_node_dies_with_its_launcher():
     script = """
 import os, signal, sys
-from ringserve.stage.linux import die_with
+from ringserve.system.linux import die_with
 parent = os.getpid()
 if not os.fork():
     die_with(parent)
@@ -238,7 +238,7 @@ sys.stdin.read()
 
 
 def test_a_child_whose_parent_died_first_exits():
-    script = "from ringserve.stage.linux import die_with; print(1); die_with(-1); print(2)"
+    script = "from ringserve.system.linux import die_with; print(1); die_with(-1); print(2)"
     assert subprocess.run([sys.executable, "-uc", script], capture_output=True).stdout == b"1\n"
 
 

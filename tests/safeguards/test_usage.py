@@ -7,7 +7,7 @@ from contextlib import closing
 import msgspec
 
 from ringserve.protocol.usage import Entry
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage import booking, record
 from ringserve.usage.log import Disk, Log
 from ringserve.usage.record import Label, Record

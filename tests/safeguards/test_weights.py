@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from ringserve.answer import Finish, Options
-from ringserve.attachments import attachment
+from ringserve.backends.answer import Finish, Options
+from ringserve.backends.attachments import attachment
 from ringserve.backends.features import Sampling
 from ringserve.backends.interface import ModelError
 from ringserve.backends.reference import Reference, sequence_table

@@ -15,20 +15,20 @@ from dataclasses import dataclass, field
 import msgspec
 import numpy as np
 
-from ringserve.agent import instructions as do
-from ringserve.agent.buffer import Buffer
-from ringserve.agent.core import TICK_S, AgentCore
-from ringserve.agent.link import Transmit
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.backends.interface import Pin
-from ringserve.plan.schema import Limits, Plan, Ring, Stage
+from ringserve.host.agent import instructions as do
+from ringserve.host.agent.buffer import Buffer
+from ringserve.host.agent.core import TICK_S, AgentCore
+from ringserve.host.agent.link import Transmit
+from ringserve.host.stage.messages import Done, NearlyDone, Ready
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.health import Pulse
+from ringserve.protocol.plan.schema import Limits, Plan, Ring, Stage
 from ringserve.protocol.ring import LEAD_S, Lane
 from ringserve.protocol.sessions import Ended, Open, Tokens
 from ringserve.rows import ENTRY, PROBE, SAMPLE
-from ringserve.stage.messages import Done, NearlyDone, Ready
 
 ROW_BYTES = 16384
 PIECE_ROWS = 8

@@ -1,9 +1,9 @@
 """Plans from costs that noise has spoilt."""
 
-from ringserve.plan.schema import Limits
+from ringserve.head.schedule.costs import RingCosts
+from ringserve.head.schedule.planner import Planner, Workload
+from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import StageCost
-from ringserve.schedule.costs import RingCosts
-from ringserve.schedule.planner import Planner, Workload
 
 
 def test_a_stage_whose_rows_look_free_sets_no_absurd_target():

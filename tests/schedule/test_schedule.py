@@ -8,13 +8,13 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from ringserve.head.capacity import Capacity
-from ringserve.plan.schema import Limits
+from ringserve.head.schedule.capacity import use
+from ringserve.head.schedule.costs import RingCosts
+from ringserve.head.schedule.planner import Planner, Workload
+from ringserve.head.schedule.rounds import MAX_STEP_ROWS, Conditions
+from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Lane, StageCost
 from ringserve.rows import MAX_BATCH_ROWS
-from ringserve.schedule.capacity import use
-from ringserve.schedule.costs import RingCosts
-from ringserve.schedule.planner import Planner, Workload
-from ringserve.schedule.rounds import MAX_STEP_ROWS, Conditions
 from tests.schedule.model_ring import ModelRing, Shape
 
 

@@ -6,7 +6,7 @@ from collections import Counter
 
 import pytest
 
-from ringserve.api.ids import parse_completion_id
+from ringserve.gateway.api.ids import parse_completion_id
 from ringserve.proof.simulator.run import simulate, write_models
 from ringserve.proof.simulator.usage import Usage
 from ringserve.usage.search import Search

@@ -3,9 +3,9 @@ from contextlib import closing
 
 import pytest
 
-from ringserve.sql import Database
+from ringserve.loader import usage_service as service
+from ringserve.system.sql import Database
 from ringserve.usage import reporter as reporting
-from ringserve.usage import service
 from tests.postgres import postgres  # noqa: F401
 from tests.usage.books import Books
 from tests.usage.world import World

@@ -8,10 +8,10 @@ import numpy as np
 from hypothesis import strategies as st
 
 from ringserve import rows
-from ringserve.plan.schema import Plan
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import RingId, Tombstones
+from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.usage import RANGE, Part
 
 RINGS = {

@@ -4,9 +4,10 @@ import random
 
 import pytest
 
+from ringserve.loader import usage_service as service
 from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import RESEND_S, Closed, Query
-from ringserve.usage import booking, search, service
+from ringserve.usage import booking, search
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.log import DAY_S
 from tests.usage.books import NOW, Books, ended

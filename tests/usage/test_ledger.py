@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from ringserve.proof.plans import ring
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import NEVER, Closed
-from ringserve.sql import Database, StoreError
+from ringserve.system.sql import Database, StoreError
 from ringserve.usage import booking, search
 from ringserve.usage.log import DAY_S
 from ringserve.usage.tables import put_generations, put_ring, transaction

@@ -7,11 +7,12 @@ from msgspec.structs import replace
 
 from ringserve.cli.backup import _fetch
 from ringserve.cli.usage import ask
-from ringserve.errors import RingserveError
+from ringserve.loader import usage_service as service
 from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Accept, Query
-from ringserve.usage import log, service, tables
+from ringserve.system.errors import RingserveError
+from ringserve.usage import log, tables
 from ringserve.usage.gaps import LOST
 from ringserve.usage.search import UNSURE
 from tests.usage.books import NOW, Books

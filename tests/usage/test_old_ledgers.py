@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from ringserve.protocol.usage import Closed
 from ringserve.rows import tenant_id
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage import search
 from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import LOST

@@ -13,9 +13,10 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.cli.usage import ask
+from ringserve.loader import usage_service as service
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Accept, Entry, Query
-from ringserve.usage import log, record, returns, service, streams
+from ringserve.usage import log, record, returns, streams
 from ringserve.usage import reporter as reporting
 from ringserve.usage.record import Record
 from tests.usage.model import RINGS, batch, ring_id

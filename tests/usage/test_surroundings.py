@@ -5,12 +5,12 @@ from contextlib import closing
 
 import pytest
 
-from ringserve.answer import Finish
+from ringserve.backends.answer import Finish
+from ringserve.loader.backup import send_backup
 from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Current
 from ringserve.protocol.usage import Delivery
-from ringserve.sql import Database, StoreError
-from ringserve.usage.backup import send_backup
+from ringserve.system.sql import Database, StoreError
 from tests.gateway.rig import SERVING, Rig, load
 from tests.loader.test_store import set_on
 from tests.postgres import Postgres

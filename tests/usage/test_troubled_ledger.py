@@ -9,13 +9,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from ringserve import sql, sql_worker
-from ringserve.errors import RingserveError
-from ringserve.loader import reserve
+from ringserve.loader import backup, reserve
+from ringserve.loader import usage_service as service
 from ringserve.loader.shell import Leadership
 from ringserve.protocol.usage import Query
-from ringserve.sql import Database, StoreError
-from ringserve.usage import backup, service
+from ringserve.system import sql, sql_worker
+from ringserve.system.errors import RingserveError
+from ringserve.system.sql import Database, StoreError
 from ringserve.usage.ledger import Ledger
 from ringserve.usage.search import Collected, Search
 from tests.loader import world as fleet

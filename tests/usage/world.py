@@ -7,14 +7,16 @@ import time
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
-from ringserve import clock, credentials
 from ringserve.cli.usage import ask
-from ringserve.cluster import Cluster, Settings
+from ringserve.loader import usage_service as service
+from ringserve.protocol import credentials
+from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
 from ringserve.protocol.usage import Accept, Query, Run
-from ringserve.sql import Database
-from ringserve.usage import log, service
+from ringserve.system import clock
+from ringserve.system.sql import Database
+from ringserve.usage import log
 from ringserve.usage.gaps import LOST
 from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter

@@ -23,14 +23,13 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
-from ringserve.answer import Options
-from ringserve.attachments import attachment
+from ringserve.backends.answer import Options
+from ringserve.backends.attachments import attachment
 from ringserve.backends.features import Sampling
 from ringserve.backends.interface import ModelError, Pin, Plane, PromptError, Slice, Token
 from ringserve.backends.memory import aligned_copy, empty_cache
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_named
-from ringserve.errors import RingserveError
 from ringserve.rows import (
     BLOCK_ROWS,
     HAS_SAMPLER,
@@ -41,6 +40,7 @@ from ringserve.rows import (
     Table,
     blocks_for,
 )
+from ringserve.system.errors import RingserveError
 
 _TEXT = "A ring of hosts passes 16 rows along, and back. Grüße aus 東京 🙂\n"
 LOSS_SHARE = 0.08

@@ -15,8 +15,8 @@ import numpy.typing as npt
 from msgspec import UNSET, Struct, UnsetType
 
 from ringserve.backends.features import Features
-from ringserve.errors import RingserveError
 from ringserve.rows import Rows, Table, TokenIds
+from ringserve.system.errors import RingserveError
 
 Token = tuple[int, bytes, bool | int]
 """An id, its text in UTF-8 (perhaps part of a character), and whether it ends the answer.
@@ -25,6 +25,7 @@ In place of that truth value, `Finish.FAILED` or `Finish.RETRY` tells the head t
 token.
 """
 Array = npt.NDArray[Any]
+Floats = npt.NDArray[np.float32]
 Plane = npt.NDArray[np.uint8]
 """One part of every block of a KV cache, such as one layer's, of shape (blocks, bytes)."""
 
@@ -129,7 +130,7 @@ class Slice(Protocol):
     """
 
     def attach(self, data: bytes) -> None:
-        """Take the attachment of a batch that is about to run. See `ringserve.attachments`."""
+        """Take the attachment of a batch that is about to run. See `attachments`."""
 
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         """Run the batches together, in order, as one pass through the layers.

@@ -5,9 +5,9 @@ from typing import TypeVar
 
 import numpy as np
 
-from ringserve import confined
 from ringserve.backends.interface import PromptError
 from ringserve.rows import TokenIds
+from ringserve.system import confined
 
 LONE_SURROGATE = "the prompt is not valid Unicode: it holds a lone surrogate"
 TOO_COSTLY = "the schema cannot be enforced: it takes too much time or memory, or is too deep"

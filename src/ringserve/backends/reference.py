@@ -9,8 +9,8 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
-from ringserve.answer import Ending, Finish, Options
-from ringserve.attachments import attachment
+from ringserve.backends.answer import Ending, Finish, Options
+from ringserve.backends.attachments import attachment
 from ringserve.backends.interface import ModelError, Pin, PromptError, Token
 from ringserve.backends.registry import backend_for
 from ringserve.rows import (

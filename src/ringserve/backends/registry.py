@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from ringserve.backends.features import RULES, Features
 from ringserve.backends.folder import CONFIG, check_rules, read_config
+from ringserve.backends.footprint import Footprint
 from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Slice, Tokenizer
-from ringserve.footprint import Footprint
 
 ENTRY_POINTS = "ringserve.backends"
 """Other packages register a `Backend` class here, under each `model_type` that it serves."""

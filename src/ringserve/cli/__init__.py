@@ -12,10 +12,11 @@ import signal
 import sys
 from typing import NoReturn
 
-from ringserve import __version__, store_url
+from ringserve import __version__
 from ringserve.cli.terminal import json_results, plain, show_result
-from ringserve.errors import OptionError, RingserveError
-from ringserve.plan.values import suggestion
+from ringserve.protocol.plan.values import suggestion
+from ringserve.system import store_url
+from ringserve.system.errors import OptionError, RingserveError
 
 COMMANDS = {
     "up": "run a whole cluster on this machine",

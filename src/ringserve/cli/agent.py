@@ -6,16 +6,16 @@ SIGTERM stops it and all its processes. SIGUSR1 stops it alone, and leaves its s
 import argparse
 import sys
 
-from ringserve.agent import shell
-from ringserve.agent.children import Children
 from ringserve.cli import options
-from ringserve.cluster import Cluster
-from ringserve.keeper import handover
-from ringserve.keeper.process import Keeper
-from ringserve.node import raise_file_limit, run_node
+from ringserve.host.agent import shell
+from ringserve.host.agent.children import Children
+from ringserve.host.keeper import handover
+from ringserve.host.keeper.process import Keeper
+from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
-from ringserve.stage.linux import Descriptor, open_pidfd, take_short_time_slices
+from ringserve.protocol.node import raise_file_limit, run_node
+from ringserve.system.linux import Descriptor, open_pidfd, take_short_time_slices
 
 SWITCH_INTERVAL_S = 0.0005
 """How long a thread that carries rows may wait for the event loop to yield the interpreter."""

@@ -10,11 +10,11 @@ from ringserve.cli import options
 from ringserve.cli.client import PATIENCE_S, whoami
 from ringserve.cli.terminal import show_result
 from ringserve.cli.usage import DECODER, dial_ledger
-from ringserve.cluster import Cluster
-from ringserve.errors import RingserveError
-from ringserve.files import make_folder, sync_folder
+from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Answer, Backup, Piece, Unanswerable
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import make_folder, sync_folder
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -11,17 +11,18 @@ import msgspec
 import psutil
 
 from ringserve.backends.reference import Reference
-from ringserve.bench import options, report
-from ringserve.bench.progress import say
-from ringserve.bench.record import Record, merge, read_record
-from ringserve.bench.run import Run, Settings
-from ringserve.bench.score import score
-from ringserve.bench.target import Target, served_model, throwaway
-from ringserve.bench.workloads import WORKLOADS
+from ringserve.cli import bench_options as options
 from ringserve.cli.options import add_cluster, add_json
 from ringserve.cli.terminal import show_result
-from ringserve.errors import RingserveError
+from ringserve.proof.bench import report
+from ringserve.proof.bench.progress import say
+from ringserve.proof.bench.record import Record, merge, read_record
+from ringserve.proof.bench.run import Run, Settings
+from ringserve.proof.bench.score import score
+from ringserve.proof.bench.target import Target, served_model, throwaway
+from ringserve.proof.bench.workloads import WORKLOADS
 from ringserve.proof.local import RINGSERVE, LocalCluster
+from ringserve.system.errors import RingserveError
 
 WRONG_SHOWN = 5
 

@@ -9,11 +9,6 @@ from ringserve.backends.interface import Pin
 from ringserve.cli import options
 from ringserve.cli.client import Client, RefusedError, whoami
 from ringserve.cli.terminal import listed, say, show_result
-from ringserve.errors import RingserveError
-from ringserve.plan.diff import on_running_hosts
-from ringserve.plan.file import read_plan
-from ringserve.plan.parse import DAY_S
-from ringserve.plan.schema import Plan
 from ringserve.protocol.operator import (
     Fetched,
     GetHistory,
@@ -25,6 +20,11 @@ from ringserve.protocol.operator import (
     Unloaded,
     Wait,
 )
+from ringserve.protocol.plan.diff import on_running_hosts
+from ringserve.protocol.plan.file import read_plan
+from ringserve.protocol.plan.parse import DAY_S
+from ringserve.protocol.plan.schema import Plan
+from ringserve.system.errors import RingserveError
 
 MAX_REASON_CHARACTERS = 500
 

@@ -14,8 +14,8 @@ from urllib.parse import urlsplit
 from ringserve.cli import options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import plain, say
-from ringserve.errors import RingserveError
 from ringserve.protocol.operator import GetStatus, Status
+from ringserve.system.errors import RingserveError
 
 SILENT_S = 600
 """A gateway ends every request well before this, unless it is frozen or gone."""

@@ -12,11 +12,11 @@ from ringserve.backends.registry import footprint
 from ringserve.cli import changes, memory, options, predictions
 from ringserve.cli.client import Client, NoLoaderError
 from ringserve.cli.terminal import count, listed, show_result, table
-from ringserve.cluster import SETTINGS_FILE
-from ringserve.errors import RingserveError
-from ringserve.plan import diff
-from ringserve.plan.schema import Plan
+from ringserve.protocol.cluster import SETTINGS_FILE
 from ringserve.protocol.operator import CheckHosts, HostsChecked
+from ringserve.protocol.plan import diff
+from ringserve.protocol.plan.schema import Plan
+from ringserve.system.errors import RingserveError
 
 MAX_ROWS = 24
 OVERLAP_FITS = 'Every host has the memory for strategy = "overlap", which has no outage.'

@@ -15,11 +15,8 @@ from typing import TypeVar
 
 import msgspec
 
-from ringserve import clock
 from ringserve.cli.terminal import say
-from ringserve.cluster import Cluster
-from ringserve.errors import RingserveError
-from ringserve.files import write_durably
+from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.control import SILENT_S
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import REDIAL_S, Link, dial_loader
@@ -32,6 +29,9 @@ from ringserve.protocol.operator import (
     Saved,
     Status,
 )
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import write_durably
 
 PATIENCE_S = 6.0
 """How long a command that does not wait gives the loader: enough for a standby to take over."""

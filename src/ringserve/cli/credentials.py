@@ -4,10 +4,10 @@ import argparse
 import time
 from pathlib import Path
 
-from ringserve import credentials
 from ringserve.cli import options
 from ringserve.cli.terminal import say, show_result
-from ringserve.cluster import Cluster
+from ringserve.protocol import credentials
+from ringserve.protocol.cluster import Cluster
 
 HANDSHAKES_END_S = 1.0
 """Between the steps of --all, so that a handshake under way does not straddle two of them."""

@@ -5,8 +5,8 @@ import argparse
 from ringserve.cli import changes, options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import listed, show_result
-from ringserve.errors import OptionError
 from ringserve.protocol.operator import Done, Drain, Undrain
+from ringserve.system.errors import OptionError
 
 
 def add_targets(parser: argparse.ArgumentParser) -> None:

@@ -13,12 +13,8 @@ from dataclasses import asdict
 from pathlib import Path
 from urllib.parse import urlsplit
 
-from ringserve import store_url
 from ringserve.cli import options
 from ringserve.cli.terminal import say, show_result
-from ringserve.errors import OptionError, RingserveError
-from ringserve.plan.file import read_file, read_plan
-from ringserve.plan.parse import parse_toml
 from ringserve.proof import history, levels, timeline
 from ringserve.proof.check import Slack, Verdict, check
 from ringserve.proof.check.verdict import PROMISES
@@ -31,6 +27,10 @@ from ringserve.proof.processes import stages_on_this_machine
 from ringserve.proof.schedule import KINDS, Strike
 from ringserve.proof.traffic import Traffic
 from ringserve.proof.watch import Watch
+from ringserve.protocol.plan.file import read_file, read_plan
+from ringserve.protocol.plan.parse import parse_toml
+from ringserve.system import store_url
+from ringserve.system.errors import OptionError, RingserveError
 from ringserve.usage.expiry import MIN_RETENTION_S, RETENTION_S
 
 MERGED_SKEW_S = 0.25

@@ -7,18 +7,18 @@ from ipaddress import ip_address
 from pathlib import Path
 
 from ringserve.cli import options
-from ringserve.cluster import Cluster
-from ringserve.errors import OptionError, RingserveError
+from ringserve.gateway.key_log import KeyLog
 from ringserve.gateway.origins import Origins
 from ringserve.gateway.shell import Settings, Shell
 from ringserve.gateway.site import Access
 from ringserve.gateway.tenants import ApiKeys
-from ringserve.key_log import KeyLog
-from ringserve.node import run_node
+from ringserve.gateway.web import https
+from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
-from ringserve.state_file import StateFile
-from ringserve.web import https
+from ringserve.protocol.node import run_node
+from ringserve.protocol.state_file import StateFile
+from ringserve.system.errors import OptionError, RingserveError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -5,13 +5,13 @@ import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
-from ringserve import credentials
 from ringserve.cli import loader, options
 from ringserve.cli.terminal import say, show_result
-from ringserve.cluster import SETTINGS_FILE, Settings
-from ringserve.errors import RingserveError
-from ringserve.files import make_folder
 from ringserve.loader import store
+from ringserve.protocol import credentials
+from ringserve.protocol.cluster import SETTINGS_FILE, Settings
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import make_folder
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

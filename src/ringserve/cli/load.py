@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from ringserve.cli import changes
 from ringserve.cli.client import Client
-from ringserve.errors import OptionError
 from ringserve.protocol.operator import Amend, Saved
+from ringserve.system.errors import OptionError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -7,17 +7,17 @@ import os
 from functools import partial
 from pathlib import Path
 
-from ringserve import store_url
 from ringserve.cli import options
-from ringserve.cluster import Cluster
-from ringserve.errors import RingserveError
+from ringserve.loader.monitor import tokens
+from ringserve.loader.monitor.server import Monitor
 from ringserve.loader.shell import LoaderNode
-from ringserve.monitor import tokens
-from ringserve.monitor.server import Monitor
-from ringserve.node import run_node
+from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind
+from ringserve.protocol.node import run_node
 from ringserve.protocol.operator import Status
+from ringserve.system import store_url
+from ringserve.system.errors import RingserveError
 
 log = logging.getLogger(__name__)
 

@@ -11,10 +11,10 @@ from collections.abc import Callable, Iterator, Mapping
 
 from msgspec import Struct
 
+from ringserve.backends.footprint import Footprint
 from ringserve.cli.terminal import table
-from ringserve.footprint import Footprint
-from ringserve.plan.schema import Plan, Stage
 from ringserve.protocol.operator import HostMemory
+from ringserve.protocol.plan.schema import Plan, Stage
 from ringserve.rows import cache_blocks
 
 Footprints = Callable[[str, Stage], Footprint | None]

@@ -7,10 +7,10 @@ import socket
 from collections.abc import Callable
 from pathlib import Path
 
-from ringserve.errors import RingserveError
-from ringserve.files import make_folder
-from ringserve.plan.values import read_name
 from ringserve.protocol.handshake import split_address
+from ringserve.protocol.plan.values import read_name
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import make_folder
 
 
 def whole_number(low: int, high: int) -> Callable[[str], int]:

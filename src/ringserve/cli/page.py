@@ -6,11 +6,11 @@ import asyncio
 from ringserve.cli import options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import show_result
-from ringserve.errors import RingserveError
-from ringserve.monitor import tokens
-from ringserve.monitor.server import Monitor
+from ringserve.loader.monitor import tokens
+from ringserve.loader.monitor.server import Monitor
 from ringserve.protocol.link import advertised, bind
 from ringserve.protocol.operator import GetStatus, Status
+from ringserve.system.errors import RingserveError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -3,10 +3,10 @@
 import argparse
 from pathlib import Path
 
-from ringserve.plan.expand import expand, read_hosts, read_split, ring_toml
-from ringserve.plan.file import make_manifest, naming, read_file
-from ringserve.plan.parse import parse_plan, parse_toml
-from ringserve.plan.values import PlanError
+from ringserve.protocol.plan.expand import expand, read_hosts, read_split, ring_toml
+from ringserve.protocol.plan.file import make_manifest, naming, read_file
+from ringserve.protocol.plan.parse import parse_plan, parse_toml
+from ringserve.protocol.plan.values import PlanError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

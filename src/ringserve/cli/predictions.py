@@ -10,14 +10,14 @@ from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_named
 from ringserve.cli.options import speeds
 from ringserve.cli.terminal import listed, table
-from ringserve.errors import OptionError
-from ringserve.mixes import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES
-from ringserve.plan.schema import Plan
-from ringserve.plan.values import read_number, suggestion
+from ringserve.head.schedule.forecast import Demand, Forecast, forecast
+from ringserve.head.schedule.mixes import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES
 from ringserve.protocol.control import LinkSpeed
 from ringserve.protocol.operator import HostsChecked
+from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.plan.values import read_number, suggestion
 from ringserve.rows import BLOCK_ROWS
-from ringserve.schedule.forecast import Demand, Forecast, forecast
+from ringserve.system.errors import OptionError
 
 ASSUMED_BITS_PER_S = 10e9
 PAYLOAD_SHARE = 1448 / 1514

@@ -10,11 +10,8 @@ from ringserve.backends.interface import Pin
 from ringserve.cli import changes, loader, options
 from ringserve.cli.client import QUIET_S, Client, whoami
 from ringserve.cli.terminal import listed, say, show_result, when
-from ringserve.cluster import Cluster
-from ringserve.errors import OptionError, RingserveError
 from ringserve.loader import store
-from ringserve.plan.file import read_plan
-from ringserve.plan.schema import Plan
+from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import dial_loader
 from ringserve.protocol.operator import (
@@ -28,7 +25,10 @@ from ringserve.protocol.operator import (
     Settled,
     Wait,
 )
-from ringserve.sql import StoreError
+from ringserve.protocol.plan.file import read_plan
+from ringserve.protocol.plan.schema import Plan
+from ringserve.system.errors import OptionError, RingserveError
+from ringserve.system.sql import StoreError
 
 NODES_S = 10.0
 """How long absent nodes are waited for, in case they are only starting."""

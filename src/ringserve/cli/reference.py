@@ -6,18 +6,18 @@ import sys
 import time
 from pathlib import Path
 
-from ringserve.api.errors import ApiError
-from ringserve.api.ids import ID_BYTES, CompletionId
-from ringserve.api.prompt import prepare
-from ringserve.api.reading import Reader
-from ringserve.api.request import parse
-from ringserve.api.response import ENCODERS, Heading
 from ringserve.backends.interface import ModelError
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import resolve_model
-from ringserve.errors import RingserveError
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.ids import ID_BYTES, CompletionId
+from ringserve.gateway.api.prompt import prepare
+from ringserve.gateway.api.reading import Reader
+from ringserve.gateway.api.request import parse
+from ringserve.gateway.api.response import ENCODERS, Heading
 from ringserve.gateway.tenants import ANYONE
-from ringserve.plan.schema import Limits
+from ringserve.protocol.plan.schema import Limits
+from ringserve.system.errors import RingserveError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -4,8 +4,8 @@ import argparse
 
 from ringserve.cli import changes
 from ringserve.cli.client import Client
-from ringserve.errors import RingserveError
 from ringserve.protocol.operator import Rollback, Saved
+from ringserve.system.errors import RingserveError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -12,8 +12,8 @@ from pathlib import Path
 
 from ringserve.cli import options
 from ringserve.cli.terminal import show_result
-from ringserve.errors import OptionError, RingserveError
 from ringserve.proof.simulator.run import simulate, write_models
+from ringserve.system.errors import OptionError, RingserveError
 
 SHOWN_FAILURES = 5
 

@@ -11,8 +11,8 @@ from msgspec.structs import asdict
 from ringserve.cli import options
 from ringserve.cli.client import Client, NoLoaderError
 from ringserve.cli.terminal import count, listed, show, show_result, table, when
-from ringserve.errors import OptionError, RingserveError
 from ringserve.protocol.operator import GetStatus, LoadRow, NodeRow, RingRow, StageRow, Status
+from ringserve.system.errors import OptionError, RingserveError
 
 MAX_ROWS = 24
 """A longer table shows only the rows that need attention."""

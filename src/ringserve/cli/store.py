@@ -7,8 +7,8 @@ from pathlib import Path
 
 from ringserve.cli import options
 from ringserve.cli.terminal import show_result
-from ringserve.errors import RingserveError
-from ringserve.replicated import folders, members
+from ringserve.loader.replicated import folders, members
+from ringserve.system.errors import RingserveError
 
 PROGRAMS = {
     "etcd": (members.run_etcd, "run a member's etcd"),

@@ -6,8 +6,8 @@ from contextlib import suppress
 from ringserve.cli import changes
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import say
-from ringserve.errors import RingserveError
 from ringserve.protocol.operator import Fetched, GetLoad, Unload, Unloaded
+from ringserve.system.errors import RingserveError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

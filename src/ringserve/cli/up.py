@@ -12,7 +12,6 @@ from pathlib import Path
 
 import msgspec
 
-from ringserve import store_url
 from ringserve.backends.interface import Pin
 from ringserve.cli import options
 from ringserve.cli.client import Client
@@ -21,15 +20,16 @@ from ringserve.cli.local.example import write_example
 from ringserve.cli.local.layout import Memory, lay_out
 from ringserve.cli.local.processes import Listing, Node, Processes, dismiss_keepers, trim_logs
 from ringserve.cli.terminal import count, say, show_result
-from ringserve.cluster import Cluster
-from ringserve.errors import RingserveError
-from ringserve.files import write_durably
 from ringserve.gateway.tenants import ApiKeys
-from ringserve.monitor import tokens
-from ringserve.node import raise_file_limit
-from ringserve.plan.file import read_plan
-from ringserve.plan.schema import Plan
+from ringserve.loader.monitor import tokens
+from ringserve.protocol.cluster import Cluster
+from ringserve.protocol.node import raise_file_limit
 from ringserve.protocol.operator import Status
+from ringserve.protocol.plan.file import read_plan
+from ringserve.protocol.plan.schema import Plan
+from ringserve.system import store_url
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import write_durably
 
 STARTING_S = 5.0
 """For this long, a loader that does not answer yet is no news."""

@@ -11,12 +11,11 @@ from typing import cast, get_args
 
 import msgspec
 
-from ringserve.api.ids import parse_completion_id
 from ringserve.cli import changes, options
 from ringserve.cli.client import PATIENCE_S, Client, NoLoaderError, whoami
 from ringserve.cli.terminal import listed, plain, say, show, show_result, table, when
-from ringserve.cluster import Cluster
-from ringserve.errors import OptionError, RingserveError
+from ringserve.gateway.api.ids import parse_completion_id
+from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import REDIAL_S, Link, dial_loader
 from ringserve.protocol.operator import AcceptGap, Done
@@ -33,6 +32,7 @@ from ringserve.protocol.usage import (
     Query,
     Unanswerable,
 )
+from ringserve.system.errors import OptionError, RingserveError
 from ringserve.usage.accounting import REPEATED, RESULTS, ROWS, TOKENS
 from ringserve.usage.search import CHANGED, utc
 

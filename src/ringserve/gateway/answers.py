@@ -15,10 +15,10 @@ import math
 from functools import cache, partial
 from random import Random
 
-from ringserve.answer import Finish
-from ringserve.api.errors import ApiError
-from ringserve.api.prompt import Prompt, check_size, prepare
-from ringserve.api.response import Heading
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.prompt import Prompt, check_size, prepare
+from ringserve.gateway.api.response import Heading
 from ringserve.gateway.arrivals import key_reused, make_request
 from ringserve.gateway.backlog import Backlog
 from ringserve.gateway.births import Births

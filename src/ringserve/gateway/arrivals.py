@@ -2,8 +2,14 @@
 
 from random import Random
 
-from ringserve.api.errors import ApiError
-from ringserve.api.ids import ID_BYTES, NO_LOAD, CompletionId, key_nonce, parse_completion_id
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.ids import (
+    ID_BYTES,
+    NO_LOAD,
+    CompletionId,
+    key_nonce,
+    parse_completion_id,
+)
 from ringserve.gateway.conversation import recognise
 from ringserve.gateway.requests import Arrival, Origin, Request
 

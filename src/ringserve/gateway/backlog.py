@@ -10,7 +10,7 @@ equal share of it, so a flood shuts nobody out. Each model has a bound of its ow
 from collections import Counter, defaultdict
 from collections.abc import Iterable
 
-from ringserve.api.errors import ApiError
+from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.conversation import CHARACTERS_A_TOKEN
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Rings

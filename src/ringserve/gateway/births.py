@@ -7,7 +7,7 @@
 - An id or key from before births existed counts as born with its load.
 """
 
-from ringserve.api.errors import ApiError
+from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.requests import Request
 from ringserve.protocol.control import Load
 from ringserve.protocol.keys import birth_at

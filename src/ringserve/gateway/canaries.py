@@ -14,7 +14,7 @@ from random import Random
 
 from msgspec.structs import replace
 
-from ringserve.api.ids import parse_completion_id
+from ringserve.gateway.api.ids import parse_completion_id
 from ringserve.gateway.conversation import recognise
 from ringserve.gateway.recent import Recent
 from ringserve.gateway.requests import Arrival, Request

@@ -9,8 +9,8 @@ from collections.abc import Sequence
 from msgspec import Struct, msgpack
 from xxhash import xxh3_64_intdigest
 
-from ringserve.api.request import Ask
 from ringserve.backends.features import THOUGHT
+from ringserve.gateway.api.request import Ask
 
 PREFIX_BYTES = 4096
 """Conversations that share this much of their opening have one home, where it stays cached."""

@@ -15,10 +15,10 @@ from random import Random
 
 from msgspec.structs import replace
 
-from ringserve.api.errors import ApiError
-from ringserve.api.prompt import Prompt
 from ringserve.backends.interface import Tokenizer
 from ringserve.gateway.answers import Answers
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.prompt import Prompt
 from ringserve.gateway.balance import CONVERSATIONS
 from ringserve.gateway.instructions import Dial, Fail, Instruction, LoadTokenizer, ToHead, ToLoader
 from ringserve.gateway.requests import Arrival

@@ -12,8 +12,8 @@ from typing import NamedTuple
 
 from msgspec.json import encode
 
-from ringserve.api.events import Arguments, Content, Event, Reasoning
-from ringserve.api.response import Body
+from ringserve.gateway.api.events import Arguments, Content, Event, Reasoning
+from ringserve.gateway.api.response import Body
 
 _Text = Reasoning | Content | Arguments
 

@@ -8,7 +8,7 @@
 
 import math
 
-from ringserve.api.errors import ApiError
+from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Generation, Rings
 

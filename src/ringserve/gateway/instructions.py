@@ -6,11 +6,11 @@ A client gets `Begin` and then `Text` until one has a finish, or `Fail` at any p
 
 from msgspec import Struct
 
-from ringserve.api.errors import ApiError
-from ringserve.api.ids import CompletionId
-from ringserve.api.request import Ask
-from ringserve.api.response import Heading
 from ringserve.backends.interface import Tokenizer
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.ids import CompletionId
+from ringserve.gateway.api.request import Ask
+from ringserve.gateway.api.response import Heading
 from ringserve.gateway.births import RECENT_S
 from ringserve.protocol.control import GatewayToLoader, Load
 from ringserve.protocol.sessions import GatewayToHead

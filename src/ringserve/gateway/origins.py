@@ -9,8 +9,8 @@
 import re
 from collections.abc import Iterable, Mapping
 
-from ringserve.api.errors import ApiError
-from ringserve.errors import RingserveError
+from ringserve.gateway.api.errors import ApiError
+from ringserve.system.errors import RingserveError
 
 ANY = "*"
 _ORIGIN = re.compile(r"[a-z][a-z0-9+.-]*://(\[[0-9a-f:.]+\]|[a-z0-9._-]+)(:[0-9]{1,5})?")

@@ -15,9 +15,9 @@ from collections.abc import Callable, Hashable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple, NoReturn, TypeVar
 
-from ringserve import clock
-from ringserve.api.errors import ApiError
-from ringserve.confined import Postponed, without_waiting
+from ringserve.gateway.api.errors import ApiError
+from ringserve.system import clock
+from ringserve.system.confined import Postponed, without_waiting
 
 MAX_WAIT_S = 10.0
 ORDINARY_S = 0.1

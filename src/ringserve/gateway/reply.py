@@ -8,16 +8,16 @@ import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from ringserve.api.events import Call, Content, Event
-from ringserve.api.ids import CompletionId
-from ringserve.api.reading import Reader
-from ringserve.api.response import ENCODERS, Encoder, Heading
+from ringserve.gateway.api.events import Call, Content, Event
+from ringserve.gateway.api.ids import CompletionId
+from ringserve.gateway.api.reading import Reader
+from ringserve.gateway.api.response import ENCODERS, Encoder, Heading
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.conversation import TAIL_SIZE, answer_key
 from ringserve.gateway.cut_bodies import tokens_held
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.requests import Arrival
-from ringserve.web.connection import Connection
+from ringserve.gateway.web.connection import Connection
 
 JSON = b"Content-Type: application/json\r\n"
 EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"

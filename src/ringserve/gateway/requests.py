@@ -5,10 +5,10 @@ from dataclasses import dataclass, field
 
 from msgspec import Struct
 
-from ringserve.api.ids import NO_LOAD, CompletionId, request_id
-from ringserve.api.prompt import Prompt
-from ringserve.api.request import Ask
-from ringserve.api.text import AnswerText
+from ringserve.gateway.api.ids import NO_LOAD, CompletionId, request_id
+from ringserve.gateway.api.prompt import Prompt
+from ringserve.gateway.api.request import Ask
+from ringserve.gateway.api.text import AnswerText
 from ringserve.gateway.conversation import Conversation
 from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load

@@ -16,10 +16,10 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from ringserve.backends.interface import Pin, Tokenizer
-from ringserve.plan.schema import Limits, Plan
 from ringserve.protocol import signing
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Refused, RingId, Tombstones, written_name
+from ringserve.protocol.plan.schema import Limits, Plan
 from ringserve.protocol.sessions import RingReport
 
 if TYPE_CHECKING:

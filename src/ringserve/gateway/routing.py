@@ -13,8 +13,8 @@ an old generation still takes.
 from collections.abc import Callable
 from random import Random
 
-from ringserve.api.errors import ApiError
 from ringserve.backends.interface import Tokenizer
+from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.balance import Homes, Pool, soonest
 from ringserve.gateway.canaries import Canaries
 from ringserve.gateway.draining import Drains, has_lingered

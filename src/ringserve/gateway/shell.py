@@ -17,11 +17,8 @@ from typing import Any
 
 from msgspec.msgpack import Decoder
 
-from ringserve import clock
 from ringserve.backends.interface import Pin, Tokenizer
 from ringserve.backends.registry import backend_named
-from ringserve.errors import RingserveError
-from ringserve.files import LOOK_S, keep_reading
 from ringserve.gateway.balance import CONVERSATIONS
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import PAUSE_S, TICK_S, Gateway
@@ -39,14 +36,13 @@ from ringserve.gateway.instructions import (
     Tokenize,
     ToLoader,
 )
+from ringserve.gateway.key_keeper import KeyKeeper
+from ringserve.gateway.key_log import KeyLog
 from ringserve.gateway.rings import context_tokens
 from ringserve.gateway.site import Access, Site
 from ringserve.gateway.trials import trial_prompt
-from ringserve.key_keeper import KeyKeeper
-from ringserve.key_log import KeyLog
-from ringserve.net.tcp import keep_alive
-from ringserve.node import raise_file_limit
-from ringserve.plan.schema import Plan
+from ringserve.gateway.web.connection import Connection
+from ringserve.gateway.web.output import Flusher
 from ringserve.protocol.control import (
     SILENT_S,
     Assignment,
@@ -71,12 +67,16 @@ from ringserve.protocol.link import (
     try_dials,
 )
 from ringserve.protocol.marks import Marked
+from ringserve.protocol.node import raise_file_limit
+from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.sessions import HeadToGateway
+from ringserve.protocol.state_file import StateFile
+from ringserve.protocol.tcp import keep_alive
 from ringserve.protocol.usage import Delivered
-from ringserve.state_file import StateFile
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import LOOK_S, keep_reading
 from ringserve.usage.reporter import Reporter
-from ringserve.web.connection import Connection
-from ringserve.web.output import Flusher
 
 MAX_CONNECTIONS = 32_768
 SPARE_FILES = 256

@@ -23,15 +23,14 @@ from urllib.parse import unquote
 from msgspec.json import encode
 from msgspec.structs import replace
 
-from ringserve import clock
-from ringserve.api.errors import ApiError
-from ringserve.api.prompt import Prompt, prepare
-from ringserve.api.request import Ask, parse
-from ringserve.api.response import error_event
-from ringserve.api.tokenize import Job
-from ringserve.api.tokenize import parse as parse_job
 from ringserve.gateway import metrics
 from ringserve.gateway.answers import INLINE_SIZE
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.prompt import Prompt, prepare
+from ringserve.gateway.api.request import Ask, parse
+from ringserve.gateway.api.response import error_event
+from ringserve.gateway.api.tokenize import Job
+from ringserve.gateway.api.tokenize import parse as parse_job
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import Gateway, stopping
 from ringserve.gateway.instructions import Announce, Begin, Fail, Text, Tokenize
@@ -40,9 +39,10 @@ from ringserve.gateway.parse_pool import ParsePool
 from ringserve.gateway.reply import JSON, Reply
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.tenants import ANYONE, BUDGET_BYTES, REQUEST_BYTES, ApiKeys, Budget
+from ringserve.gateway.web.connection import METRICS_TYPE, Connection, Exchange
 from ringserve.protocol.control import Load
 from ringserve.protocol.sessions import Share
-from ringserve.web.connection import METRICS_TYPE, Connection, Exchange
+from ringserve.system import clock
 
 MAX_KEY_BYTES = 255
 INLINE_BYTES = 64 << 10

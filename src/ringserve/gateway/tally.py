@@ -4,8 +4,8 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 
-from ringserve.api.errors import ApiError
-from ringserve.api.response import finish_reason
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.response import finish_reason
 from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Rings
 from ringserve.protocol.traffic import Ending, RecentTraffic

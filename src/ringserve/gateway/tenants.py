@@ -20,12 +20,12 @@ from typing import Annotated, Any
 import msgspec
 from msgspec import Meta, Struct
 
-from ringserve.api.errors import ApiError
-from ringserve.errors import RingserveError
-from ringserve.files import Watch
+from ringserve.gateway.api.errors import ApiError
 from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.sessions import Share
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import Watch
 
 ANYONE = "default"
 """The tenant of every request when there are no API keys."""

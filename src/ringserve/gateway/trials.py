@@ -14,12 +14,12 @@ from random import Random
 
 from msgspec.json import encode
 
-from ringserve.answer import Finish
-from ringserve.api.errors import ApiError
-from ringserve.api.ids import ID_BYTES, digest
-from ringserve.api.prompt import Prompt, prepare
-from ringserve.api.request import parse
+from ringserve.backends.answer import Finish
 from ringserve.backends.interface import Tokenizer
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.ids import ID_BYTES, digest
+from ringserve.gateway.api.prompt import Prompt, prepare
+from ringserve.gateway.api.request import parse
 from ringserve.gateway.instructions import Instruction, ToHead
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import OWN_TENANT, Trial

@@ -17,10 +17,10 @@ from msgspec.json import encode
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
-from ringserve.api.errors import ApiError
-from ringserve.api.ids import ID_BYTES
-from ringserve.api.prompt import prepare
-from ringserve.api.request import PLAIN, Ask, Extras
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.ids import ID_BYTES
+from ringserve.gateway.api.prompt import prepare
+from ringserve.gateway.api.request import PLAIN, Ask, Extras
 from ringserve.gateway.instructions import Instruction, ToHead
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.protocol.control import RingState

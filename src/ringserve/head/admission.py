@@ -25,7 +25,7 @@ from dataclasses import dataclass
 
 from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.work import Work
-from ringserve.plan.schema import Limits
+from ringserve.protocol.plan.schema import Limits
 from ringserve.rows import MAX_BATCH_ROWS, MAX_SESSIONS
 
 USABLE = 0.8

@@ -2,9 +2,9 @@
 
 from dataclasses import dataclass
 
+from ringserve.head.schedule.planner import RoundPlan
 from ringserve.protocol.ring import Lane
 from ringserve.rows import MAX_SESSIONS
-from ringserve.schedule.planner import RoundPlan
 
 LEAST_ROOM = 0.1
 """The share of the bottleneck's rate at which waiting prompts are taken to move, at least."""

@@ -19,19 +19,22 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from ringserve.answer import Finish
+from ringserve.backends.answer import Finish
 from ringserve.backends.interface import Token
 from ringserve.head import closing, survey
 from ringserve.head.admission import Admission
 from ringserve.head.capacity import Capacity
 from ringserve.head.epoch import Epoch, Flight
+from ringserve.head.mirroring import Mirror, Room
+from ringserve.head.schedule.capacity import Use, use
+from ringserve.head.schedule.costs import RingCosts
+from ringserve.head.schedule.planner import Planner, Rate, Workload
 from ringserve.head.session import Priority, Session
 from ringserve.head.tables import rows_of
 from ringserve.head.work import Work
-from ringserve.mirror.choice import Mirror, Room
-from ringserve.plan.schema import Limits, Ring
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.mirror import Copy
+from ringserve.protocol.plan.schema import Limits, Ring
 from ringserve.protocol.ring import (
     MAX_BATCHES_IN_FLIGHT,
     MAX_CLAIMS,
@@ -53,9 +56,6 @@ from ringserve.protocol.sessions import (
     Tokens,
 )
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for, cache_blocks
-from ringserve.schedule.capacity import Use, use
-from ringserve.schedule.costs import RingCosts
-from ringserve.schedule.planner import Planner, Rate, Workload
 
 IDLE_PROBE_S = 3.0
 """An idle ring is probed this often, so that a hung or slow stage shows before a request comes."""

@@ -10,15 +10,15 @@
 from collections import deque
 from dataclasses import dataclass
 
-from ringserve.attachments import MAX_ATTACHMENT_BYTES
+from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
+from ringserve.head.schedule.costs import RingCosts
 from ringserve.head.session import Session
 from ringserve.head.tables import Span, attachment_of, cut, probe_table, rows_of, table_of
 from ringserve.head.work import Work
-from ringserve.plan.schema import Limits
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Batch, Hint, Lane
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS, PROBE_ROWS
-from ringserve.schedule.costs import RingCosts
 
 TIMING_PROBES = (
     (Lane.DECODE, 1),

@@ -17,9 +17,9 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from ringserve.head.epoch import Epoch, Step
+from ringserve.head.schedule.planner import MOST_STRETCH, RoundPlan
 from ringserve.head.tables import rows_of
 from ringserve.protocol.ring import Hint, Lane
-from ringserve.schedule.planner import MOST_STRETCH, RoundPlan
 
 TAPER = 0.04
 """The most that a microbatch is smaller than the one before it, as a share of a full one."""

@@ -21,13 +21,13 @@ from collections.abc import Sequence
 
 from ringserve.head.core import Head
 from ringserve.head.epoch import Epoch, NewBatch, Step
+from ringserve.head.schedule.rounds import MAX_STEP_ROWS
 from ringserve.head.tables import rows_of
 from ringserve.head.timetable import Timetable
 from ringserve.head.work import CATCH_UP_ROWS
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Hint, Lane
 from ringserve.rows import MAX_BATCH_ROWS
-from ringserve.schedule.rounds import MAX_STEP_ROWS
 
 SLOW_DRAIN = 1.5
 """A draining placement that is this many times slower than another gets its own timetable."""

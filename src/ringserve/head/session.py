@@ -17,8 +17,8 @@ import numpy.typing as npt
 from msgspec import msgpack
 from xxhash import xxh3_64_intdigest
 
-from ringserve.answer import Ending
-from ringserve.attachments import attachment
+from ringserve.backends.answer import Ending
+from ringserve.backends.attachments import attachment
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
 from ringserve.rows import BLOCK_ROWS, HAS_SAMPLER, PROBE, SAMPLE, tenant_id

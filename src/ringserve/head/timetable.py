@@ -19,13 +19,13 @@ from ringserve.head.capacity import Capacity
 from ringserve.head.epoch import Epoch, Step
 from ringserve.head.generations import Generations
 from ringserve.head.round import Round, has_prefill
+from ringserve.head.schedule.planner import Planner, RoundPlan, Workload
+from ringserve.head.schedule.rounds import MAX_STEP_ROWS, step_rows
 from ringserve.head.session import Session
 from ringserve.head.tables import rows_of
 from ringserve.head.work import Work
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
 from ringserve.rows import MAX_BATCH_ROWS
-from ringserve.schedule.planner import Planner, RoundPlan, Workload
-from ringserve.schedule.rounds import MAX_STEP_ROWS, step_rows
 
 TIMER_S = 0.0005
 """A shorter wait is not worth a timer."""

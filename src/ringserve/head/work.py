@@ -25,7 +25,7 @@ from operator import attrgetter
 
 import numpy as np
 
-from ringserve.attachments import MAX_ATTACHMENT_BYTES
+from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.head.cache import KvCache
 from ringserve.head.capacity import Capacity
 from ringserve.head.handover import bitmap_of, difference, seats_and_blocks, union

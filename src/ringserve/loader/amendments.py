@@ -3,16 +3,16 @@
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.errors import RingserveError
 from ringserve.loader import generations, loads, models, placements, preflight
 from ringserve.loader import intent as intents
 from ringserve.loader.live import LiveLoad
 from ringserve.loader.review import Review, listed, placement_s
 from ringserve.loader.state import State
-from ringserve.plan.diff import same_model
-from ringserve.plan.schema import Plan
 from ringserve.protocol import operator
 from ringserve.protocol.operator import Progress, Saved
+from ringserve.protocol.plan.diff import same_model
+from ringserve.protocol.plan.schema import Plan
+from ringserve.system.errors import RingserveError
 
 
 def amended(state: State, plan: Plan) -> LiveLoad:

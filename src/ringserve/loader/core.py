@@ -18,7 +18,6 @@ from typing import assert_never
 import msgspec
 from msgspec.structs import replace
 
-from ringserve.errors import RingserveError
 from ringserve.loader import (
     adoption,
     amendments,
@@ -48,6 +47,7 @@ from ringserve.protocol.handshake import Hello
 from ringserve.protocol.marks import Mark, Marked, Part
 from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
 from ringserve.protocol.signing import Signer
+from ringserve.system.errors import RingserveError
 
 TICK_S = 0.02
 """How often to call `tick` when there is no news."""

@@ -5,14 +5,14 @@ import zlib
 from msgspec import msgpack
 
 from ringserve.backends.interface import Pin
-from ringserve.errors import RingserveError
 from ringserve.loader import models, records
 from ringserve.loader.intent import Target
 from ringserve.loader.review import Review
 from ringserve.loader.state import State
-from ringserve.plan.schema import Plan
 from ringserve.protocol.control import Load
 from ringserve.protocol.operator import Change, Event
+from ringserve.protocol.plan.schema import Plan
+from ringserve.system.errors import RingserveError
 
 LARGEST = 2**53
 """The limit of generations. They stay exact in any JSON reader."""

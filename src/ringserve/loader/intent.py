@@ -10,8 +10,8 @@ from collections.abc import Callable, Iterator, Mapping
 from msgspec import Struct
 from msgspec.structs import replace
 
-from ringserve.plan.diff import on_todays_rings
-from ringserve.plan.schema import Plan, Ring
+from ringserve.protocol.plan.diff import on_todays_rings
+from ringserve.protocol.plan.schema import Plan, Ring
 
 
 class Target(Struct, frozen=True):

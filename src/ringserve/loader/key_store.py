@@ -13,7 +13,6 @@ from pathlib import Path
 from msgspec import Struct
 from msgspec.structs import replace
 
-from ringserve import clock
 from ringserve.protocol.control import Bind, Bound
 from ringserve.protocol.keys import (
     PAGE,
@@ -23,7 +22,8 @@ from ringserve.protocol.keys import (
     after_return,
     is_certain,
 )
-from ringserve.sql import LOSES_COMMITS, Database, StoreError
+from ringserve.system import clock
+from ringserve.system.sql import LOSES_COMMITS, Database, StoreError
 
 FORMAT = 3
 TABLES = (

@@ -9,7 +9,6 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
-from ringserve import clock
 from ringserve.loader.core import Loader
 from ringserve.loader.key_store import Keys
 from ringserve.loader.records import Recovery
@@ -20,8 +19,9 @@ from ringserve.protocol.keys import PAGE, RETENTION_S, ends_whole_log
 from ringserve.protocol.link import Link
 from ringserve.protocol.marks import Marked
 from ringserve.protocol.operator import Problem
-from ringserve.sql import FileGoneError, StoreError
-from ringserve.sql_worker import Worker
+from ringserve.system import clock
+from ringserve.system.sql import FileGoneError, StoreError
+from ringserve.system.sql_worker import Worker
 
 MAX_WAITING = 65_536
 """Past this the oldest questions are dropped. A gateway asks again until its request's deadline."""

@@ -10,10 +10,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from ringserve.loader.intent import Intent, Target
-from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load, RingState
 from ringserve.protocol.fence import RETURNED, RingId, written_name
 from ringserve.protocol.operator import LoadRow, LoadState
+from ringserve.protocol.plan.schema import Ring
 
 NodeRole = Literal["agent", "gateway"]
 

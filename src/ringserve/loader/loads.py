@@ -8,7 +8,6 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import renewed
-from ringserve.errors import RingserveError
 from ringserve.loader import generations, models, placements, records, trials
 from ringserve.loader import intent as intents
 from ringserve.loader.generations import LARGEST, note
@@ -17,12 +16,13 @@ from ringserve.loader.live import LiveLoad
 from ringserve.loader.outlook import Outlook
 from ringserve.loader.review import Review, listed, placement_s
 from ringserve.loader.state import State
-from ringserve.plan.parse import check_depth
-from ringserve.plan.schema import Plan
-from ringserve.plan.values import PlanError
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Failure, Progress, Saved, Settled, Unloaded
+from ringserve.protocol.plan.parse import check_depth
+from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.plan.values import PlanError
+from ringserve.system.errors import RingserveError
 
 UNLOADED = "unloaded"
 UNLOAD_WAIT_S = 4.0

@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.errors import RingserveError
 from ringserve.loader import drains, loads, models, preflight, records, trials
 from ringserve.loader.assignments import slot_host
 from ringserve.loader.generations import note
@@ -11,11 +10,12 @@ from ringserve.loader.live import LiveRing
 from ringserve.loader.models import MAX_NOTE_CHARACTERS
 from ringserve.loader.review import Review, cannot_reach, listed, placement_s
 from ringserve.loader.state import State
-from ringserve.plan.schema import Plan
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Done, HostMemory, HostsChecked, Progress
+from ringserve.protocol.plan.schema import Plan
+from ringserve.system.errors import RingserveError
 
 MAX_SLOWDOWN = 1000
 

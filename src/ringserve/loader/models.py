@@ -2,13 +2,13 @@
 
 from collections.abc import Iterable, Iterator
 
-from ringserve.errors import RingserveError
 from ringserve.loader.intent import Intent
 from ringserve.loader.review import listed
 from ringserve.loader.state import State
-from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change
+from ringserve.protocol.plan.schema import Plan, Ring
+from ringserve.system.errors import RingserveError
 
 MAX_NOTE_CHARACTERS = 1000
 

@@ -17,7 +17,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from ringserve.health.links import links
+from ringserve.host.health.links import links
 from ringserve.loader import drains, preflight, records, recovered, suspects
 from ringserve.loader.fleet import Fleet, StandbyFailure
 from ringserve.loader.live import LiveLoad, LiveRing

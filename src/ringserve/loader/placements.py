@@ -8,15 +8,15 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from ringserve.errors import RingserveError
 from ringserve.loader import models, moves, records, recovered
 from ringserve.loader.intent import Intent
 from ringserve.loader.live import LiveRing
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
-from ringserve.plan.schema import Plan
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Done, Progress
+from ringserve.protocol.plan.schema import Plan
+from ringserve.system.errors import RingserveError
 
 
 def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str, ...]]:

@@ -12,11 +12,11 @@ from itertools import pairwise
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.health.links import links
+from ringserve.host.health.links import links
 from ringserve.loader.fleet import Node
 from ringserve.loader.review import Review, cannot_reach, listed
-from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.control import Load, Verified, Verify
+from ringserve.protocol.plan.schema import Plan, Ring
 
 
 @dataclass

@@ -13,8 +13,8 @@ from msgspec.structs import replace
 
 from ringserve.loader.intent import Intent, Target, settle
 from ringserve.loader.room import Room, Seen
-from ringserve.plan.schema import Ring
 from ringserve.protocol.control import RingState
+from ringserve.protocol.plan.schema import Ring
 
 
 class Checks(Protocol):

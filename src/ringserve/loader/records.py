@@ -11,11 +11,11 @@ from ringserve.loader.live import MoveBegan as MoveBegan
 from ringserve.loader.live import NodeRole as NodeRole
 from ringserve.loader.live import PastLoad, Standing
 from ringserve.loader.live import Slowed as Slowed
-from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Load, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.marks import Part
 from ringserve.protocol.operator import Event
+from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import Run
 
 

@@ -11,8 +11,8 @@
 
 from msgspec.structs import replace
 
-from ringserve.health.judge import SLOW_LINK
-from ringserve.health.links import links
+from ringserve.host.health.judge import SLOW_LINK
+from ringserve.host.health.links import links
 from ringserve.loader import preflight, records
 from ringserve.loader.fleet import Node
 from ringserve.loader.live import LiveLoad, LiveRing

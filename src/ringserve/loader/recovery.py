@@ -8,7 +8,6 @@ from itertools import takewhile
 
 from msgspec.structs import replace
 
-from ringserve.errors import RingserveError
 from ringserve.loader import adoption, generations, loads, marks, models, records
 from ringserve.loader.fleet import Node
 from ringserve.loader.records import NodeRole
@@ -17,6 +16,7 @@ from ringserve.protocol import operator
 from ringserve.protocol.control import Assignment, Load
 from ringserve.protocol.keys import RETENTION_S
 from ringserve.protocol.marks import Mark
+from ringserve.system.errors import RingserveError
 
 SEQUENCES_PER_S = 1000
 """No journal gains entries faster than this for long."""

@@ -7,16 +7,16 @@ from typing import TypeVar, cast
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.health.judge import Judge, Suspicion
-from ringserve.health.judge import cannot_start as cannot_start
+from ringserve.host.health.judge import Judge, Suspicion
+from ringserve.host.health.judge import cannot_start as cannot_start
 from ringserve.loader.fleet import Fleet, Node, Question
 from ringserve.loader.journal import Journal
 from ringserve.loader.live import LiveRing
 from ringserve.loader.room import Room, Seen
-from ringserve.plan.schema import Plan
 from ringserve.protocol.control import Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Progress
+from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.sessions import RETURN_S
 
 NAMES_SHOWN = 5

@@ -13,23 +13,24 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from ringserve import clock, credentials
-from ringserve.errors import RingserveError
 from ringserve.loader import records
 from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
 from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
 from ringserve.loader.keys import KeyService
 from ringserve.loader.review import listed
 from ringserve.loader.store import DeposedError, Store
+from ringserve.loader.usage_service import LedgerService
+from ringserve.protocol import credentials
 from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Join, KeyPage, Leave
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.operator import OperatorToLoader, Status
-from ringserve.sql import LOSES_COMMITS, PATIENT_MS, Database, FileGoneError, StoreError
-from ringserve.sql_worker import Worker
-from ringserve.usage.service import LedgerService
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+from ringserve.system.sql import LOSES_COMMITS, PATIENT_MS, Database, FileGoneError, StoreError
+from ringserve.system.sql_worker import Worker
 
 RESIGN_S = 1.0
 REPLAY_S = 600.0

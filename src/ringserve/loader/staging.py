@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.state import State
-from ringserve.plan.schema import Stage
 from ringserve.protocol.control import RingState, Staging
+from ringserve.protocol.plan.schema import Stage
 
 
 def swaps_in(state: State, ring: LiveRing) -> bool:

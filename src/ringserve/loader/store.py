@@ -16,15 +16,15 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from ringserve.errors import RingserveError
-from ringserve.files import make_folder
 from ringserve.loader import checksums, marks, reserve
 from ringserve.loader.core import Commit
 from ringserve.loader.election import Lead
 from ringserve.loader.records import Entry, Record
 from ringserve.loader.state import State
 from ringserve.protocol.marks import next_term
-from ringserve.sql import Database, StoreError
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import make_folder
+from ringserve.system.sql import Database, StoreError
 
 if TYPE_CHECKING:
     from ringserve.migrate.journal import Import

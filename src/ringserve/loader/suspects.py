@@ -17,8 +17,8 @@
 from dataclasses import replace
 from functools import partial
 
-from ringserve.health.judge import Evidence, Judge, Suspicion
-from ringserve.health.links import Link, links
+from ringserve.host.health.judge import Evidence, Judge, Suspicion
+from ringserve.host.health.links import Link, links
 from ringserve.loader import preflight
 from ringserve.loader.fleet import Fleet
 from ringserve.loader.live import LiveLoad, LiveRing

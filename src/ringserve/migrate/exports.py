@@ -12,7 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ringserve.protocol.usage import Answer, Gap, Line, Query
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage.gaps import judged
 from ringserve.usage.runs import make_gap
 from ringserve.usage.search import CHANGED

@@ -6,7 +6,7 @@ Those keys have no birth, and the keys of format 1 have no load id. Each reads a
 import struct
 
 from ringserve.protocol.control import Bound
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 
 LOG_ENTRIES = {".v1": struct.Struct("<16s16sQd?"), ".v2": struct.Struct("<16s16sQd?Q")}
 """By the suffix of the file."""

@@ -16,7 +16,7 @@ from ringserve.migrate.exports import NEW_LEDGER, RESTORED, UNPROVEN
 from ringserve.migrate.runs import Cut, Run
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.rows import tenant_id
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage import gaps, tables
 from ringserve.usage.runs import Account, make_gap, write_accounts
 from ringserve.usage.tables import TIME, Head

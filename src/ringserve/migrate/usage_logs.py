@@ -14,7 +14,7 @@ from ringserve.migrate.details import Earlier
 from ringserve.migrate.outcomes import Outcome, Outcomes
 from ringserve.protocol.usage import RANGE, Closed, Entry, Part, Rings
 from ringserve.rows import tenant_id
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage.accounting import Request
 from ringserve.usage.gaps import NO_OUTCOMES, add_gap
 from ringserve.usage.tables import decode_ring

@@ -16,8 +16,8 @@ from urllib.parse import urlsplit
 import httptools
 import msgspec
 
-from ringserve.net.tcp import keep_alive
 from ringserve.proof.history import Chunk, Exchange, Outcome, now
+from ringserve.protocol.tcp import keep_alive
 
 PATIENCE_S = 150.0
 """Silence for this long is a hang. A comment that keeps the stream alive is silence too."""

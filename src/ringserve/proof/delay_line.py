@@ -14,7 +14,7 @@ import time
 from collections import deque
 from contextlib import suppress
 
-from ringserve.stage.linux import wake_on_time
+from ringserve.system.linux import wake_on_time
 
 _TUNSETIFF = 0x400454CA
 _TUNSETOFFLOAD = 0x400454D0

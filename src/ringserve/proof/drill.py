@@ -17,8 +17,6 @@ import psutil
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_named
 from ringserve.backends.stand_in.weights import MODEL_TYPE
-from ringserve.errors import RingserveError
-from ringserve.plan.schema import Plan, Ring
 from ringserve.proof import relay, sickness
 from ringserve.proof.history import Fault, Resources, StageProcess, now
 from ringserve.proof.local import HANG_S, LocalCluster, wait_for
@@ -28,7 +26,9 @@ from ringserve.proof.processes import send_signal, title
 from ringserve.proof.schedule import Strike, draw
 from ringserve.proof.trial import Trial
 from ringserve.proof.watch import resources, settle, usage
+from ringserve.protocol.plan.schema import Plan, Ring
 from ringserve.protocol.usage import FEWEST_KEPT
+from ringserve.system.errors import RingserveError
 
 SPARE = "drill-spare"
 MODELS = 3

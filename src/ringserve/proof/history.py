@@ -15,9 +15,9 @@ from typing import Any, Literal
 import msgspec
 from msgspec import Struct
 
-from ringserve import clock
-from ringserve.errors import RingserveError
-from ringserve.plan.schema import Ring
+from ringserve.protocol.plan.schema import Ring
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
 
 _BOOTED_AT = time.time() - clock.now()
 

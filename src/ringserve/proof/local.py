@@ -16,8 +16,6 @@ from typing import IO, Any, Literal, TypeVar
 
 import psutil
 
-from ringserve.errors import RingserveError
-from ringserve.plan.schema import Ring
 from ringserve.proof.history import (
     Event,
     Fault,
@@ -31,6 +29,8 @@ from ringserve.proof.machines import BRIDGE_ADDRESS, Network
 from ringserve.proof.plans import PlanFile, write_plan
 from ringserve.proof.processes import Family, alive, send_signal, title
 from ringserve.proof.relay import Relay
+from ringserve.protocol.plan.schema import Ring
+from ringserve.system.errors import RingserveError
 
 HANG_S = 120.0
 """How long anything may take before it counts as hung. It is no aim for speed."""

@@ -19,7 +19,7 @@ from dataclasses import dataclass
 from ipaddress import IPv4Network
 from pathlib import Path
 
-from ringserve.errors import RingserveError
+from ringserve.system.errors import RingserveError
 
 SUBNET = IPv4Network("198.18.0.0/16")
 """From the range that RFC 2544 sets aside for benchmarks."""

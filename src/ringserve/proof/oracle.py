@@ -8,9 +8,9 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from ringserve.answer import Finish, Options
-from ringserve.api.thinking import Thinking, ThoughtParser, thinking_after
+from ringserve.backends.answer import Finish, Options
 from ringserve.backends.reference import Reference
+from ringserve.gateway.api.thinking import Thinking, ThoughtParser, thinking_after
 from ringserve.proof.history import Exchange
 from ringserve.rows import TokenIds
 

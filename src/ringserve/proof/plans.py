@@ -7,8 +7,8 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from ringserve.plan.expand import ring_toml
-from ringserve.plan.schema import Ring, Stage
+from ringserve.protocol.plan.expand import ring_toml
+from ringserve.protocol.plan.schema import Ring, Stage
 
 
 @dataclass(frozen=True)

@@ -12,10 +12,10 @@ from typing import Any, TypeVar
 
 import uvloop
 
-from ringserve.node import raise_file_limit
 from ringserve.proof.client import Call, Client, Request
 from ringserve.proof.history import Event, Exchange, now
 from ringserve.proof.mix import Mix
+from ringserve.protocol.node import raise_file_limit
 
 MAX_TURNS = 4
 MAX_RESENDS = 3

@@ -9,7 +9,6 @@ from typing import Any
 import msgspec
 import psutil
 
-from ringserve.errors import RingserveError
 from ringserve.proof.history import (
     Event,
     Processes,
@@ -21,6 +20,7 @@ from ringserve.proof.history import (
     now,
 )
 from ringserve.proof.local import HANG_S, LocalCluster, wait_for
+from ringserve.system.errors import RingserveError
 
 LOOK_S = 0.05
 

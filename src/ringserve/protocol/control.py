@@ -10,13 +10,13 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
+from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Pin
-from ringserve.footprint import Footprint
-from ringserve.plan.schema import Plan, Ring
 from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.fence import Notice, RingId, Tombstones
 from ringserve.protocol.health import Neighbour
 from ringserve.protocol.marks import Mark
+from ringserve.protocol.plan.schema import Plan, Ring
 from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
 

@@ -13,8 +13,8 @@ from typing import Any, Literal
 import msgspec
 
 from ringserve import __version__
-from ringserve.cluster import Cluster, Role
-from ringserve.errors import RingserveError
+from ringserve.protocol.cluster import Cluster, Role
+from ringserve.system.errors import RingserveError
 
 WIRE_VERSION = 4
 """Raise it whenever a message changes. No cluster mixes versions, so no code allows for one."""

@@ -25,11 +25,8 @@ from typing import NoReturn, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from ringserve import clock
-from ringserve.cluster import Standing
-from ringserve.errors import RingserveError
-from ringserve.net import tcp
-from ringserve.net.tcp import UnreachableError
+from ringserve.protocol import tcp
+from ringserve.protocol.cluster import Standing
 from ringserve.protocol.control import Unreachable
 from ringserve.protocol.handshake import (
     GREETING,
@@ -50,7 +47,10 @@ from ringserve.protocol.handshake import (
 )
 from ringserve.protocol.health import Pulse
 from ringserve.protocol.lobby import Lobby
+from ringserve.protocol.tcp import UnreachableError
 from ringserve.protocol.trust import Trust
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
 
 MAX_MESSAGE_BYTES = 16 << 20
 MAX_UNSENT_BYTES = 64 << 20

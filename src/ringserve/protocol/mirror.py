@@ -1,4 +1,4 @@
-"""Messages about a ring's mirror. See `ringserve.mirror`."""
+"""Messages about a ring's mirror. See `ringserve.host.mirror`."""
 
 from typing import Annotated
 

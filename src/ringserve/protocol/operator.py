@@ -12,10 +12,10 @@ from typing import Literal
 
 from msgspec import Struct
 
+from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Pin
-from ringserve.footprint import Footprint
-from ringserve.plan.schema import Plan
 from ringserve.protocol.control import LinkSpeed, Load, Verified
+from ringserve.protocol.plan.schema import Plan
 
 LoadState = Literal["placing", "serving", "draining", "retired", "failed"]
 

@@ -10,7 +10,7 @@ from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
 
-from ringserve.answer import Options
+from ringserve.backends.answer import Options
 from ringserve.protocol.fence import Refused, RingId
 
 RETURN_S = 2.0

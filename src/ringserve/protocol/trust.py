@@ -3,7 +3,7 @@
 import ssl
 from dataclasses import dataclass
 
-from ringserve.cluster import Standing
+from ringserve.protocol.cluster import Standing
 
 UNTRUSTED_CHECKS = 5
 """A link is cut when it fails this many checks in a row. Its dialler has had time to renew it."""

@@ -11,8 +11,8 @@ from typing import Annotated, Literal
 import numpy as np
 from msgspec import Meta, Struct
 
-from ringserve.plan.schema import Ring
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.plan.schema import Ring
 
 RANGE = np.dtype(
     [

@@ -34,7 +34,7 @@ from ringserve.protocol.usage import (
     Run,
 )
 from ringserve.rows import tenant_id
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage.accounting import Claim, Counts, Request, claim_of
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.gaps import add_gap

@@ -8,7 +8,7 @@ A time passes through three steps before the details of earlier requests go.
 """
 
 from ringserve.protocol.usage import RESEND_S, SKEW_S
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage import gaps
 from ringserve.usage.runs import awaited
 from ringserve.usage.tables import DAY_S, LONG_S, Head, update

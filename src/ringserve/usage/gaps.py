@@ -10,7 +10,7 @@ from collections.abc import Iterable, Iterator
 from msgspec.structs import replace
 
 from ringserve.protocol.usage import NEVER, Gap
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage.runs import Account, awaited, make_gap, write_accounts
 from ringserve.usage.tables import DAY_S, LARGEST, Head, update
 

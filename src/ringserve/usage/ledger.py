@@ -8,7 +8,7 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from ringserve.protocol.usage import NEVER, Booked, Gap, Run
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage import expiry, gaps, rewind, tables
 from ringserve.usage.booking import Arrival, Booking
 from ringserve.usage.runs import Account, read_accounts, write_accounts

@@ -30,8 +30,8 @@ from pathlib import Path
 
 import msgspec
 
-from ringserve.errors import RingserveError
 from ringserve.protocol.usage import Closed, Entry, Report
+from ringserve.system.errors import RingserveError
 from ringserve.usage import in_place
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")

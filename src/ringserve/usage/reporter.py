@@ -16,19 +16,19 @@ from typing import NoReturn
 
 import msgspec
 
-from ringserve import clock
-from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, stay_with_loader
+from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import RESEND_S, Collect, Delivery, LedgerToNode, Offer, Trouble
+from ringserve.system import clock
+from ringserve.system.worker import Worker
 from ringserve.usage.log import Disk
 from ringserve.usage.record import Label
 from ringserve.usage.returns import Returns
 from ringserve.usage.scribe import Scribe
 from ringserve.usage.streams import Streams, path_of
-from ringserve.worker import Worker
 
 ROUND_S = 2.0
 """An ended session is logged within two rounds."""

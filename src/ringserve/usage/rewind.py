@@ -10,7 +10,7 @@ import math
 from msgspec.structs import replace
 
 from ringserve.protocol.usage import SKEW_S
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage import gaps
 from ringserve.usage.runs import awaited, write_accounts
 from ringserve.usage.tables import Head, update

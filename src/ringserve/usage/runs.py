@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ringserve.protocol.usage import NEVER, Gap, Run
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 
 
 class Account(msgspec.Struct, array_like=True):

@@ -21,9 +21,9 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from ringserve.plan.schema import Ring
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Report, Rings, Trouble
 from ringserve.usage import record, returns, streams, witness
 from ringserve.usage.log import Disk, Log

@@ -14,7 +14,7 @@ from datetime import UTC, datetime
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.usage import Answer, Gap, Line, Query
 from ringserve.rows import tenant_id
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage import gaps
 from ringserve.usage.accounting import (
     RANKED,

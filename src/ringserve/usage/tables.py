@@ -6,10 +6,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from ringserve.plan.schema import Ring
 from ringserve.protocol.fence import RingId, admits
+from ringserve.protocol.plan.schema import Ring
 from ringserve.rows import tenant_id
-from ringserve.sql import Database, StoreError
+from ringserve.system.sql import Database, StoreError
 from ringserve.usage.accounting import Attempt, Request
 
 VERSION = 7

@@ -9,18 +9,27 @@ from typing import Annotated, Any
 import numpy as np
 from msgspec import UNSET, Meta, Struct
 
-from ringserve import clock
 from ringserve.backends import folder as files
 from ringserve.backends.features import RULES
-from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Plane, Token
+from ringserve.backends.interface import (
+    Array,
+    Backend,
+    Floats,
+    Layout,
+    ModelError,
+    Pin,
+    Plane,
+    Token,
+)
 from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint
-from ringserve.backends.llama.config import Config, Floats, rotary_table
+from ringserve.backends.llama.config import Config, rotary_table
 from ringserve.backends.llama.engine import Cache, Head, Weights, cache_planes, engine_class
 from ringserve.backends.llama.fingerprint import arithmetic
-from ringserve.backends.llama.sampler import Sampler
-from ringserve.backends.llama.tokenizer import LlamaTokenizer
-from ringserve.backends.llama.vocabulary import VOCABULARY_FILES, Vocabulary
+from ringserve.backends.sampling.sampler import Sampler
+from ringserve.backends.text.tokenizer import LlamaTokenizer
+from ringserve.backends.text.vocabulary import VOCABULARY_FILES, Vocabulary
 from ringserve.rows import MAX_BATCH_ROWS, SAMPLE, Rows, Table
+from ringserve.system import clock
 
 DEFAULT_MAX_THREADS = 8
 DEFAULT_CACHE_BYTES = 4 << 30

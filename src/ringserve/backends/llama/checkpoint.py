@@ -25,10 +25,9 @@ from ringserve.backends.llama.config import (
     check_settings,
     parse_config,
 )
+from ringserve.backends.text.files import GENERATION_CONFIG, TOKENIZER
 
 ADAPTER = "adapter_config.json"
-TOKENIZER = "tokenizer.json"
-GENERATION_CONFIG = "generation_config.json"
 
 EMBEDDING = "model.embed_tokens.weight"
 FINAL_NORM = "model.norm.weight"

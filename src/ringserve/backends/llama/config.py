@@ -9,15 +9,13 @@ from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import numpy as np
-import numpy.typing as npt
 from msgspec import Meta, Struct
 
 from ringserve.backends.folder import convert, refuse_unknown
-from ringserve.backends.interface import Array, ModelError
+from ringserve.backends.interface import Array, Floats, ModelError
 
 MAX_CONTEXT_TOKENS = 131_072
 
-Floats = npt.NDArray[np.float32]
 Count = Annotated[int, Meta(ge=1, le=1 << 24)]
 Positive = Annotated[float, Meta(gt=0)]
 

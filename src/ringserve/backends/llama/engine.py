@@ -13,9 +13,9 @@ import numpy as np
 import numpy.typing as npt
 from msgspec import Struct
 
-from ringserve.backends.interface import ModelError, Plane
+from ringserve.backends.interface import Floats, ModelError, Plane
 from ringserve.backends.llama.checkpoint import Layer, Tensor
-from ringserve.backends.llama.config import Config, Floats
+from ringserve.backends.llama.config import Config
 from ringserve.rows import BLOCK_ROWS, Table, TokenIds
 
 CHOICE = "RINGSERVE_LLAMA_ENGINE"

@@ -14,8 +14,8 @@ from ringserve.backends.folder import digest
 from ringserve.backends.llama.checkpoint import Tensor, join_layer, layer_shapes
 from ringserve.backends.llama.config import Config, rotary_table
 from ringserve.backends.llama.engine import Cache, Head, cache_planes, engine_class
-from ringserve.backends.llama.sampling import pick
 from ringserve.backends.memory import empty_cache
+from ringserve.backends.sampling.draw import pick
 from ringserve.rows import BLOCK_ROWS, ENTRY
 
 _ROWS = 3 * BLOCK_ROWS

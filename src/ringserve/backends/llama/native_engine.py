@@ -7,9 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import numpy.typing as npt
 
+from ringserve.backends.interface import Floats
 from ringserve.backends.llama import _kernel
 from ringserve.backends.llama.checkpoint import Layer, Tensor
-from ringserve.backends.llama.config import Config, Floats
+from ringserve.backends.llama.config import Config
 from ringserve.backends.llama.engine import Cache, Head, Weights
 from ringserve.backends.memory import aligned_empty
 from ringserve.rows import MAX_BATCH_ROWS, Table

@@ -20,9 +20,9 @@ import torch
 from msgspec.structs import asdict
 from torch.nn import functional
 
-from ringserve.backends.interface import ModelError
+from ringserve.backends.interface import Floats, ModelError
 from ringserve.backends.llama.checkpoint import Layer, Tensor
-from ringserve.backends.llama.config import Config, Floats
+from ringserve.backends.llama.config import Config
 from ringserve.backends.llama.engine import Cache, Head, Weights
 from ringserve.backends.memory import aligned_copy
 from ringserve.rows import BLOCK_ROWS, Table

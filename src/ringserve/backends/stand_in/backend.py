@@ -8,7 +8,6 @@ from typing import Annotated, Any
 import numpy as np
 from msgspec import Meta, Struct
 
-from ringserve import clock
 from ringserve.backends import folder as files
 from ringserve.backends.interface import Array, Backend, Charges, Layout, Pin, Plane, Token
 from ringserve.backends.stand_in.layers import run_layers
@@ -22,6 +21,7 @@ from ringserve.backends.stand_in.weights import (
     tensor_names,
 )
 from ringserve.rows import BLOCK_ROWS, Rows, Table
+from ringserve.system import clock
 
 ARITHMETIC = "stand-in 1"
 LAYER_BYTES = 2_900_000_000

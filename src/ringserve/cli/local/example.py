@@ -4,7 +4,7 @@ from importlib.resources import files
 from pathlib import Path
 
 from ringserve.backends.stand_in import write_model
-from ringserve.files import write_durably
+from ringserve.system.files import write_durably
 
 LAYERS = 96
 SEED = 7

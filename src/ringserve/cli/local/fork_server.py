@@ -17,7 +17,7 @@ from setproctitle import setproctitle
 
 from ringserve import cli
 from ringserve.backends.registry import preload
-from ringserve.stage.linux import die_with
+from ringserve.system.linux import die_with
 
 ADOPTION_POLL_S = 0.02
 

@@ -9,11 +9,11 @@ from pathlib import Path
 
 import msgspec
 
-from ringserve import store_url
 from ringserve.cli.local.ports import FAR_HOST, HOST, reserve
 from ringserve.cli.local.processes import Node
-from ringserve.errors import RingserveError
-from ringserve.files import write_durably
+from ringserve.system import store_url
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import write_durably
 
 
 class Memory(msgspec.Struct):

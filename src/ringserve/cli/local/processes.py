@@ -20,10 +20,10 @@ from typing import NoReturn
 import msgspec
 import psutil
 
-from ringserve import clock
-from ringserve.errors import RingserveError
-from ringserve.keeper import handover
-from ringserve.stage.linux import adopt_orphans, die_with
+from ringserve.host.keeper import handover
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+from ringserve.system.linux import adopt_orphans, die_with
 
 STOP_ORDER = (
     *(("gateway", 1.0), ("gateway", 1.0), ("agent", 3.0), ("loader", 2.0)),

@@ -7,15 +7,15 @@ import sys
 from contextlib import closing
 from pathlib import Path
 
-from ringserve import clock
 from ringserve.cli.local.layout import Memory
 from ringserve.cli.local.processes import Node
 from ringserve.cli.local.start import EXPLAIN_S
 from ringserve.cli.terminal import say
-from ringserve.cluster import SETTINGS_FILE
-from ringserve.errors import RingserveError
-from ringserve.replicated import folders, members
-from ringserve.sql import Database, StoreError
+from ringserve.loader.replicated import folders, members
+from ringserve.protocol.cluster import SETTINGS_FILE
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+from ringserve.system.sql import Database, StoreError
 
 POLL_S = 0.3
 ROLES = {"etcd": "etcd member", "postgres": "PostgreSQL server"}

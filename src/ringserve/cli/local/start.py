@@ -12,7 +12,6 @@ from pathlib import Path
 
 import msgspec
 
-from ringserve import store_url
 from ringserve.backends.folder import has_arithmetic
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import renewed
@@ -23,11 +22,8 @@ from ringserve.cli.local.layout import Memory, made_by_up
 from ringserve.cli.local.ports import HOST
 from ringserve.cli.local.processes import Listing, Node, find_running
 from ringserve.cli.terminal import say
-from ringserve.cluster import SETTINGS_FILE, Cluster, Settings
-from ringserve.errors import RingserveError
 from ringserve.loader import store
-from ringserve.plan.diff import same_model
-from ringserve.plan.schema import Limits, Plan
+from ringserve.protocol.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.protocol.control import Load
 from ringserve.protocol.operator import (
     Fetched,
@@ -40,7 +36,11 @@ from ringserve.protocol.operator import (
     Status,
     Wait,
 )
-from ringserve.sql import StoreError
+from ringserve.protocol.plan.diff import same_model
+from ringserve.protocol.plan.schema import Limits, Plan
+from ringserve.system import store_url
+from ringserve.system.errors import RingserveError
+from ringserve.system.sql import StoreError
 
 POLL_S = 0.1
 EXPLAIN_S = 15.0

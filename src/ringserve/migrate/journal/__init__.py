@@ -10,7 +10,7 @@ from ringserve.loader.checksums import encode_entry
 from ringserve.loader.records import Entry
 from ringserve.migrate.journal import records, today
 from ringserve.migrate.journal.fold import State
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 
 _ENTRY = msgspec.msgpack.Decoder(records.Entry)
 

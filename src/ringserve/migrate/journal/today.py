@@ -12,10 +12,10 @@ from ringserve.migrate import runs
 from ringserve.migrate.journal import fold, succession
 from ringserve.migrate.journal.records import Ring, RingState
 from ringserve.migrate.journal.wishes import wishes
-from ringserve.plan.schema import Plan
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.operator import Event, LoadRow
+from ringserve.protocol.plan.schema import Plan
 
 LINEAGE = 1
 LOST_MARGIN = 1000

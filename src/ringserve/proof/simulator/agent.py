@@ -9,14 +9,15 @@ from typing import assert_never
 
 from msgspec.structs import replace
 
-from ringserve.agent import instructions as do
-from ringserve.agent.core import TICK_S, AgentCore
-from ringserve.agent.link import Transmit
-from ringserve.agent.supervisor import wanted
 from ringserve.backends.registry import backend_named
-from ringserve.keeper.holdings import ADOPT_S, StageId
-from ringserve.mirror.feed import CopyBlocks, MirrorTo
-from ringserve.plan.schema import Plan
+from ringserve.host.agent import instructions as do
+from ringserve.host.agent.core import TICK_S, AgentCore
+from ringserve.host.agent.link import Transmit
+from ringserve.host.agent.supervisor import wanted
+from ringserve.host.keeper.holdings import ADOPT_S, StageId
+from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
+from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
+from ringserve.host.stage.messages import Ready, Source, StageMessage
 from ringserve.proof.simulator.data_plane import SimDataPlane, SimPool
 from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.keeper import Keeper, Memory
@@ -30,10 +31,9 @@ from ringserve.protocol import control
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.marks import Mark
+from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.usage import Delivered
-from ringserve.stage.blocks import Blocks, cache_bytes, owner_of
-from ringserve.stage.messages import Ready, Source, StageMessage
 
 
 @dataclass

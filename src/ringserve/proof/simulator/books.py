@@ -18,7 +18,7 @@ from tempfile import TemporaryDirectory
 import msgspec
 from msgspec.structs import replace
 
-from ringserve.api.ids import parse_completion_id
+from ringserve.gateway.api.ids import parse_completion_id
 from ringserve.gateway.instructions import Passed, Text
 from ringserve.loader import runs
 from ringserve.loader.core import Loader as Core
@@ -32,7 +32,7 @@ from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.usage import Delivery, Gap, Grouping, Line, Query
 from ringserve.rows import Table
-from ringserve.sql import Database
+from ringserve.system.sql import Database
 from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import LOST
 from ringserve.usage.ledger import Journaled, Ledger

@@ -6,12 +6,12 @@ from functools import partial
 
 import numpy as np
 
-from ringserve.agent.arrivals import Arrivals
-from ringserve.agent.core import AgentCore
-from ringserve.agent.link import LinkOrder
-from ringserve.attachments import MAX_ATTACHMENT_BYTES
-from ringserve.health.links import goes_back
-from ringserve.net.records import (
+from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
+from ringserve.host.agent.arrivals import Arrivals
+from ringserve.host.agent.core import AgentCore
+from ringserve.host.agent.link import LinkOrder
+from ringserve.host.health.links import goes_back
+from ringserve.host.net.records import (
     ABORT,
     IDLE_PADDING,
     LAST_ROWS,
@@ -20,6 +20,8 @@ from ringserve.net.records import (
     Outbox,
     Record,
 )
+from ringserve.host.stage.arena import BUFFERS, frame_bytes, rows_offset, write_table
+from ringserve.host.stage.flags import PATIENCE_S
 from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.network import Dialler, End
 from ringserve.proof.simulator.site import Site
@@ -29,8 +31,6 @@ from ringserve.protocol.handshake import Hello, Purpose
 from ringserve.protocol.health import PAD_S, Intake, Pulse
 from ringserve.protocol.ring import Lane, PeerMessage
 from ringserve.rows import ENTRY, Rows, Table
-from ringserve.stage.arena import BUFFERS, frame_bytes, rows_offset, write_table
-from ringserve.stage.flags import PATIENCE_S
 
 
 class SimPool:

@@ -8,7 +8,6 @@ from typing import Literal
 from msgspec.structs import replace
 
 from ringserve.loader.records import MoveBegan, Record, RingsMoved
-from ringserve.plan.schema import Reload
 from ringserve.proof.history import Fault, ReplaceCommand
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.cluster import Cluster
@@ -18,6 +17,7 @@ from ringserve.proof.simulator.world import Action, Process
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.plan.schema import Reload
 
 Role = Literal["loader", "agent", "gateway", "stage", "store"]
 Injected = tuple[Role, str, Action] | None

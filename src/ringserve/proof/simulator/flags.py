@@ -3,7 +3,7 @@
 import itertools
 from collections.abc import Callable
 
-from ringserve.stage.flags import Outcome
+from ringserve.host.stage.flags import Outcome
 
 
 class Flags:

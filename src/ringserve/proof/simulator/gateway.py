@@ -9,13 +9,13 @@ from random import Random
 
 import msgspec
 
-from ringserve.api.errors import ApiError
-from ringserve.api.prompt import Prompt, prepare
-from ringserve.api.request import parse
-from ringserve.api.response import Heading, finish_reason
 from ringserve.backends.registry import backend_named
 from ringserve.gateway import core
 from ringserve.gateway import instructions as do
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.prompt import Prompt, prepare
+from ringserve.gateway.api.request import parse
+from ringserve.gateway.api.response import Heading, finish_reason
 from ringserve.gateway.requests import Arrival
 from ringserve.proof.history import Chunk, Exchange, Outcome
 from ringserve.proof.oracle import Body

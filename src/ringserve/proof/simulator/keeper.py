@@ -10,14 +10,14 @@ from pathlib import Path
 import numpy as np
 
 from ringserve.backends.interface import ModelError
-from ringserve.keeper.holdings import ORPHAN_S, Holdings, StageId, WeightsId
-from ringserve.keeper.staging import Shelf
-from ringserve.plan.schema import Plan
+from ringserve.host.keeper.holdings import ORPHAN_S, Holdings, StageId, WeightsId
+from ringserve.host.keeper.staging import Shelf
+from ringserve.host.stage.messages import Failed, Source
+from ringserve.host.stage.seals import seals_bytes
 from ringserve.proof.simulator.stage import Stage, read_weights
 from ringserve.proof.simulator.world import Action, Process, World
 from ringserve.protocol.control import Load
-from ringserve.stage.messages import Failed, Source
-from ringserve.stage.seals import seals_bytes
+from ringserve.protocol.plan.schema import Plan
 
 DAMAGE_SHARE = 0.5
 

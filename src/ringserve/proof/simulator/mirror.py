@@ -3,14 +3,14 @@
 import os
 from collections.abc import Callable
 
-from ringserve.agent.core import AgentCore
-from ringserve.mirror.feed import CopyBlocks, MirrorOrder, MirrorTo
-from ringserve.mirror.image import Filer, Images
-from ringserve.mirror.sender import offer_of, records_of
+from ringserve.host.agent.core import AgentCore
+from ringserve.host.mirror.feed import CopyBlocks, MirrorOrder, MirrorTo
+from ringserve.host.mirror.image import Filer, Images
+from ringserve.host.mirror.sender import offer_of, records_of
+from ringserve.host.stage.blocks import Blocks
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Process
 from ringserve.protocol.fence import RingId
-from ringserve.stage.blocks import Blocks
 
 REDIAL_S = 0.3
 

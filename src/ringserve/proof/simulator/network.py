@@ -4,7 +4,7 @@ from collections import Counter, deque
 from collections.abc import Callable
 from typing import Any
 
-from ringserve.net.records import Record
+from ringserve.host.net.records import Record
 from ringserve.proof.simulator.world import Process, World
 from ringserve.protocol.handshake import HANDSHAKE_S
 from ringserve.protocol.health import Pulse

@@ -9,13 +9,13 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_for
-from ringserve.plan.schema import Limits, Plan, Reload, Ring, Stage
 from ringserve.proof.history import LoadCommand, UnloadCommand
 from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Process
 from ringserve.protocol import operator as say
 from ringserve.protocol.control import SILENT_S
+from ringserve.protocol.plan.schema import Limits, Plan, Reload, Ring, Stage
 
 LAYERS = 4
 RING_NAMES = ("east", "west", "north")

@@ -6,14 +6,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from ringserve import __version__
-from ringserve.cluster import Role
+from ringserve.host.mirror.image import Images
 from ringserve.loader.core import Loader
-from ringserve.mirror.image import Images
 from ringserve.proof.history import Processes, StageProcess
 from ringserve.proof.simulator.limits import Limits
 from ringserve.proof.simulator.network import Network
 from ringserve.proof.simulator.usage import Usage
 from ringserve.proof.simulator.world import Action, World
+from ringserve.protocol.cluster import Role
 from ringserve.protocol.control import Join, Load
 from ringserve.protocol.handshake import WIRE_VERSION, Hello, Purpose
 

@@ -6,21 +6,14 @@ from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from pathlib import Path
 
-from ringserve.agent.instructions import SetLease, StartStage
 from ringserve.backends.interface import Layout, ModelError, Pin, Slice
 from ringserve.backends.registry import backend_named
-from ringserve.proof.history import StageProcess
-from ringserve.proof.simulator.data_plane import SimPool
-from ringserve.proof.simulator.flags import Flags
-from ringserve.proof.simulator.site import Site
-from ringserve.proof.simulator.world import Action, Process
-from ringserve.protocol.fence import written_name
-from ringserve.rows import Rows, Table
-from ringserve.stage import weights
-from ringserve.stage.blocks import Blocks
-from ringserve.stage.core import StageCore, StepError
-from ringserve.stage.flags import PATIENCE_S, Outcome
-from ringserve.stage.messages import (
+from ringserve.host.agent.instructions import SetLease, StartStage
+from ringserve.host.stage import weights
+from ringserve.host.stage.blocks import Blocks
+from ringserve.host.stage.core import StageCore, StepError
+from ringserve.host.stage.flags import PATIENCE_S, Outcome
+from ringserve.host.stage.messages import (
     Done,
     Failed,
     Held,
@@ -30,6 +23,13 @@ from ringserve.stage.messages import (
     Source,
     StageMessage,
 )
+from ringserve.proof.history import StageProcess
+from ringserve.proof.simulator.data_plane import SimPool
+from ringserve.proof.simulator.flags import Flags
+from ringserve.proof.simulator.site import Site
+from ringserve.proof.simulator.world import Action, Process
+from ringserve.protocol.fence import written_name
+from ringserve.rows import Rows, Table
 
 POLL_S = 0.1
 

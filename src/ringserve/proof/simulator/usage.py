@@ -6,10 +6,10 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from ringserve.gateway.instructions import Passed, Text
-from ringserve.plan.schema import Ring
 from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.world import Process, World
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import Delivery
 from ringserve.rows import PROBE, Table
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage

@@ -1,0 +1,257 @@
+"""Picks each session's next token in the last stage, by its sampling options.
+
+- A session's state follows from its options and its tokens so far, and both can be had again: the
+  options come with the first row to sample, and the tokens are in the stage's cache. So a cache
+  hit, a rewind or a failover gives the same answer.
+- Logits that cannot be a model's end the answer with an error, never with a token.
+- What goes wrong for one session fails that session, and never the stage.
+
+The options apply in vLLM's order: the grammar, `logit_bias`, the penalties, the temperature,
+`min_p`, `top_k` and `top_p`. Log probabilities are the model's own, from before all of these.
+"""
+
+import math
+import time
+import zlib
+from collections import Counter
+from typing import NamedTuple, Protocol
+
+import numpy as np
+from msgspec import Struct, msgpack
+
+from ringserve.backends.answer import Finish
+from ringserve.backends.attachments import MAX_SAMPLER_BYTES, samplers
+from ringserve.backends.features import Logprob, Sampling
+from ringserve.backends.interface import Floats, PromptError, Token
+from ringserve.backends.sampling import grammar
+from ringserve.backends.sampling.draw import GREEDY_BELOW, exact_log, log_total, pick
+from ringserve.backends.sampling.matcher import GrammarError
+from ringserve.backends.text.vocabulary import Vocabulary
+from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, Table, TokenIds
+
+MARKERS = ("<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]")
+MAX_GRAMMAR_BYTES = 2 << 20
+
+
+class _Row(NamedTuple):
+    """The fields of a table's entry that sampling reads."""
+
+    session: int
+    seat: int
+    slot: int
+    token: int
+    flags: int
+    position: int
+    temperature: float
+    top_p: float
+    seed: int
+
+
+class _Order(Struct, frozen=True, array_like=True):
+    """What `Options.sampler` holds."""
+
+    sampling: Sampling
+    prompt_tokens: int
+    min_tokens: int
+
+
+def pack(sampling: Sampling, prompt_tokens: int, min_tokens: int) -> bytes:
+    if len(sampling.grammar.encode()) > MAX_GRAMMAR_BYTES:
+        raise PromptError(f"the schema is larger than {MAX_GRAMMAR_BYTES} bytes")
+    packed = zlib.compress(msgpack.encode(_Order(sampling, prompt_tokens, min_tokens)))
+    if len(packed) > MAX_SAMPLER_BYTES:
+        raise PromptError(f"the schema is larger than {MAX_SAMPLER_BYTES} bytes when compressed")
+    if sampling.grammar:
+        grammar.check(sampling.grammar)
+    return packed
+
+
+class _Session:
+    def __init__(
+        self, session: int, order: _Order, history: list[int], masks: grammar.Masks | None
+    ) -> None:
+        """`history` has the tokens up to the first row to sample, with that row's."""
+        self.id = session
+        self.sampling = sampling = order.sampling
+        self.masks = masks
+        self.position = len(history)
+        """That of the next row."""
+        self._prompt_tokens = order.prompt_tokens
+        self._min_tokens = order.min_tokens
+        answer = history[order.prompt_tokens :]
+        self._counts = Counter(answer)
+        self._seen = np.unique(
+            np.array(history if sampling.repetition_penalty != 1 else [], np.intp)
+        )
+        self._biased = np.array(list(sampling.logit_bias), np.intp)
+        self._bias = np.array(list(sampling.logit_bias.values()), np.float32)
+        self._log_min_p = exact_log(sampling.min_p)
+
+    def take(self, token: int) -> None:
+        """Note the token of the row that is to be sampled."""
+        if self.position >= self._prompt_tokens:
+            self._counts[token] += 1
+            if self.masks:
+                self.masks.take(token)
+        if self.sampling.repetition_penalty != 1 and token not in self._seen:
+            self._seen = np.append(self._seen, token)
+        self.position += 1
+
+    def forbid(self, logits: Floats, end_tokens: list[int]) -> None:
+        stop_tokens = list(self.sampling.stop_token_ids)
+        if self.masks:
+            allowed, complete = self.masks.next(len(logits))
+            allowed[end_tokens] = complete
+            allowed[stop_tokens] |= complete
+            np.copyto(logits, -np.inf, where=~allowed)
+        if self.position - self._prompt_tokens < self._min_tokens:
+            logits[stop_tokens] = -np.inf
+
+    def weigh(self, logits: Floats) -> None:
+        sampling = self.sampling
+        logits[self._biased] += self._bias
+        seen = logits[self._seen]
+        penalty = np.float32(sampling.repetition_penalty)
+        logits[self._seen] = np.where(seen > 0, seen / penalty, seen * penalty)
+        if sampling.frequency_penalty or sampling.presence_penalty:
+            tokens = np.fromiter(self._counts, np.intp)
+            counts = np.fromiter(self._counts.values(), np.float32)
+            logits[tokens] -= counts * np.float32(sampling.frequency_penalty)
+            logits[tokens] -= np.float32(sampling.presence_penalty)
+
+    def truncate(self, logits: Floats, temperature: float) -> None:
+        sampling = self.sampling
+        best = float(logits.max())
+        if not math.isfinite(best):
+            raise GrammarError("the request's options allow no token here")
+        if temperature >= GREEDY_BELOW and (sampling.top_k or sampling.min_p):
+            least = best + temperature * self._log_min_p
+            if 0 < sampling.top_k < len(logits):
+                least = max(least, float(np.partition(logits, -sampling.top_k)[-sampling.top_k]))
+            np.copyto(logits, -np.inf, where=logits < np.float32(least))
+
+
+class Cache(Protocol):
+    def history(self, slot: int, position: int) -> TokenIds:
+        """Return a sequence's tokens, from its first up to the one in this slot."""
+
+
+class Sampler:
+    def __init__(self, vocabulary: Vocabulary, cache: Cache) -> None:
+        self._cache = cache
+        self._end_tokens = vocabulary.end_tokens
+        self._texts = vocabulary.texts()
+        self._names = {token: added.content for token, added in vocabulary.added.items()}
+        self._spelled = self._texts.copy()
+        for token, name in self._names.items():
+            if name in MARKERS and token < vocabulary.size and token not in self._end_tokens:
+                self._spelled[token] = name.encode()
+        self._grammars = grammar.Grammars(self._spelled)
+        self._orders: dict[int, _Order] = {}
+        """By session, for the step that is about to run."""
+        self._seats: dict[int, _Session] = {}
+        """A session is forgotten when it ends here, or when another takes its seat."""
+        self._resuming: dict[int, tuple[tuple[str, list[int]], grammar.Masks]] = {}
+        """By seat, the masks that are catching up with an answer, and which answer that is."""
+
+    def attach(self, data: bytes) -> None:
+        for session, _, packed in samplers(data):
+            order = self._orders[session] = msgpack.decode(zlib.decompress(packed), type=_Order)
+            if order.sampling.grammar:
+                self._grammars.start(order.sampling.grammar)
+
+    def end_step(self) -> None:
+        self._orders.clear()
+        self._grammars.end_step(time.monotonic())
+
+    def sample(self, table: Table, logits: Floats) -> list[Token]:
+        """Return a token for each row. This overwrites the logits."""
+        entries = map(_Row._make, table[list(_Row._fields)].tolist())
+        return list(map(self._token, entries, logits))
+
+    def _token(self, row: _Row, logits: Floats) -> Token:
+        # The head's probes hold no seat, so theirs may be that of a running session.
+        is_probe = row.flags & PROBE and not row.flags & HAS_SAMPLER
+        session = None if is_probe else self._seats.pop(row.seat, None)
+        spread = float(logits.max()) - float(logits.min())
+        # Safeguard: unsound logits give no token
+        if not 0 < spread < math.inf:
+            return _failure(f"the model's logits are {'not finite' if spread else 'all equal'}")
+        if not row.flags & HAS_SAMPLER:
+            token, ends = self._pick(row, logits, None)
+            return token, self._texts[token], ends
+        try:
+            if order := self._orders.pop(row.session, None):
+                session = self._open(row, order)
+                if session is None:
+                    return 0, b"", int(Finish.RETRY)
+            # Safeguard: a session's options are never left out
+            elif session is None or (session.id, session.position) != (row.session, row.position):
+                return _failure("the last stage was not given the request's sampling options")
+            else:
+                session.take(row.token)
+            token, ends = self._pick(row, logits.copy(), session)
+        except grammar.MasksLostError:
+            return 0, b"", int(Finish.RETRY)
+        except GrammarError as error:
+            return _failure(str(error))
+        sampling = session.sampling
+        texts = self._spelled if sampling.spell_markers or sampling.grammar else self._texts
+        stops = token in sampling.stop_token_ids
+        text = b"" if stops or (ends and sampling.grammar) else texts[token]
+        if token in sampling.spelled_tokens and not stops:
+            text = self._names[token].encode()
+        if sampling.logprobs is not None:
+            text = msgpack.encode((text, self._logprobs(logits, token, sampling.logprobs, texts)))
+        if not (ends or stops):
+            self._seats[row.seat] = session
+        return token, text, ends or stops
+
+    def _open(self, row: _Row, order: _Order) -> _Session | None:
+        """Rebuild a session's state, or return None while its grammar is being compiled."""
+        history = self._cache.history(row.slot, row.position).tolist()
+        earlier, masks = self._resuming.pop(row.seat, (None, None))
+        if not order.sampling.grammar:
+            return _Session(row.session, order, history, None)
+        answer = history[order.prompt_tokens :]
+        wanted = order.sampling.grammar, answer
+        if earlier != wanted:
+            masks = self._grammars.masks(order.sampling.grammar, answer)
+        if masks and not masks.caught_up():
+            self._resuming[row.seat] = wanted, masks
+            return None
+        return _Session(row.session, order, history, masks) if masks else None
+
+    def _pick(self, row: _Row, logits: Floats, session: _Session | None) -> tuple[int, bool]:
+        """Return a token, and whether it is one with which the model ends the answer."""
+        may_end = bool(row.flags & MAY_END)
+        if not may_end:
+            logits[self._end_tokens] = -np.inf
+        if session:
+            session.forbid(logits, self._end_tokens)
+            session.weigh(logits)
+            session.truncate(logits, row.temperature)
+        token = pick(logits, row.temperature, row.top_p, row.seed, row.position)
+        return token, may_end and token in self._end_tokens
+
+    def _logprobs(
+        self, logits: Floats, chosen: int, count: int, texts: list[bytes]
+    ) -> list[Logprob]:
+        """The chosen token's, and then the likeliest ones'. Of equals, the lowest id is first."""
+        likeliest = []
+        if count := min(count, len(logits)):
+            near = np.flatnonzero(logits >= np.partition(logits, -count)[-count])
+            likeliest = near[np.argsort(-logits[near], kind="stable")[:count]].tolist()
+        total = log_total(logits)
+        return [
+            (
+                texts[token],
+                logits.item(token) - total,
+                "" if texts[token] else self._names.get(token, ""),
+            )
+            for token in (chosen, *likeliest)
+        ]
+
+
+def _failure(cause: str) -> Token:
+    return 0, cause.encode(), int(Finish.FAILED)

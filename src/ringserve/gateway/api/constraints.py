@@ -1,0 +1,134 @@
+"""What a request allows its answer to be: its tools, its `tool_choice` and its `response_format`.
+
+An answer is held to a grammar only where the request demands something of it: a format, a call, or
+a `strict` tool's schema. Otherwise the model writes as it likes, and its calls are recognised.
+"""
+
+import re
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct, ValidationError, convert, field
+
+from ringserve.gateway.api.fields import invalid, unsupported
+
+MAX_TOOLS = 128
+NAME = re.compile(r"[\w.:/-]{1,128}")
+"""Of a function."""
+
+
+class Function(Struct, frozen=True):
+    name: str
+    parameters: dict[str, Any] | None = None
+    strict: bool | None = None
+
+
+class _Tool(Struct):
+    function: Function
+
+
+class _AllowedTools(Struct):
+    mode: Literal["auto", "required"]
+    tools: Annotated[list[_Tool], Meta(min_length=1)]
+
+
+class ToolChoice(Struct):
+    type: Literal["function", "allowed_tools"] = "function"
+    function: Function | None = None
+    allowed_tools: _AllowedTools | None = None
+
+
+class _Schema(Struct):
+    body: dict[str, Any] | None = field(default=None, name="schema")
+
+
+class ResponseFormat(Struct):
+    type: str
+    json_schema: _Schema | None = None
+    body: dict[str, Any] | None = field(default=None, name="schema")
+
+
+class Constraint(Struct, frozen=True, omit_defaults=True):
+    functions: tuple[Function, ...] = ()
+    """Those that the model may call."""
+    must_call: bool = False
+    restricted: bool = False
+    """The prompt also shows functions that the model may not call."""
+    one_call: bool = False
+    schema: dict[str, Any] | None = None
+    """What an answer that is no call must match."""
+
+    @property
+    def from_first_token(self) -> bool:
+        """Whether the answer has no place for free text."""
+        return self.must_call or self.schema is not None
+
+    @property
+    def has_grammar(self) -> bool:
+        strict = any(function.strict for function in self.functions)
+        return self.from_first_token or self.restricted or strict
+
+
+def read_constraint(
+    tools: list[dict[str, Any]],
+    choice: str | ToolChoice | None,
+    parallel: bool,
+    response_format: ResponseFormat | None,
+) -> Constraint:
+    functions = _functions(tools)
+    schema = _schema(response_format) if response_format else None
+    names = list(functions)
+    mode = choice
+    if isinstance(choice, ToolChoice):
+        if choice.type == "function" and choice.function:
+            mode = "required"
+            names = [choice.function.name]
+            parallel = False
+        elif choice.type == "allowed_tools" and choice.allowed_tools:
+            mode = choice.allowed_tools.mode
+            names = list(dict.fromkeys(tool.function.name for tool in choice.allowed_tools.tools))
+        else:
+            raise invalid("tool_choice", f"has no `{choice.type}`")
+    if missing := [name for name in names if name not in functions]:
+        raise invalid("tool_choice", f"names {missing[0][:64]!r}, which is not among the `tools`")
+    if mode == "required" and not names:
+        raise invalid("tool_choice", "requires a call, but there are no `tools`")
+    if mode == "none" or not names:
+        return Constraint(schema=schema)
+    return Constraint(
+        functions=tuple(functions[name] for name in names),
+        must_call=mode == "required",
+        restricted=len(names) < len(functions),
+        one_call=not parallel,
+        schema=schema,
+    )
+
+
+def _functions(tools: list[dict[str, Any]]) -> dict[str, Function]:
+    functions: dict[str, Function] = {}
+    for index, tool in enumerate(tools):
+        param = f"tools[{index}]"
+        if tool.get("type", "function") != "function":
+            raise unsupported(f"{param}.type", 'is not supported, except as "function"')
+        try:
+            function = convert(tool, _Tool).function
+        except ValidationError as error:
+            raise invalid(param, f"is no function tool: {error}") from None
+        if tool.get("defer_loading") or tool["function"].get("defer_loading"):
+            raise unsupported(f"{param}.defer_loading", "is not supported")
+        if not NAME.fullmatch(function.name) or function.name in functions:
+            problem = "must be unique, and be 1 to 128 letters, digits and any of _.:/-"
+            raise invalid(f"{param}.function.name", problem)
+        functions[function.name] = function
+    return functions
+
+
+def _schema(response_format: ResponseFormat) -> dict[str, Any] | None:
+    kind = response_format.type
+    if kind not in ("text", "json_object", "json_schema"):
+        raise unsupported("response_format.type", "must be text, json_object or json_schema")
+    schema = (response_format.json_schema or response_format).body
+    if schema is None and kind == "json_schema":
+        raise invalid("response_format", "has no `json_schema.schema`")
+    if schema is not None and kind == "text":
+        raise invalid("response_format", "has a schema, but its type is text")
+    return {"type": "object"} if schema is None and kind == "json_object" else schema

@@ -1,0 +1,223 @@
+"""What a request means to one generation: its token ids, its options, and how to write its answer.
+
+What the generation's model cannot do is refused here, by the name of the field that asks for it.
+"""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from functools import partial
+
+import numpy as np
+from msgspec import Struct
+from msgspec.json import encode
+from msgspec.structs import asdict, replace
+
+from ringserve.backends.answer import Options
+from ringserve.backends.features import Chat, Features
+from ringserve.backends.interface import PromptError, Tokenizer
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.fields import invalid, unsupported
+from ringserve.gateway.api.grammar.answers import grammar
+from ringserve.gateway.api.ids import digest
+from ringserve.gateway.api.reading import Style
+from ringserve.gateway.api.request import PLAIN, Ask, Endpoint, Extras
+from ringserve.gateway.api.response import ENCODERS
+from ringserve.gateway.api.text import AnswerText
+from ringserve.gateway.api.thinking import Thinking, thinking_after
+from ringserve.gateway.api.tool_calls import Calling
+from ringserve.rows import TokenIds
+from ringserve.system.confined import Postponed, postponable
+
+MAX_CHARACTERS_A_TOKEN = 32
+"""Text with more than this for each token of the context is refused without being tokenized."""
+PIECE = 1 << 16
+LONG_TEXT = 4 * PIECE
+MOST_TOKENS = 1 << 19
+"""Tokenizing takes over 200 bytes a token. So a long text is first counted in pieces, and refused
+if it has more than this, and more than twice the context."""
+
+
+class Prompt(Struct, frozen=True):
+    tokens: TokenIds
+    options: Options
+    drawn_seed: int | None = None
+    """The seed, if the request left the choice to us. The response reports it."""
+    style: Style = Style()
+    endpoint: Endpoint = "completions"
+
+    def answer_text(self) -> AnswerText:
+        notes = ENCODERS[self.endpoint].NOTES() if self.options.logprobs else None
+        return AnswerText(self.options.stop, notes)
+
+
+def check_size(ask: Ask, context_tokens: int) -> None:
+    """Refuse what cannot fit, as far as that shows without tokenizing."""
+    if isinstance(ask.prompt, tuple):
+        if ask.size > context_tokens:
+            raise _too_long(ask, context_tokens, str(ask.size))
+    elif ask.size > context_tokens * MAX_CHARACTERS_A_TOKEN:
+        raise _too_long(ask, context_tokens, f"{ask.size} characters")
+
+
+def check_count(ask: Ask, tokenizer: Tokenizer, context_tokens: int) -> None:
+    if ask.size <= LONG_TEXT or isinstance(ask.prompt, tuple):
+        return
+    text = ask.prompt or "\n".join(content for _, content in ask.messages)
+    if ask.extras.chat:
+        text = encode(ask.extras.chat).decode()
+    most = max(MOST_TOKENS, 2 * context_tokens)
+    count = 0
+    for at in range(0, len(text), PIECE):
+        with blaming(_field(ask)):
+            count += len(tokenizer.text(text[at : at + PIECE]))
+        if count > most:
+            raise _too_long(ask, context_tokens, f"over {most}")
+
+
+def _too_long(ask: Ask, context_tokens: int, size: str) -> ApiError:
+    limit = f"this model's maximum context length is {context_tokens} tokens"
+    message = f"{limit}, but the prompt has {size}"
+    return ApiError("context_length_exceeded", message, param=_field(ask))
+
+
+def _field(ask: Ask) -> str:
+    return "messages" if ask.chat else "prompt"
+
+
+@contextmanager
+def blaming(field: str) -> Iterator[None]:
+    """Turn what a tokenizer raises into `ApiError`, about this field unless it names another."""
+    try:
+        yield
+    except PromptError as error:
+        code = "unsupported_parameter" if error.unsupported else "invalid_value"
+        raise ApiError(code, str(error), param=error.param or field) from None
+    except RecursionError:
+        raise ApiError("invalid_json", "the body is nested too deeply") from None
+    except (KeyboardInterrupt, Postponed):
+        raise
+    except OSError as error:
+        raise ApiError("internal_error", f"the schema cannot be compiled now: {error}") from None
+    except BaseException as error:  # A panic in Rust is no `Exception`, and must stop no stream.
+        raise ApiError("internal_error", f"the tokenizer failed: {type(error).__name__}") from None
+
+
+def tokenize(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
+    ids = _ids(ask, tokenizer)
+    with blaming(_field(ask)):
+        # Heads read the bytes of these, and a plug-in may give any kind of integer.
+        return np.asarray(ids, np.uint32)
+
+
+def _ids(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
+    extras = ask.extras
+    features = tokenizer.features
+    if features is None and extras is not PLAIN and (param := _beyond_plain(extras)):
+        raise unsupported(param, "is not supported by this model")
+    with blaming(_field(ask)):
+        at_once, inline = extras.constraint.from_first_token, extras.thinking == "inline"
+        if features and ask.chat and (extras.chat or at_once or inline):
+            chat = extras.chat or Chat.of(ask.messages)
+            return features.conversation(replace(chat, at_once=at_once, inline_thinking=inline))
+        if ask.chat:
+            return tokenizer.chat(ask.messages)
+        if not isinstance(ask.prompt, str):
+            return tokenizer.ids(ask.prompt)
+        if features:
+            return features.text(ask.prompt, extras.add_special_tokens)
+        return tokenizer.text(ask.prompt)
+
+
+def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
+    """Tokenize a request and settle its options, or raise `ApiError`."""
+    check_size(ask, context_tokens)
+    check_count(ask, tokenizer, context_tokens)
+    tokens = tokenize(ask, tokenizer)
+    if not len(tokens):
+        raise invalid(_field(ask), "has no tokens")
+    max_tokens = ask.max_tokens or max(1, ask.min_tokens, context_tokens - len(tokens))
+    if len(tokens) + max_tokens > context_tokens:
+        size = f"{len(tokens)} and the answer may take {max_tokens}"
+        raise _too_long(ask, context_tokens, size)
+    if ask.min_tokens > max_tokens:
+        raise invalid(
+            "min_tokens", f"is {ask.min_tokens}, above the answer's limit of {max_tokens}"
+        )
+    # Six bytes, so that clients which read JSON numbers as doubles can send the seed back.
+    drawn = int.from_bytes(request[:6]) if ask.seed is None and tokenizer.random_seed else None
+    options = Options(
+        max_tokens=max_tokens,
+        min_tokens=least_length(ask.min_tokens, tokenizer),
+        ignore_eos=ask.ignore_eos,
+        stop=ask.stop,
+        seed=ask.seed or drawn or 0,
+        temperature=ask.temperature,
+        top_p=ask.top_p,
+        cache_salt=ask.cache_salt,
+    )
+    thinking = None
+    if ask.chat and not ask.extras.constraint.from_first_token:
+        with blaming("messages"):
+            thinking = thinking_after(tokens, tokenizer.features, ask.extras.thinking)
+    prompt = Prompt(tokens, options, drawn, Style(thinking), ask.endpoint)
+    if tokenizer.features and (ask.extras is not PLAIN or ask.stop):
+        return postponable(partial(_with_extras, prompt, ask, tokenizer.features))
+    return prompt
+
+
+def least_length(min_tokens: int, tokenizer: Tokenizer) -> int:
+    """Return `Options.min_tokens` for a request's `min_tokens`.
+
+    A real model's end token has no text, and comes after the tokens that the request asks for. The
+    stand-in's last token is a word like any other.
+    """
+    return min_tokens + 1 if min_tokens and tokenizer.features else min_tokens
+
+
+def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
+    constraint = ask.extras.constraint
+    calling = None
+    if constraint.functions:
+        if features.call_format is None:
+            raise unsupported("tools", "needs a model that writes its calls in a known format")
+        names = frozenset(function.name for function in constraint.functions)
+        salt = digest(prompt.tokens.tobytes() + prompt.options.seed.to_bytes(8))
+        or_json = constraint.schema is not None
+        calling = Calling(features.call_format, names, constraint.one_call, salt, or_json)
+    thinking = prompt.style.thinking
+    block = thinking or Thinking()
+    with blaming("tools" if constraint.schema is None else "response_format"):
+        sampling = replace(
+            ask.extras.sampling,
+            grammar=grammar(constraint, features.call_format, block.opened, block.tags),
+            spell_markers=calling is not None,
+            spelled_tokens=_spelled_tokens(ask, features),
+        )
+        sampler = features.sampler(sampling, len(prompt.tokens), ask.min_tokens)
+    logprobs = sampling.logprobs is not None
+    options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
+    return replace(prompt, options=options, style=Style(thinking, calling, logprobs))
+
+
+def _spelled_tokens(ask: Ask, features: Features) -> tuple[int, ...]:
+    if ask.extras.skip_special_tokens:
+        return features.special_tokens(ask.stop)
+    if features.silent_tokens is None:
+        raise unsupported("skip_special_tokens", "is not supported by this model")
+    return features.silent_tokens
+
+
+def _beyond_plain(extras: Extras) -> str | None:
+    """The first field that a model with no `Features` would have to ignore."""
+    neutral = asdict(PLAIN.sampling)
+    asked = {name: value != neutral[name] for name, value in asdict(extras.sampling).items()}
+    asked["response_format"] = extras.constraint.schema is not None
+    asked["skip_special_tokens"] = not extras.skip_special_tokens
+    if chat := extras.chat:
+        asked["tools"] = bool(chat.tools)
+        asked["chat_template_kwargs"] = bool(chat.variables)
+        asked["add_generation_prompt"] = not chat.add_generation_prompt
+        asked["add_special_tokens"] = chat.add_special_tokens
+        for index, message in enumerate(chat.messages):
+            asked[f"messages[{index}].tool_calls"] = "tool_calls" in message
+    return next((name for name, given in asked.items() if given), None)

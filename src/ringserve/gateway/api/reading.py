@@ -1,0 +1,52 @@
+"""Reads an answer's text into events. Every endpoint's encoder starts from these."""
+
+from msgspec import Struct
+
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.events import Content, End, Event, Reasoning
+from ringserve.gateway.api.thinking import Thinking, ThoughtParser
+from ringserve.gateway.api.tool_calls import Calling, CallParser
+
+
+class Style(Struct, frozen=True):
+    """What an answer may hold, beyond plain text."""
+
+    thinking: Thinking | None = None
+    calling: Calling | None = None
+    logprobs: bool = False
+
+
+class Reader:
+    __slots__ = ("_calls", "_shown", "_thoughts", "hidden")
+
+    def __init__(self, style: Style) -> None:
+        self._thoughts = ThoughtParser(style.thinking) if style.thinking else None
+        self._shown = style.thinking.shown if style.thinking else None
+        self._calls = CallParser(style.calling) if style.calling else None
+        self.hidden = 0
+        """How many characters at the answer's start are thinking that no event shows."""
+
+    def read(self, text: str, finish: int) -> list[Event]:
+        """Take more text, and the `Finish` of its last token. Return the events that it settles."""
+        events: list[Event] = []
+        if self._thoughts:
+            given = len(text)
+            thought, text = self._thoughts.feed(text, finish != 0)
+            self.hidden += (given - len(text)) * (self._shown == "hidden")
+            if thought and self._shown != "hidden":
+                events.append(Reasoning(thought) if self._shown == "apart" else Content(thought))
+        if self._calls:
+            events += self._calls.feed(text, finish != 0)
+        elif text:
+            events.append(Content(text))
+        if finish:
+            events.append(self._end(finish))
+        return events
+
+    def _end(self, finish: int) -> End:
+        if finish == Finish.LENGTH:
+            return End("length")
+        if self._calls and self._calls.calls:
+            # Clients run the calls after `stop` too. Only `length` tells them that one is unfit.
+            return End("tool_calls" if self._calls.all_whole else "length")
+        return End("stop")

@@ -1,0 +1,57 @@
+"""Turns an answer's tokens into text that may be sent.
+
+Sent text cannot be taken back. So what may yet become a stop string is held until it cannot, and so
+is the first part of a character. The pieces add up to the same text however the tokens divide it.
+"""
+
+from codecs import utf_8_decode
+
+from ringserve.backends.answer import Finish
+from ringserve.gateway.api.logprobs import Notes
+
+
+class AnswerText:
+    __slots__ = ("_held", "_longest", "_notes", "_stops", "tail")
+
+    def __init__(self, stops: tuple[bytes, ...], notes: Notes | None = None) -> None:
+        self._notes = notes
+        self._stops = stops
+        self._longest = max(map(len, stops), default=0)
+        self._held = b""
+        self.tail = b""
+        """As much of the end of the answer as a replay needs to judge stop strings."""
+
+    def add(self, token: bytes, finish: int) -> str:
+        """Take the next token's text and its `Finish`, and return what it releases."""
+        if self._notes:
+            token = self._notes.add(token)
+        pending = safe = self._held + token
+        if self._stops:
+            self.tail = (self.tail + token)[-self._longest :]
+            if finish == Finish.STOP_STRING:
+                safe = pending[: self._stop_at(pending)]
+            elif not finish:
+                safe = pending[: self._possible_stop_at(pending)]
+        text, used = utf_8_decode(safe, "replace", finish != 0)
+        self._held = pending[used:]
+        return text
+
+    def take_notes(self) -> bytes:
+        """Return the log probabilities since the last call. Joined notes are notes too."""
+        return self._notes.take() if self._notes else b""
+
+    def _stop_at(self, pending: bytes) -> int:
+        """Where the earliest stop string that the newest token completes begins."""
+        known = len(self._held)
+        found = (pending.find(stop, max(0, known - len(stop) + 1)) for stop in self._stops)
+        return min((at for at in found if at >= 0), default=len(pending))
+
+    def _possible_stop_at(self, pending: bytes) -> int:
+        earliest = len(pending)
+        for stop in self._stops:
+            at = pending.find(stop[0], max(0, len(pending) - len(stop) + 1), earliest)
+            while at >= 0 and not stop.startswith(pending[at:]):
+                at = pending.find(stop[0], at + 1, earliest)
+            if at >= 0:
+                earliest = at
+        return earliest

@@ -1,0 +1,65 @@
+"""`/tokenize` and `/detokenize`, as vLLM defines them. A prompt gets the ids that it runs as."""
+
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+from msgspec.json import decode, encode
+
+from ringserve.backends.features import Features
+from ringserve.backends.interface import Tokenizer
+from ringserve.gateway.api import request
+from ringserve.gateway.api.fields import unsupported
+from ringserve.gateway.api.prompt import blaming, check_count, tokenize
+
+
+class _Wishes(Struct):
+    prompt: Any = None
+    messages: Any = None
+    model: Annotated[str, Meta(max_length=256)] | None = None
+    return_token_strs: bool | None = None
+
+
+class _Tokens(Struct):
+    tokens: list[int]
+    model: Annotated[str, Meta(max_length=256)] | None = None
+
+
+class Job(Struct, frozen=True):
+    model: str | None
+    source: request.Ask | list[int]
+    with_pieces: bool = False
+
+    def answer(self, tokenizer: Tokenizer, context_tokens: int) -> bytes:
+        """A prompt may be longer than the context: finding that out is a use of `/tokenize`."""
+        if isinstance(self.source, list):
+            features = _features(tokenizer, "tokens")
+            with blaming("tokens"):
+                return encode({"prompt": features.decode(self.source)})
+        check_count(self.source, tokenizer, context_tokens)
+        ids = tokenize(self.source, tokenizer).tolist()
+        pieces = _features(tokenizer, "return_token_strs").pieces(ids) if self.with_pieces else None
+        return encode(
+            {
+                "count": len(ids),
+                "max_model_len": context_tokens,
+                "tokens": ids,
+                "token_strs": pieces,
+            }
+        )
+
+
+def parse(data: bytes | bytearray, *, detokenize: bool) -> Job:
+    with request.reading(data) as text:
+        if detokenize:
+            body = decode(text, type=_Tokens)
+            return Job(body.model or None, body.tokens)
+        wishes = decode(text, type=_Wishes)
+    empty = wishes.prompt == "" and not wishes.messages
+    ask = request.Ask() if empty else request.parse(data, chat=None)
+    return Job(wishes.model or None, ask, bool(wishes.return_token_strs))
+
+
+def _features(tokenizer: Tokenizer, param: str) -> Features:
+    if tokenizer.features is None:
+        raise unsupported(param, "needs a model that can turn ids back into text")
+    return tokenizer.features

@@ -1,0 +1,104 @@
+"""A gateway's copy of the idempotency keys that it has answered under, a file an hour.
+
+Every call blocks. Keys are not synced: the copy is there for the loss of another machine's disk.
+The log also says in which term it was begun, so that one on a new disk does not pass for the whole.
+"""
+
+import logging
+import math
+import struct
+import time
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import astuple
+
+from ringserve.protocol.control import Bound
+from ringserve.protocol.keys import PAGE, RETENTION_S
+from ringserve.system.files import write_durably
+
+ENTRY = struct.Struct("<16sQ16sdQQ")
+"""The fields of `Bound`, less its question."""
+SUFFIX = ".v3"
+SUFFIXES = (".v1", ".v2", SUFFIX)
+BEGUN = "begun"
+HOUR_S = 3600
+log = logging.getLogger(__name__)
+
+
+class KeyLog:
+    def __init__(self, state_dir: Path) -> None:
+        self._folder = state_dir / "keys"
+        self._hour = 0
+        self._failing = False
+        self._term = math.inf
+
+    def begin(self, term: float) -> None:
+        """Make the log, unless there is one. Raise `OSError` if the disk refuses."""
+        self._term = term
+        if not self._folder.exists():
+            draft = self._folder.with_suffix(".new")
+            draft.mkdir(mode=0o700, exist_ok=True)
+            write_durably(draft / BEGUN, repr(term).encode())
+            draft.rename(self._folder)
+
+    def begun_in(self) -> float:
+        """The term. It is infinite if there is no log, or if that file of it is damaged."""
+        try:
+            return float((self._folder / BEGUN).read_bytes())
+        except FileNotFoundError:
+            return 0 if self._folder.exists() else math.inf  # Earlier formats have no term.
+        except ValueError:
+            return math.inf
+
+    def add(self, *keys: Bound) -> None:
+        entries = [ENTRY.pack(*astuple(key)[1:]) for key in keys]
+        try:
+            if (hour := int(time.time() // HOUR_S)) > self._hour:
+                self.begin(self._term)
+                self._turn_to(hour)
+            with open(self._folder / f"{self._hour}{SUFFIX}", "ab") as file:
+                if torn := file.tell() % ENTRY.size:
+                    file.truncate(file.tell() - torn)
+                file.write(b"".join(entries))
+        except OSError as error:
+            if not self._failing:
+                log.warning("this gateway keeps no copy of new idempotency keys: %s", error)
+            self._failing = True
+            self._hour = 0
+        else:
+            self._failing = False
+
+    def newest_first(self) -> Iterator[Bound]:
+        """Raise `OSError` at a file that cannot be read, since the rest is not the whole log."""
+        for _, path in self._files()[::-1]:
+            entry, to_key = _format_of(path)
+            with suppress(FileNotFoundError), path.open("rb") as file:  # It may have just expired.
+                end = path.stat().st_size // entry.size
+                while end:
+                    start = max(0, end - PAGE)
+                    file.seek(start * entry.size)
+                    entries = list(entry.iter_unpack(file.read((end - start) * entry.size)))
+                    yield from (to_key(*fields) for fields in reversed(entries))
+                    end = start
+
+    def _files(self) -> list[tuple[int, Path]]:
+        found = self._folder.iterdir() if self._folder.exists() else ()
+        paths = (path for path in found if path.suffix in SUFFIXES)
+        return sorted((int(path.stem), path) for path in paths if path.stem.isdecimal())
+
+    def _turn_to(self, hour: int) -> None:
+        self._hour = hour
+        for begun, path in self._files():
+            self._hour = max(self._hour, begun)  # The clock may have been set back.
+            if (hour - begun - 1) * HOUR_S >= RETENTION_S:
+                path.unlink()
+
+
+def _format_of(path: Path) -> tuple[struct.Struct, Callable[..., Bound]]:
+    if path.suffix == SUFFIX:
+        return ENTRY, lambda *fields: Bound(0, *fields)
+    from ringserve.migrate import keys
+
+    return keys.LOG_ENTRIES[path.suffix], keys.logged_key

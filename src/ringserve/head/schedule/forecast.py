@@ -1,0 +1,95 @@
+"""What a planned ring will carry, from costs that were stated or measured elsewhere.
+
+It uses the planner's own arithmetic, and adds only what a running head would have measured.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ringserve.head.schedule.capacity import use
+from ringserve.head.schedule.costs import RingCosts
+from ringserve.head.schedule.planner import reachable_target_s
+from ringserve.head.schedule.rounds import Conditions
+from ringserve.protocol.control import LinkSpeed
+from ringserve.protocol.plan.schema import Limits, Ring
+from ringserve.protocol.ring import StageCost
+
+HOP_S = 0.0014
+"""What passing a step to the next host takes, besides its time on the wire."""
+HOP_JITTER_S = 0.0006
+HANDOVER_S = 0.0002
+RELOAD_SHARE = 0.93
+"""What is left while two generations share the device slots."""
+_FIRST_GUESS = 1000.0
+
+
+@dataclass(frozen=True)
+class Demand:
+    """The mean request."""
+
+    prefill_rows: float
+    """The prompt's tokens that are not cached."""
+    answer_tokens: float
+    context_rows: float
+    """What a running answer holds of the cache."""
+
+
+@dataclass(frozen=True)
+class Forecast:
+    ring: str
+    tokens_per_s: int
+    through_reload_tokens_per_s: int
+    token_gap_ms: int
+    """At that load. It is above the plan's target if the ring cannot reach that."""
+    bottleneck: str
+
+
+def forecast(
+    ring: Ring,
+    limits: Limits,
+    row_bytes: int,
+    demand: Demand,
+    layer_cost: Callable[[str], tuple[float, float]],
+    link: Callable[[str, str], LinkSpeed],
+) -> Forecast:
+    """`layer_cost` gives a host's seconds a step and a row, and `link` that from host to host."""
+    hosts = ring.stage_hosts
+    costs = []
+    overhead_s = 0.0
+    for index, stage in enumerate(ring.stages):
+        fixed_s, row_s = layer_cost(stage.host)
+        layers = len(stage.layers)
+        cost = StageCost(index, fixed_s * layers, max(row_s * layers, 1e-9), HANDOVER_S)
+        if index + 1 < len(hosts) and hosts[index + 1] != stage.host:
+            speed = link(stage.host, hosts[index + 1])
+            cost = cost._replace(link_row_s=row_bytes / speed.bytes_per_s)
+            overhead_s += HOP_S + speed.delay_s
+        costs.append(cost)
+    jitter_s = HOP_JITTER_S * sum(cost.link_row_s > 0 for cost in costs)
+    ring_costs = RingCosts(costs, [len(stage.layers) for stage in ring.stages])
+    conditions = Conditions(ring_costs, [], limits, overhead_s, jitter_s)
+    tokens_per_s, kind, index = _knee(conditions, demand.prefill_rows / demand.answer_tokens)
+    period_s = reachable_target_s(conditions)
+    if kind == "link":
+        busiest = f"the link from {hosts[index]} to {hosts[index + 1]}"
+    else:
+        busiest = f"stage {index} on {hosts[index]}"
+    rates = {
+        busiest: tokens_per_s,
+        "the cache (limits.cache_rows)": limits.cache_rows / demand.context_rows / period_s,
+        "sessions (limits.sessions)": limits.sessions / period_s,
+    }
+    bottleneck = min(rates, key=rates.__getitem__)
+    rate = rates[bottleneck]
+    return Forecast(
+        ring.name, round(rate), round(rate * RELOAD_SHARE), round(period_s * 1000), bottleneck
+    )
+
+
+def _knee(conditions: Conditions, prefill_ratio: float) -> tuple[float, str, int]:
+    """`use` measures shares only within a range, so a far guess takes a few tries."""
+    tokens_per_s = _FIRST_GUESS
+    for _ in range(5):
+        used = use(conditions, tokens_per_s, tokens_per_s * prefill_ratio)
+        tokens_per_s /= used.share
+    return tokens_per_s, *used.bottleneck

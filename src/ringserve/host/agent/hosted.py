@@ -1,0 +1,319 @@
+"""All that this host has of one ring of one generation: stage processes, buffers and placements.
+
+- Processes and shared memory outlive a placement, so replacing another host reloads nothing here.
+- A stage's end closes the epoch of every placement that uses it. What is left of its KV cache is
+  for the next epoch's survey to find.
+- While an old placement drains, it shares its stages' KV caches with the new one. The old head says
+  on its heartbeats which blocks it keeps, and this host tells the new head, so that no block has
+  two users. Once the new placement has opened an epoch here, the old one can open no other.
+"""
+
+from dataclasses import dataclass, field
+
+from msgspec import UNSET
+from msgspec.structs import replace
+from xxhash import xxh3_64_intdigest
+
+from ringserve.head import survey
+from ringserve.head.handover import count_blocks
+from ringserve.host.agent.buffer import Buffer, Buffers
+from ringserve.host.agent.instructions import Free, Instruction, Log, SetLease, VoidFlag
+from ringserve.host.agent.link import Links
+from ringserve.host.agent.membership import Connection, Membership
+from ringserve.host.agent.pipeline import Pipeline, Shared
+from ringserve.host.agent.queue import StageQueue
+from ringserve.host.agent.slot import DeviceSlot
+from ringserve.host.agent.supervisor import Event, State, Supervisor
+from ringserve.host.health.slowness import Usual
+from ringserve.host.mirror.feed import Feed, Standby
+from ringserve.host.stage.messages import Failed, Held, Ready
+from ringserve.protocol.control import Load, StageStatus
+from ringserve.protocol.fence import RingId, written_name
+from ringserve.protocol.plan.schema import Ring
+from ringserve.protocol.ring import Heartbeat, StageCost
+
+
+@dataclass
+class Host:
+    """What all the rings of one agent share."""
+
+    name: str
+    incarnation: int
+    links: Links
+    out: list[Instruction]
+    slots: dict[tuple[str, int], DeviceSlot] = field(default_factory=dict)
+    connections_up: set[Connection] = field(default_factory=set)
+    joins: int = 0
+    pasts: dict[tuple[str, int], tuple[object, Usual]] = field(default_factory=dict)
+    """For each device slot that it has had: the work of the last stage, and what that cost."""
+
+    def usual(self, load: Load, ring: Ring, index: int) -> Usual:
+        """Other weights of the same shape and settings cost the same, so a past outlasts them."""
+        work = replace(load.pin, digests={}, date=UNSET), load.plan.settings, ring.stages[index]
+        before, past = self.pasts.get((written_name(ring.name), index), (None, Usual()))
+        usual = Usual(past.least, past.age_s) if before == work else Usual()
+        self.pasts[written_name(ring.name), index] = work, usual
+        return usual
+
+
+class HostedRing:
+    def __init__(self, host: Host, ring: RingId, row_bytes: int) -> None:
+        self.id = ring
+        """Without a placement."""
+        self.stages: dict[int, Supervisor] = {}
+        self.pipelines: dict[int, Pipeline] = {}
+        """For each placement of which this host is a member."""
+        self.buffers = Buffers(lambda buffer: host.out.append(Free(ring, buffer)))
+        self._shared = Shared(self.buffers)
+        self.standby: Standby | None = None
+        """Where the ring's mirror is, if it has one."""
+        self.mirror = Feed(ring, host.incarnation, host.out)
+        self._host = host
+        self.row_bytes = row_bytes
+
+    # Stage processes
+
+    def supervise(self, load: Load, ring: Ring, index: int, now: float) -> None:
+        ring_id = load.ring_id(ring.name)
+        if index in self.stages:
+            self.stages[index].assign(ring_id, load, ring)
+            return
+        out = self._host.out
+        usual = self._host.usual(load, ring, index)
+        self.stages[index] = Supervisor(ring_id, load, ring, index, out, usual)
+        slot = self._host.slots.setdefault((written_name(ring.name), index), DeviceSlot(index, out))
+        slot.stages.append(self.stages[index])
+        out.append(Log(ring_id, "starting a stage", index))
+        self.stages[index].start_if_due(now)
+
+    def retire(self, index: int) -> None:
+        self.stages[index].retire()
+        self._forget_if_gone(index)
+
+    def _forget_if_gone(self, index: int) -> None:
+        if self.stages[index].state is State.GONE:
+            slot = self._slot(index)
+            slot.stages.remove(self.stages.pop(index))
+            if not slot.stages:
+                del self._host.slots[written_name(self.id.ring), index]
+
+    def _slot(self, index: int) -> DeviceSlot:
+        return self._host.slots[written_name(self.id.ring), index]
+
+    def _users(self, index: int) -> list[Pipeline]:
+        return [each for each in self.pipelines.values() if index in each.queues]
+
+    def _queues(self, index: int) -> list[StageQueue]:
+        return [each.queues[index] for each in self._users(index)]
+
+    def _leased(self, index: int, now: float) -> bool:
+        return any(queue.lease.holds(now) for queue in self._queues(index))
+
+    def tick(self, elapsed_s: float, now: float) -> None:
+        for index, stage in self.stages.items():
+            if hang := stage.tick(elapsed_s, self._leased(index, now)):
+                self.stage_said(index, Failed(hang), now)
+            stage.start_if_due(now)
+        self._aim_mirror()
+        for placement, pipeline in self.pipelines.items():
+            # Its head may be gone, and would then keep its blocks from the new one for ever.
+            # Safeguard: a draining placement ends with its lease
+            if placement < self._shared.newest_served and not pipeline.member.lease.holds(now):
+                pipeline.lose("its lease lapsed while it drained", now)
+
+    def stage_said(self, index: int, message: Ready | Held | Failed, now: float) -> None:
+        stage = self.stages[index]
+        if isinstance(message, Ready):
+            stage.has_loaded()
+            for pipeline in self._users(index):
+                pipeline.mended(now)
+        elif isinstance(message, Held):
+            stage.happen(Event.HELD)
+        else:
+            # Safeguard: a stage that refuses a step is killed
+            stage.fault(message.error, message.bad_model)
+            self._lose_stage(index, "failed", now)
+        self._slot(index).dispatch(now)
+
+    def stage_exited(self, index: int, now: float) -> None:
+        stage = self.stages[index]
+        stage.exited(now)
+        self._host.out.append(Log(stage.ring_id, f"a stage ended: {stage.error}", index))
+        # Safeguard: a stage's end closes the epoch
+        self._lose_stage(index, "ended", now)
+        while stage.steps:
+            step = stage.steps.popleft()
+            if step.flag:
+                self._host.out.append(VoidFlag(step.flag))
+            for buffer in step.buffers:
+                if step.passed_on:
+                    self.buffers.abandoned(buffer, step.flag)
+                else:
+                    self.buffers.release(buffer)
+        self._slot(index).dispatch(now)
+        self._forget_if_gone(index)
+
+    def _aim_mirror(self) -> None:
+        loaded = tuple(index for index, stage in self.stages.items() if stage.loaded)
+        self.mirror.aim(self.standby, loaded)
+
+    def _lose_stage(self, index: int, how: str, now: float) -> None:
+        self._aim_mirror()  # The copier must let go of memory that the stage may not get back.
+        for pipeline in self._users(index):
+            pipeline.lose(f"stage {index} {how}", now)
+
+    def stamps(self, index: int) -> survey.Stamps:
+        stage = self.stages[index]
+        return stage.seals.stamps if stage.loaded else survey.NO_STAMPS
+
+    def status(self, now: float) -> list[StageStatus]:
+        statuses = []
+        for index, stage in self.stages.items():
+            rows = sum(each.batch.rows for queue in self._queues(index) for each in queue.waiting)
+            statuses.append(stage.status(rows, self._leased(index, now)))
+        return statuses
+
+    # Placements
+
+    def join(self, load: Load, ring: Ring) -> Pipeline:
+        host = self._host
+        member = Membership(host.name, host.incarnation, load, ring, self, host.out)
+        host.joins += 1
+        pipeline = Pipeline(member, self._shared, host.joins, host.links, host.out)
+        for index, stage in enumerate(ring.stages):
+            if stage.host == host.name:
+                pipeline.queues[index] = StageQueue(self.stages[index], pipeline)
+                pipeline.slots[index] = self._slot(index)
+                self._slot(index).queues.append(pipeline.queues[index])
+        self.pipelines[member.id.placement] = pipeline
+        return pipeline
+
+    def leave(self, ring: RingId) -> None:
+        pipeline = self.pipelines.pop(ring.placement)
+        if ring.placement == self._shared.newest_served:
+            self._shared.newest_served = 0  # A recovery may put an earlier one back in force.
+        # Safeguard: a placement's epoch ends with it
+        pipeline.end_epoch()
+        for index, queue in pipeline.queues.items():
+            pipeline.slots[index].queues.remove(queue)
+        pipeline.queues.clear()  # They refer back to it, and a cycle waits for a rare collection.
+        # Safeguard: a retired ring's lease is cancelled
+        self._host.out.append(SetLease(ring, 0))
+        self.publish_lease()
+
+    def publish_lease(self) -> None:
+        """Stages see the longest lease. No step is handed to them without its placement's own."""
+        members = (pipeline.member for pipeline in self.pipelines.values())
+        if member := max(members, key=lambda member: member.lease.until, default=None):
+            # Safeguard: stages get the agent's lease
+            self._host.out.append(SetLease(member.id, member.lease.until))
+
+    def connection_changed(self, connection: Connection, was_up: bool, now: float) -> None:
+        for pipeline in self.pipelines.values():
+            member = pipeline.member
+            # Safeguard: a broken link to the head closes the epoch
+            if connection not in member.connections:
+                continue
+            # A link that replaces a live one has lost whatever the old one still carried.
+            # Safeguard: a broken link closes the epoch
+            # Safeguard: a replaced link closes the epoch
+            if was_up:
+                pipeline.lose(f"the link with {connection[1]} broke", now)
+            if connection in self._host.connections_up:
+                pipeline.mended(now)
+
+    # Heartbeats
+
+    def inspect(self, heartbeat: Heartbeat, now: float) -> Heartbeat | None:
+        """Add this host's condition to a heartbeat, or withhold it."""
+        pipeline = self.pipelines[heartbeat.ring.placement]
+        pipeline.keeps, pipeline.claims = heartbeat.keeps, heartbeat.claims
+        # Safeguard: what a placement keeps counts for one epoch
+        if heartbeat.keeps and heartbeat.keeps[0] != pipeline.epoch and pipeline.epoch_open:
+            pipeline.lose("its head has given it up", now)
+        queues = pipeline.queues.values()
+        stages = [queue.stage for queue in queues]
+        # Safeguard: a hung stage withholds heartbeats
+        if any(stage.overdue_s for stage in stages):
+            return None
+        linked = pipeline.member.connections <= self._host.connections_up
+        steps = (step for stage in stages for step in stage.steps)
+        busy = any(step.owner is pipeline for step in steps) or any(each.waiting for each in queues)
+        costs = b"".join(self._cost(pipeline, stage).pack() for stage in stages)
+        return replace(
+            self._between_placements(heartbeat, pipeline),
+            # Safeguard: a heartbeat says what is down
+            ready=heartbeat.ready and linked and all(stage.loaded for stage in stages),
+            busy=heartbeat.busy or busy,
+            flight_fingerprint=self._mix(heartbeat.flight_fingerprint, pipeline.flight_losses),
+            copy=heartbeat.copy and self.mirror.take(heartbeat.copy),
+            survey=self._surveyed(heartbeat.survey, pipeline),
+            # Safeguard: a heartbeat gathers the highest epoch
+            highest_epoch=max(heartbeat.highest_epoch, pipeline.epoch),
+            blocks=min(heartbeat.blocks, *(stage.blocks for stage in stages)),
+            costs=heartbeat.costs + costs,
+            # Safeguard: a heartbeat says what an earlier placement keeps
+            taken=self._taken(heartbeat),
+        )
+
+    def _surveyed(self, marks: bytes | None, pipeline: Pipeline) -> bytes | None:
+        for index in pipeline.queues:
+            if marks:
+                # Safeguard: a survey asks every stage
+                marks = survey.narrow(marks, self.stamps(index))
+        return marks
+
+    def _mix(self, fingerprint: int, losses: int) -> int:
+        # Safeguard: a restart changes the heartbeats' fingerprints
+        history = b"%d %d" % (self._host.incarnation, losses)
+        return xxh3_64_intdigest(history, fingerprint)
+
+    def _cost(self, pipeline: Pipeline, stage: Supervisor) -> StageCost:
+        following = pipeline.member.ring.stages[stage.index + 1 : stage.index + 2]
+        link = (0.0, 0.0)
+        if following and following[0].host != self._host.name:
+            link = self._host.links.cost(following[0].host, self.row_bytes)
+        cost = stage.cost
+        return StageCost(stage.index, cost.fixed_s, cost.row_s, cost.handover_s, *link)
+
+    def _between_placements(self, heartbeat: Heartbeat, pipeline: Pipeline) -> Heartbeat:
+        """Heads that share this host's stages may have no other way to hear of each other."""
+        earlier = [
+            each
+            for placement, each in self.pipelines.items()
+            if placement < heartbeat.ring.placement and each.epoch_open
+        ]
+        if heartbeat.leaves is not None:
+            kept = {each: count_blocks(each.keeps[1]) for each in earlier if each.keeps}
+            if (excess := sum(kept.values()) - heartbeat.leaves) > 0:
+                for each, blocks in kept.items():
+                    each.may_keep = max(0, blocks - excess)
+        claims = tuple(claim for each in earlier for claim in each.claims)
+        may_keep = heartbeat.may_keep if pipeline.may_keep is None else pipeline.may_keep
+        pipeline.may_keep = None
+        return replace(heartbeat, drainers=heartbeat.drainers or claims, may_keep=may_keep)
+
+    def _taken(self, heartbeat: Heartbeat) -> bytes | None:
+        if heartbeat.taken is None:
+            return None
+        union = int.from_bytes(heartbeat.taken, "little")
+        for placement, earlier in self.pipelines.items():
+            if placement < heartbeat.ring.placement and earlier.epoch_open:
+                if earlier.keeps is None or earlier.keeps[0] != earlier.epoch:
+                    return None
+                union |= int.from_bytes(earlier.keeps[1], "little")
+        return union.to_bytes((union.bit_length() + 7) // 8, "little")
+
+    def check_invariants(self) -> None:
+        assert self.stages, "a ring with no stage is still hosted"
+        owned: list[Buffer] = []
+        for index, stage in self.stages.items():
+            stage.check_invariants()
+            owned += (each for queue in self._queues(index) for each in queue.waiting)
+            owned += (each for step in stage.steps if not step.passed_on for each in step.buffers)
+        for pipeline in self.pipelines.values():
+            pipeline.check_invariants()
+        held = self.buffers.held
+        assert len(set(owned)) == len(owned), "a buffer has two owners"
+        assert all(each in held and not each.released for each in owned), "a free buffer is in use"
+        assert all(each.flag for each in held if each.released), "a buffer was never freed"

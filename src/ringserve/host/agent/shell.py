@@ -1,0 +1,310 @@
+"""The agent's event loop: feeds events to the core, and carries out its instructions at once.
+
+No `await` lies between an event and its instructions, so what the fence checked is still true.
+"""
+
+import asyncio
+import itertools
+import logging
+import os
+import signal
+import socket
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import Any, assert_never
+
+import msgspec
+from msgspec.structs import replace
+
+from ringserve.host.agent import instructions as do
+from ringserve.host.agent.children import Children
+from ringserve.host.agent.core import TICK_S, AgentCore
+from ringserve.host.agent.data_plane import DataPlane
+from ringserve.host.agent.keeping import Keeping
+from ringserve.host.agent.link import Transmit
+from ringserve.host.agent.stages import Stages
+from ringserve.host.agent.verify import verify
+from ringserve.host.keeper.messages import Parcel
+from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
+from ringserve.host.mirror.shell import Mirrors
+from ringserve.host.stage.flags import ReadyFlags
+from ringserve.protocol.control import (
+    SILENT_S,
+    AgentStatus,
+    Assignment,
+    Current,
+    Hold,
+    Join,
+    LoaderToAgent,
+    Verify,
+)
+from ringserve.protocol.fence import written_name
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import Link, serve, stay_with_loader
+from ringserve.protocol.marks import Marked
+from ringserve.protocol.sessions import GatewayToHead
+from ringserve.protocol.state_file import StateFile
+from ringserve.protocol.usage import Delivered
+from ringserve.system import clock
+from ringserve.system.linux import memory_file
+from ringserve.usage.reporter import Reporter
+
+LAST_WORD_S = 0.005
+"""The event loop writes what is sent only on a later turn."""
+SHUT_DOWN_S = 3.0
+_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | Marked)
+_FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered)
+log = logging.getLogger(__name__)
+
+
+async def run(
+    identity: Identity,
+    listener: socket.socket,
+    address: str,
+    state_dir: Path,
+    model_root: Path | None,
+    children: Children,
+    inherited: list[Parcel],
+    stop: asyncio.Event,
+) -> None:
+    asyncio.get_running_loop().set_exception_handler(_fail_hard)
+    # To its stages and to the next agent, this end is a crash like any other.
+    asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, os._exit, 0)
+    state = StateFile(state_dir, identity.cluster.id)
+    core = AgentCore(identity.name, identity.incarnation, state.read())
+    reporter = Reporter(identity, state_dir)
+    async with asyncio.TaskGroup() as tasks:
+        shell = Shell(
+            identity, address, core, state, tasks, children, reporter, model_root, inherited
+        )
+        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, shell.restart)
+        inherited.clear()  # Or this list would keep the memory.
+        ticking = tasks.create_task(shell.tick())
+        for work in (
+            serve(identity, listener, shell.converse, take_rows=shell.data_plane.take),
+            stay_with_loader(identity, "control", shell.obey, shell.name_taken),
+            state.run(shell.stored),
+            state.store_marks(),
+            shell.data_plane.run(),
+            children.run(),
+            reporter.run(),
+        ):
+            tasks.create_task(work)
+        log.info("listening on %s", address)
+        await stop.wait()
+        ticking.cancel()  # A tick would start the stages again.
+        with suppress(OSError):
+            await asyncio.wait_for(shell.shut_down(), SHUT_DOWN_S)
+        os._exit(0)  # An agent is built to be killed, so nothing else needs an orderly end.
+
+
+def _fail_hard(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """A core that has raised may be half-way through a change, so it must not go on."""
+    error = context.get("exception")
+    log.error("%s", context["message"], exc_info=error)
+    if "handle" in context or "callback" in context["message"]:
+        logging.shutdown()  # The line is only queued so far.
+        os._exit(1)
+
+
+class Shell:
+    """One agent's I/O."""
+
+    def __init__(
+        self,
+        identity: Identity,
+        address: str,
+        core: AgentCore,
+        state: StateFile,
+        tasks: asyncio.TaskGroup,
+        children: Children,
+        reporter: Reporter,
+        model_root: Path | None,
+        inherited: Sequence[Parcel],
+    ) -> None:
+        self._address = address
+        self._core = core
+        self._flags = ReadyFlags(memory_file("ringserve-flags"))
+        self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, children)
+        self._reporter = reporter
+        self._children = children
+        self._keeping = Keeping(identity.name, children, model_root, inherited, self._send_status)
+        self.stages = Stages(
+            identity,
+            core,
+            self._drain,
+            tasks,
+            self._keeping,
+            reporter,
+            model_root,
+            self._flags,
+            self.data_plane,
+        )
+        self._mirrors = Mirrors(identity, core, self.stages, children, self.data_plane.door, tasks)
+        self._loader: Link | None = None
+        self._restarting = False
+        self._gateways: dict[int, Link] = {}
+        self._gateway_numbers = itertools.count()
+        self._state = state
+        self._tasks = tasks
+        self._verify = partial(verify, identity=identity, children=children, model_root=model_root)
+
+    async def tick(self) -> None:
+        while True:
+            self._core.tick(clock.now())
+            self._drain()
+            self.stages.tick()
+            await asyncio.sleep(TICK_S)
+
+    async def shut_down(self) -> None:
+        """Leave no process, and then mark the stages' usage as whole."""
+        self.stages.stopping = True
+        self._keeping.close()
+        await self._children.kill_all()
+        await self._reporter.flush()
+
+    def name_taken(self) -> None:
+        self._core.name_taken(clock.now())
+        self._drain()
+
+    def restart(self) -> None:
+        """Exit once the loader has been told, so that it lets a drain wait for the next agent."""
+        asyncio.get_running_loop().call_later(LAST_WORD_S, os._exit, 0)
+        self._restarting = True
+        self._send_status()
+
+    def _send_status(self) -> None:
+        self._core.send_status(clock.now())
+        self._drain()
+
+    def _with_memory(self, status: AgentStatus) -> AgentStatus:
+        shelf = self._keeping.shelf
+        held = self._keeping.holdings.device_bytes
+        host_bytes = shelf.host_bytes + self._mirrors.images.counted_bytes
+        status = replace(status, restarting=self._restarting)
+        return replace(status, staged=shelf.status, device_bytes=held, host_bytes=host_bytes)
+
+    def stored(self, known: Assignment, problem: str) -> None:
+        self._core.stored(known.sequence, problem, clock.now())
+        self._drain()
+
+    async def obey(self, link: Link) -> None:
+        link.send(Join(self._address, self._core.known, self._state.mark))
+        self._loader = link
+        self._core.send_status(clock.now())
+        self._drain()
+        while True:
+            message = await link.receive(_FROM_LOADER, SILENT_S)
+            if isinstance(message, Assignment):
+                self._reporter.assigned(message)
+                self._core.assign(message, clock.now())
+            elif isinstance(message, Current):
+                self._core.current(message.asked_at, clock.now())
+                self._state.keep_mark(message.mark)
+            elif isinstance(message, Marked):
+                self._state.keep_mark(message.mark)
+            elif isinstance(message, Hold):
+                self._core.held(message.notices, clock.now())
+            else:
+                self._tasks.create_task(self._answer(message, link))
+            self._drain()
+
+    async def _answer(self, question: Verify, link: Link) -> None:
+        answer = await self._verify(question)
+        if self.stages.stopping:
+            return  # It has killed the check itself, which says nothing of the weights.
+        # Only now, since reading the weights could slow the links.
+        timed = {host: address for host, address in question.dial.items() if host in question.time}
+        link.send(replace(answer, speeds=await self.data_plane.time_links(timed)))
+
+    async def converse(self, link: Link) -> None:
+        if link.peer.purpose in ("ring", "rows"):
+            await self.data_plane.converse(link)
+        elif link.peer.purpose == "sessions":
+            await self._serve_gateway(link)
+        elif link.peer.purpose == "mirror":
+            await self._mirrors.receive(link)
+
+    async def _serve_gateway(self, link: Link) -> None:
+        number = next(self._gateway_numbers)
+        self._gateways[number] = link
+        self._core.gateway_joined(number, clock.now())
+        try:
+            while True:
+                self._drain()
+                message = await link.receive(_FROM_GATEWAY)
+                if isinstance(message, Delivered):
+                    self._reporter.add(message.delivery)
+                else:
+                    self._core.from_gateway(number, message, clock.now())
+        finally:
+            self._core.gateway_left(number)
+            self._drain()
+            del self._gateways[number]
+
+    def _drain(self) -> None:
+        orders = self._core.out[:]
+        self._core.out.clear()
+        for order in orders:
+            self._carry_out(order)
+
+    def _carry_out(self, order: do.Instruction) -> None:
+        match order:
+            case do.RunStep():
+                self.stages.run(order)
+            case do.Free():
+                self.stages.pools[order.ring].free(order.buffer.index)
+            case Transmit():
+                self.data_plane.carry_out(order)
+            case do.Fill(ring, buffer, table):
+                pool = self.stages.pools[ring]
+                buffer.index = pool.take(buffer.batch.rows, buffer.batch.lane)
+                pool.write_table(buffer.index, buffer.batch.rows, table)
+            case do.ToGateway():
+                self._gateways[order.gateway].send(order.message)
+            case do.RecordReturned():
+                self._reporter.returned(order.ring, order.placement, order.tables)
+            case do.ToPeer():
+                self.data_plane.send(order.host, order.message)
+            case do.WakeAt():
+                asyncio.get_running_loop().call_later(order.time - clock.now(), self._wake)
+            case do.SetLease():
+                if leased := self.stages.pools.get(order.ring.unplaced):
+                    leased.arena.lease_until = order.until
+            case do.VoidFlag():
+                self._flags.void(order.flag)
+            case do.ToLoader():
+                if self._loader:
+                    self._loader.send(self._with_memory(order.status))
+            case do.Rejoin():
+                if self._loader:
+                    self._loader.send(Join(self._address, self._core.known))
+            case do.Store():
+                self._state.keep(order.known)
+                self.stages.assigned(order.known)
+                self._mirrors.images.follow(order.known.staging)
+            case MirrorTo() | CopyBlocks():
+                self._mirrors.carry_out(order)
+            case do.Connect():
+                self.data_plane.connect(order.peers, order.row_peers, order.addresses)
+            case do.CloseRing():
+                self.stages.close_ring(order.ring)
+            case do.StartStage():
+                self.stages.start(order)
+            case do.KillStage():
+                self.stages.kill(order.ring, order.index)
+            case do.Log():
+                fields = {
+                    "generation": order.ring.generation,
+                    "ring": written_name(order.ring.ring),
+                }
+                stage = {} if order.stage is None else {"stage": order.stage}
+                log.info("%s", order.text, extra=fields | stage)
+            case _:
+                assert_never(order)
+
+    def _wake(self) -> None:
+        self._core.wake(clock.now())
+        self._drain()

@@ -1,0 +1,352 @@
+"""The life of one stage process, as its agent sees it. `LIFE` is the whole of it.
+
+- A process belongs to a generation, some layers and a device, and not to a placement. So it keeps
+  its weights when another host of its ring is replaced.
+- A process starts only once the one before it has exited, so a device never holds two copies.
+- A process that fails, or hangs, is killed and started again: at once the first time, and then
+  after a back-off. What was measured of its cost stays.
+- Time is counted in the agent's ticks, so a pause of the whole host makes no stage overdue.
+"""
+
+from __future__ import annotations
+
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass
+from enum import Enum, auto
+from typing import Literal, Protocol
+
+from ringserve.head.schedule.costs import Cost
+from ringserve.host.agent.buffer import Buffer
+from ringserve.host.agent.instructions import Instruction, KillStage, StartStage
+from ringserve.host.health.slowness import Usual
+from ringserve.host.stage.messages import Done, NearlyDone, NotStarted
+from ringserve.host.stage.seals import Seals, seals_bytes
+from ringserve.protocol.control import Load, StageStatus
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.plan.schema import Ring
+from ringserve.protocol.ring import CALIBRATING_BATCHES, Lane
+from ringserve.rows import PROBE_ROWS, cache_blocks
+
+FIRST_BACKOFF_S = 0.1
+LAST_BACKOFF_S = 10.0
+STABLE_S = 30.0
+"""A process that lived this long restarts without back-off."""
+OVERDUE_FACTOR = 20
+"""A step is overdue after this many times its measured cost, and `MIN_OVERDUE_S` at least."""
+MIN_OVERDUE_S = 1.0
+UNTIMED_OVERDUE_S = 20.0
+STALL_FACTOR = 3
+MIN_STALL_S = 0.025
+"""A step has stood still if it took `STALL_FACTOR` times its cost, and this much more."""
+MAX_STALL_S = 0.25
+"""No step counts for more, so that a few long pauses are not taken for a stutter."""
+
+
+class State(Enum):
+    DOWN = auto()
+    LOADING = auto()
+    IDLE = auto()
+    RUNNING = auto()
+    FINISHING = auto()
+    """Its step is nearly done, so its device slot may hand out the next one."""
+    RUNNING_AHEAD = auto()
+    """It is finishing one step, and has been given the next."""
+    HELD = auto()
+    """Its step is done, and the output waits for a lease."""
+    HELD_AHEAD = auto()
+    STOPPING = auto()
+    """It has been killed, and will be started again."""
+    RETIRING = auto()
+    """It has been killed for good."""
+    GONE = auto()
+
+
+class Event(Enum):
+    START = auto()
+    LOADED = auto()
+    STEP = auto()
+    NEARLY_DONE = auto()
+    HELD = auto()
+    DONE = auto()
+    NOT_STARTED = auto()
+    FAULT = auto()
+    EXIT = auto()
+    ASSIGN = auto()
+    RETIRE = auto()
+
+
+_ENDINGS = {Event.FAULT: State.STOPPING, Event.RETIRE: State.RETIRING, Event.EXIT: State.DOWN}
+LIFE: dict[State, dict[Event, State]] = {
+    State.DOWN: {Event.START: State.LOADING, Event.RETIRE: State.GONE},
+    State.LOADING: {Event.LOADED: State.IDLE, **_ENDINGS},
+    State.IDLE: {Event.STEP: State.RUNNING, **_ENDINGS},
+    State.RUNNING: {
+        Event.NEARLY_DONE: State.FINISHING,
+        Event.HELD: State.HELD,
+        Event.DONE: State.IDLE,
+        Event.NOT_STARTED: State.IDLE,
+        **_ENDINGS,
+    },
+    State.FINISHING: {
+        Event.STEP: State.RUNNING_AHEAD,
+        Event.HELD: State.HELD,
+        Event.DONE: State.IDLE,
+        **_ENDINGS,
+    },
+    State.RUNNING_AHEAD: {Event.HELD: State.HELD_AHEAD, Event.DONE: State.RUNNING, **_ENDINGS},
+    State.HELD: {Event.DONE: State.IDLE, **_ENDINGS},
+    State.HELD_AHEAD: {Event.DONE: State.RUNNING, **_ENDINGS},
+    State.STOPPING: {Event.RETIRE: State.RETIRING, Event.EXIT: State.DOWN},
+    State.RETIRING: {Event.ASSIGN: State.STOPPING, Event.EXIT: State.GONE},
+    State.GONE: {},
+}
+"""An event that a state does not list is a bug, and stops the agent."""
+
+STEPS_HELD = {
+    State.IDLE: 0,
+    State.RUNNING: 1,
+    State.FINISHING: 1,
+    State.HELD: 1,
+    State.RUNNING_AHEAD: 2,
+    State.HELD_AHEAD: 2,
+}
+"""The states of a loaded stage, and how many steps it has been given in each."""
+FREE = (State.IDLE, State.FINISHING)
+ON_DEVICE = (State.RUNNING, State.RUNNING_AHEAD)
+HOLDING = (State.HELD, State.HELD_AHEAD)
+KILLED = (State.STOPPING, State.RETIRING)
+
+
+class StepOwner(Protocol):
+    """Whoever hears a stage's answer to a step."""
+
+    def step_answered(
+        self, stage: Supervisor, answer: Done | NearlyDone | NotStarted, now: float
+    ) -> None: ...
+
+
+@dataclass(slots=True)
+class Step:
+    """One forward pass over some batches, from when it is handed out until the stage answers."""
+
+    owner: StepOwner
+    buffers: list[Buffer]
+    rows: int
+    given_at: float
+    flag: int = 0
+    """Once it is nearly done, the ready flag that its stage will set."""
+    freed_at: float = 0
+    """When it left its device slot free."""
+    passed_on: bool = False
+    """Its buffers have gone to their next owner, ahead of their rows."""
+
+
+class Supervisor:
+    """Keeps one stage's process running, and times its steps."""
+
+    def __init__(
+        self,
+        ring_id: RingId,
+        load: Load,
+        ring: Ring,
+        index: int,
+        out: list[Instruction],
+        usual: Usual,
+    ) -> None:
+        self.ring_id = ring_id
+        """With the newest placement that has named this stage."""
+        self.load = load
+        self.ring = ring
+        self.index = index
+        self.state = State.DOWN
+        self.steps: deque[Step] = deque()
+        self.overdue_s = 0.0
+        self.cost = Cost()
+        self._layers_cost = Cost()
+        """Without logits and sampling. Those follow the traffic, and only the last stage has them,
+        so they would single its host out as slow."""
+        self._usual = usual
+        self.blocks = 0
+        self.pid: int | None = None
+        self.seals = Seals(bytearray(seals_bytes(0)))
+        """Those of its process's cache. They count only while it is `loaded`."""
+        """Whether its process gives its output a checksum."""
+        self.error = ""
+        self._out = out
+        self._bad_model = False
+        self._failures = 0
+        self._start_at = 0.0
+        self._backoff_s = 0.0
+        """Before the next start but one."""
+        self._age_s = 0.0
+        self._silent_s = 0.0
+        """Since it was last given a step, or answered one."""
+        self._timed = False
+        self._busy = 0.0
+        self._ran_s = 0.0
+        self._stalled_s = 0.0
+
+    @property
+    def loaded(self) -> bool:
+        return self.state in STEPS_HELD
+
+    def happen(self, event: Event) -> None:
+        self.state = LIFE[self.state][event]
+        # Were a held stage still overdue, no heartbeat could bring the lease that it waits for.
+        # Safeguard: a held step withholds no heartbeats
+        if event is not Event.NEARLY_DONE:
+            self._silent_s = 0
+            self.overdue_s = 0
+
+    def assign(self, ring_id: RingId, load: Load, ring: Ring) -> None:
+        self.ring_id = ring_id
+        self.load = load
+        self.ring = ring
+        if self.state is State.RETIRING:
+            # Safeguard: a stage waits for its old process
+            self.happen(Event.ASSIGN)
+
+    def retire(self) -> None:
+        if self.state is State.RETIRING:
+            return
+        has_process = self.state is not State.DOWN
+        self.happen(Event.RETIRE)
+        if has_process:
+            # Safeguard: a retired ring's stages are killed
+            self._out.append(KillStage(self.ring_id.unplaced, self.index))
+
+    def start_if_due(self, now: float) -> None:
+        if self.state is State.DOWN and now >= self._start_at:
+            self.happen(Event.START)
+            self._age_s = 0
+            self.blocks = cache_blocks(self.load.plan.limits.cache_rows)
+            self._out.append(StartStage(self.load, self.ring, self.index, self.blocks))
+
+    def has_loaded(self) -> None:
+        self.happen(Event.LOADED)
+        self.error = ""
+        self._bad_model = False
+
+    def fault(self, error: str, bad_model: bool = False) -> None:
+        self.happen(Event.FAULT)
+        self.error = error
+        self._bad_model = bad_model
+        self._out.append(KillStage(self.ring_id.unplaced, self.index))
+
+    def exited(self, now: float) -> None:
+        self.happen(Event.EXIT)
+        if self._age_s > STABLE_S:
+            self._backoff_s = 0
+        # Wrong weights are not tried again at once, so that a status can show the failure.
+        wait_s = max(self._backoff_s, FIRST_BACKOFF_S * self._bad_model)
+        self._backoff_s = min(max(2 * wait_s, FIRST_BACKOFF_S), LAST_BACKOFF_S)
+        self._start_at = now + wait_s
+        self._failures += 1
+        self.error = self.error or "it was stopped"
+        self.pid = None
+        self.seals = Seals(bytearray(seals_bytes(0)))
+        self.start_if_due(now)
+
+    def recall_cost(self, fixed_s: float, row_s: float, handover_s: float) -> None:
+        """Take what an earlier agent had measured."""
+        if row_s and not self.cost.row_s:
+            self.cost = Cost(fixed_s, row_s, handover_s)
+            self._layers_cost = Cost(fixed_s, row_s)
+            self._timed = True
+
+    def time_step(self, step: Step, done: Done) -> None:
+        first = step.buffers[0].batch
+        seconds = done.seconds
+        layers_s = max(seconds - done.sampling_s, 1e-6)
+        if not first.probe or first.number >= CALIBRATING_BATCHES:
+            self._timed = self.cost.row_s > 0
+        if self._timed:
+            # A prompt's steps differ too much with its length for one to be called late.
+            if first.lane is Lane.DECODE:
+                self._stalled_s += _stall_s(done.late_s + layers_s, self._layers_cost.of(step.rows))
+            self.cost.observe(step.rows, seconds)
+            self._layers_cost.observe(step.rows, layers_s)
+        else:
+            self.cost.calibrate(step.rows, seconds)
+            self._layers_cost.calibrate(step.rows, layers_s)
+        # An announced decode step may have waited for its rows, which is no cost of this stage.
+        if first.lane is Lane.PREFILL or not step.flag:
+            self.cost.observe_handover(step.freed_at - step.given_at - seconds)
+        self._ran_s += seconds
+        if self.cost.row_s:
+            self._failures = 0
+
+    def tick(self, elapsed_s: float, leased: bool) -> str:
+        """Let time pass. If the process has hung, say how."""
+        self._age_s += elapsed_s
+        if elapsed_s:
+            self._busy += (min(1, self._ran_s / elapsed_s) - self._busy) * min(1, elapsed_s)
+            self._ran_s = 0
+        if self.loaded and leased and self.cost.row_s:
+            self._usual.tick(elapsed_s, self._layers_cost.of(PROBE_ROWS))
+        plan = self.load.plan
+        if self.state is State.LOADING:
+            too_long = self._age_s > plan.reload.place_s + 2 * self.load.pin.load_s
+            return "the stage hung while it started" if too_long else ""
+        # A stage that holds its output for want of a lease is not at fault.
+        excused = self.state in HOLDING and not leased and not self.overdue_s
+        if self.loaded and self.steps and not excused:
+            self._silent_s += elapsed_s
+            self.overdue_s = max(0, self._silent_s - self._allowed_s())
+        # Safeguard: a hung stage is killed
+        return "the stage hung on a batch" if self.overdue_s > plan.limits.hung_s else ""
+
+    def _allowed_s(self) -> float:
+        if not self.cost.row_s:
+            return UNTIMED_OVERDUE_S
+        rows = sum(step.rows for step in self.steps)
+        return max(MIN_OVERDUE_S, OVERDUE_FACTOR * self.cost.of(rows))
+
+    def status(self, queued_rows: int, leased: bool) -> StageStatus:
+        shown: Literal["starting", "ready", "suspended", "hung", "failed", "stopping"]
+        if self.state in KILLED:
+            shown = "stopping"
+        elif self.state is State.DOWN and self._failures:
+            shown = "failed"
+        elif not self.loaded:
+            shown = "starting"
+        elif self.overdue_s:
+            shown = "hung"
+        else:
+            shown = "ready" if leased else "suspended"
+        return StageStatus(
+            self.ring_id,
+            self.index,
+            shown,
+            self.pid,
+            queued_rows,
+            round(self._busy, 3),
+            self._failures,
+            self.error,
+            self._bad_model,
+            self._layers_cost.fixed_s if self.cost.row_s else 0,
+            self._layers_cost.row_s,
+            round(self._stalled_s, 3),
+            self._usual.least,
+            self._usual.age_s,
+        )
+
+    def check_invariants(self) -> None:
+        assert self.state is not State.GONE, "a stage that is gone is still supervised"
+        if self.state not in KILLED:
+            assert len(self.steps) == STEPS_HELD.get(self.state, 0), f"steps in {self.state}"
+        if self.state in (State.FINISHING, State.RUNNING_AHEAD, State.HELD_AHEAD):
+            assert self.steps[0].flag, "a stage ran ahead with no ready flag"
+
+
+def wanted(stages: Iterable[Supervisor]) -> set[tuple[RingId, int]]:
+    """The ring and index of each of these that the assignment still has."""
+    return {
+        (each.ring_id.unplaced, each.index) for each in stages if each.state is not State.RETIRING
+    }
+
+
+def _stall_s(seconds: float, cost_s: float) -> float:
+    is_late = seconds >= max(STALL_FACTOR * cost_s, cost_s + MIN_STALL_S)
+    return min(seconds - cost_s, MAX_STALL_S) if is_late else 0

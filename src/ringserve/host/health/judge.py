@@ -1,0 +1,254 @@
+"""Finds the host at which a ring's rows stop, or are held up. One `Judge` follows one ring.
+
+All evidence is about a host or about a link, and one rule reads it: **a host is suspected only if
+the evidence singles it out.** Bad links single out the host that they all have in common. One bad
+link leaves both of its ends suspect. Bad links with no host in common are a fault that the hosts
+share, which no move would mend. There are three kinds of evidence:
+
+- **Rows stop.** A host is unheard by a neighbour, out of the loader's reach, or has a stuck stage.
+  Or its memory keeps damaging the rows that it sends, so that the next host's stage fails.
+  A process that has ended gets `RESTART_S` to come back first.
+- **Rows keep stopping**, though never for long enough to count by itself: see `stalls`.
+- **Rows are slow** at a stage or on a link: see `slowness`.
+"""
+
+import math
+from collections.abc import Collection, Hashable, Iterator, Sequence
+from dataclasses import dataclass
+
+from ringserve.host.health.links import Link, links, row_links
+from ringserve.host.health.slowness import SAMPLE_S, Sample, Slowness
+from ringserve.host.health.stalls import Place, Stalls, Words
+from ringserve.protocol.control import StageStatus
+from ringserve.protocol.health import RESTART_S
+from ringserve.protocol.plan.schema import Ring
+from ringserve.rows import PROBE_ROWS
+
+UNCLEAR_S = 2.0
+"""A lone bad link gets this long to be dialled again, or to turn out to be one of several."""
+SETTLE_S = 4.0
+"""The last hosts to come back from a shared fault are not blamed for this long."""
+FAILED_STARTS = 3
+DAMAGE_S = 60.0
+"""A host is sick while it has damaged two batches within this time. One may be a stray particle."""
+
+SLOW_STAGE = 1.8
+SLOW_LINK = 2.5
+"""How many times its usual cost is slow. A link's measure is the noisier of the two."""
+AS_GOOD_AS_STOPPED = 20
+"""Running answers are better computed again than finished this many times slower."""
+SLOW_EXCESS_S = 0.008
+"""A busy host can keep any stage waiting for a time slice or two."""
+CALM_S = 15.0
+"""After a move, a replay or a cold cache strains every host, so none is called slow."""
+
+
+@dataclass(frozen=True)
+class Suspicion:
+    """Where a ring's trouble lies, and why it is thought to."""
+
+    hosts: tuple[str, ...]
+    """One host, or the two ends of a link: the sender first."""
+    reason: str
+    stops: bool
+    """Next to no rows get through now. Otherwise running answers can finish where they are."""
+
+
+@dataclass(frozen=True)
+class Evidence:
+    """All that the loader knows of one ring."""
+
+    ring: Ring
+    gone: Collection[str]
+    """Hosts that the loader has lost, if the ring does not answer."""
+    words: Words
+    """What each host that has spoken lately says of its neighbours."""
+    stages: Sequence[StageStatus | None]
+    """Empty unless the ring has begun to serve. A stage that never starts fails its load."""
+
+
+def cannot_start(stage: StageStatus) -> bool:
+    return stage.bad_model or stage.failures >= FAILED_STARTS
+
+
+class Judge:
+    """It follows a ring through its moves, and is asked at every review."""
+
+    def __init__(self) -> None:
+        self._ring: Ring | None = None
+        self._now = 0.0
+        self._since: dict[Hashable, float] = {}
+        self._before: dict[Hashable, float] = {}
+        self._widest = (0.0, -math.inf)
+        """The most hosts that were lately in trouble at once, and when."""
+        self._stalls = Stalls()
+        self._damaged: dict[Link, tuple[int, list[float]]] = {}
+        """Each sender's count of damaged batches, and when it had the last two."""
+        self._stage_costs = Slowness[int](SLOW_STAGE, SLOW_EXCESS_S, keeps_peaks=True)
+        self._link_costs = Slowness[Link](SLOW_LINK, 0, keeps_peaks=False)
+        self._sampled_at = -math.inf
+        self._slow: list[Suspicion] = []
+        self._strained = False
+        """Stages of several hosts have lately been slow, so a slow link singles out nobody."""
+
+    def suspicions(self, evidence: Evidence, now: float) -> list[Suspicion]:
+        self._now = now
+        self._before = self._since
+        self._since = {}
+        if not self._ring or self._ring.stages != evidence.ring.stages:
+            self._moved(evidence.ring)
+        stops, stalling = self._stops(evidence)
+        self._stalls.observe(stalling, evidence.words, now)
+        stages = zip(evidence.ring.stage_hosts, evidence.stages, strict=False)
+        self._stalls.observe_stages({(at, s.index): s.stalled_s for at, s in stages if s}, now)
+        if now >= self._sampled_at + SAMPLE_S:
+            self._sampled_at = now
+            self._slow = [*self._slow_stages(evidence), *self._slow_links(evidence)]
+        found = list(stops)
+        for other in (*self._stalled(evidence.ring), *self._slow):
+            if all(set(each.hosts).isdisjoint(other.hosts) for each in found):
+                found.append(other)
+        return found
+
+    def _moved(self, ring: Ring) -> None:
+        if self._ring:
+            self._sampled_at = self._now + CALM_S
+        self._ring = ring
+        self._stalls.keep(ring.hosts)
+        self._slow = []
+        self._stage_costs.start_again()
+        self._link_costs.start_again()
+
+    def _lasted(self, *key: Hashable) -> float:
+        return self._now - self._since.setdefault(key, self._before.get(key, self._now))
+
+    # Rows stop
+
+    def _stops(self, evidence: Evidence) -> tuple[list[Suspicion], set[Place]]:
+        """Also the places at which rows stand still, unless the fault is a shared one."""
+        ring = evidence.ring
+        words = evidence.words
+        bad = {link for link in links(ring) if _is_bad(link, words)}
+        silent = {host for link in bad for host in link if host not in words}
+        reasons = dict.fromkeys(sorted({*evidence.gone, *silent}), "no contact")
+        stuck = dict(self._stuck_stages(evidence))
+        reasons |= stuck if len(stuck) == 1 else {}
+        damaging = self._damaging(ring, words)
+        reasons |= {start: "its memory damages the rows that it sends" for start, _ in damaging}
+        before = (None, *ring.stage_hosts)
+        stages = [
+            (host, stage)
+            for sender, host, stage in zip(before, ring.stage_hosts, evidence.stages, strict=False)
+            if stage and (sender, host) not in damaging
+        ]
+        for host, stage in stages:
+            if cannot_start(stage):
+                reasons[host] = f"stage {stage.index} cannot start: {stage.error}"
+        unexplained = {link for link in bad if reasons.keys().isdisjoint(link)}
+        ends = _single_out(unexplained)
+        shared = len(stuck) > 1 or (unexplained and not ends)
+        # Safeguard: a fault that hosts share blames none of them
+        if self._is_settling(math.inf if shared else len(reasons) + bool(ends)):
+            return [], set()
+        found = [Suspicion((host,), reason, stops=True) for host, reason in reasons.items()]
+        if ends:
+            accusers = [host for host in words if _is_unheard_by(host, ends[0], words)]
+            # A host's word against both its neighbours may only be the first news of their fault.
+            clear = len(ends) == 1 and accusers
+            if self._lasted("links", ends) >= (0 if clear else UNCLEAR_S):
+                where = _between(ends) if len(ends) == 2 else "between it and both its neighbours"
+                found.append(Suspicion(ends, f"full-size probes fail {where}", stops=True))
+        down = {host for host, stage in stages if stage.state in ("failed", "starting")}
+        return found, {*map(frozenset, bad), *(frozenset([host]) for host in (*reasons, *down))}
+
+    def _damaging(self, ring: Ring, words: Words) -> list[Link]:
+        self._damaged = {
+            link: each for link, each in self._damaged.items() if link in row_links(ring)
+        }
+        for start, end in sorted(row_links(ring)):
+            if word := words.get(start, {}).get(end):
+                count, times = self._damaged.get((start, end), (word.damaged, []))
+                times += [self._now] * min(2, word.damaged - count)
+                self._damaged[start, end] = word.damaged, times[-2:]
+        since = self._now - DAMAGE_S
+        return [link for link, (_, at) in self._damaged.items() if len(at) > 1 and at[0] > since]
+
+    def _stuck_stages(self, evidence: Evidence) -> Iterator[tuple[str, str]]:
+        for host, stage in zip(evidence.ring.stage_hosts, evidence.stages, strict=False):
+            if stage and stage.state in ("hung", "stopping"):
+                stuck_s = self._lasted("stage", host, stage.index)
+                if stage.state == "hung":
+                    yield host, f"stage {stage.index} is hung"
+                # Safeguard: a stage that has failed has time to start again
+                elif stuck_s >= RESTART_S:
+                    yield host, f"stage {stage.index} was killed, but does not end"
+
+    def _is_settling(self, extent: float) -> bool:
+        """Whether the fault is a shared one, or what is left of a wider one."""
+        widest, at = self._widest
+        if extent >= widest or self._now - at >= SETTLE_S:
+            self._widest = (extent, self._now)
+        return extent == math.inf or 0 < extent < self._widest[0]
+
+    # Rows keep stopping
+
+    def _stalled(self, ring: Ring) -> Iterator[Suspicion]:
+        places, mostly = self._stalls.worst(self._now)
+        common = frozenset.intersection(*places) if places else frozenset()
+        if len(common) == 1:
+            yield Suspicion(tuple(common), "rows keep stopping there", stops=mostly)
+        elif ends := min((link for link in links(ring) if set(link) == common), default=()):
+            yield Suspicion(ends, f"rows keep stopping {_between(ends)}", stops=mostly)
+
+    # Rows are slow
+
+    def _slow_stages(self, evidence: Evidence) -> Iterator[Suspicion]:
+        hosts = evidence.ring.stage_hosts
+        samples = {}
+        for stage in evidence.stages:
+            if stage and stage.row_s and stage.state == "ready":
+                cost_s = stage.fixed_s + PROBE_ROWS * stage.row_s
+                past = stage.usual_s, stage.usual_age_s
+                samples[stage.index] = Sample(hosts[stage.index], cost_s, stage.busy, *past)
+        slow = self._stage_costs.find(samples, self._now)
+        self._strained = len(self._stage_costs.lately_slow(samples, self._now)) > 1
+        if len({hosts[index] for index in slow}) == 1:
+            index = max(slow, key=slow.__getitem__)
+            reason = f"stage {index} takes {slow[index]:.1f} times as long as it did"
+            yield Suspicion((hosts[index],), reason, stops=slow[index] >= AS_GOOD_AS_STOPPED)
+
+    def _slow_links(self, evidence: Evidence) -> Iterator[Suspicion]:
+        samples = {}
+        for start, end in sorted(row_links(evidence.ring)):
+            word = evidence.words.get(start, {}).get(end)
+            if evidence.stages and word and word.byte_s:
+                past = word.usual_byte_s, word.usual_age_s
+                samples[start, end] = Sample(start, word.byte_s, word.busy, *past)
+        slow = self._link_costs.find(samples, self._now)
+        if self._strained:
+            return
+        if ends := _single_out(slow):
+            link = max(slow, key=slow.__getitem__)
+            speed = f"{1 / samples[link].cost / 1e6:,.0f} MB/s"
+            reason = f"rows are {slow[link]:.1f} times slower {_between(link)}, at {speed}"
+            yield Suspicion(ends, reason, stops=slow[link] >= AS_GOOD_AS_STOPPED)
+
+
+def _is_unheard_by(listener: str, host: str, words: Words) -> bool:
+    word = words.get(listener, {}).get(host)
+    return bool(word and word.state == "unheard")
+
+
+def _is_bad(link: Link, words: Words) -> bool:
+    start, end = link
+    return _is_unheard_by(start, end, words) or _is_unheard_by(end, start, words)
+
+
+def _single_out(bad: Collection[Link]) -> tuple[str, ...]:
+    """The host that all these links have in common, or both ends if they are one link."""
+    common = set.intersection(*map(set, bad)) if bad else set()
+    return min(bad) if len(common) == 2 else tuple(common)
+
+
+def _between(link: Sequence[str]) -> str:
+    return f"between {link[0]} and {link[1]}"

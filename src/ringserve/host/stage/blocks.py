@@ -1,0 +1,197 @@
+"""A stage's KV cache as blocks of bytes with their seals. It needs no model, only a `Layout`.
+
+- When a block is whole, its seal gets a checksum of its number, its stamp and its bytes.
+  That is seeded with its owner, so another generation's or stage's block can never pass.
+- A dying process can write anywhere, so memory that another process or host has had is verified
+  before it is used. A block that fails, or was not whole, loses its seal and counts as empty.
+- While a stage runs, it has such a checksum of every block that it has written, whole or not.
+- A saved block carries its seal. One that was read while it changed just fails that check.
+"""
+
+from collections.abc import Collection, Iterator, Mapping, Sequence
+from itertools import accumulate
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+from xxhash import xxh3_64, xxh3_64_intdigest
+
+from ringserve.backends.interface import Layout, Plane
+from ringserve.host.stage.seals import BLANK, SEAL, Seals, seals_bytes
+from ringserve.host.stage.weights import DamagedError
+from ringserve.protocol.fence import RingId
+from ringserve.rows import BLOCK_ROWS, Table
+
+_ALIGNMENT = 4096
+_CHUNK_BYTES = 1 << 20
+"""Blocks are copied together to be hashed, this much at a time."""
+_IN_PLACE_BYTES = 4096
+"""A block of this size costs less to hash where it lies."""
+_COVERED = slice(0, SEAL.itemsize - 8)
+"""A seal's bytes but for its checksum."""
+_DAMAGED = "the cache was damaged in memory, and will be computed again"
+
+Numbers = npt.NDArray[np.integer]
+
+
+def _offsets(layout: Layout, blocks: int) -> list[int]:
+    """Where the seals end, and then each plane."""
+    sizes = [seals_bytes(blocks), *(blocks * size for size in layout.planes)]
+    return list(accumulate(size + -size % _ALIGNMENT for size in sizes))
+
+
+def cache_bytes(layout: Layout, blocks: int) -> int:
+    return _offsets(layout, blocks)[-1]
+
+
+def owner_of(ring: RingId, index: int) -> int:
+    # Safeguard: a checksum names its generation, ring and stage
+    return xxh3_64_intdigest(msgspec.msgpack.encode((ring.unplaced, index)))
+
+
+class Touched(NamedTuple):
+    """The blocks that a table names."""
+
+    written: set[int]
+    read: set[int]
+    continued: dict[int, int]
+    """Those that its rows both read and write, with how many earlier rows each holds."""
+
+    @staticmethod
+    def by(table: Table) -> "Touched":
+        blocks, offsets = np.divmod(table["slot"], BLOCK_ROWS)
+        written = set(blocks.tolist())
+        read = set((table["previous"][table["position"] > 0] // BLOCK_ROWS).tolist())
+        # A block's rows come in order, so its first is the last to be stored here.
+        firsts = dict(zip(blocks[::-1].tolist(), offsets[::-1].tolist(), strict=True))
+        continued = (read & written).difference(blocks[offsets == 0].tolist())
+        return Touched(written, read, {block: firsts[block] for block in continued})
+
+
+class Copied(NamedTuple):
+    """One plane of some partly full blocks, as 4-byte words."""
+
+    plane: npt.NDArray[np.uint32]
+    numbers: Numbers
+    words: npt.NDArray[np.uint32]
+    is_earlier: npt.NDArray[np.bool_]
+    """Which of the words belong to the rows that the blocks already held."""
+
+
+class Blocks:
+    """A view of `cache_bytes` of memory, which starts with the seals and is all zeros at first."""
+
+    def __init__(self, memory: memoryview, layout: Layout, blocks: int, owner: int = 0) -> None:
+        """Only checksums need the `owner`, which comes from `owner_of`."""
+        self.layout = layout
+        self._owner = np.uint64(owner)
+        self.seals = Seals(memory[: seals_bytes(blocks)])
+        self.planes: list[Plane] = [
+            np.ndarray((blocks, size), np.uint8, memory, offset)
+            for size, offset in zip(layout.planes, _offsets(layout, blocks), strict=False)
+        ]
+        size = sum(layout.planes)
+        self.record = np.dtype([("block", "<u4"), ("seal", SEAL), ("data", np.uint8, (size,))])
+        """One saved block."""
+        self._seal_bytes = self.seals.records.view(np.uint8).reshape(blocks, SEAL.itemsize)
+        self._checksums = self.seals.records["checksum"]
+        self._latest = np.zeros(blocks, np.uint64)
+        """This process's own checksums. Only a whole block may have one in its seal."""
+        self._chunk = max(1, _CHUNK_BYTES // self.record.itemsize)
+
+    def note(self, blocks: Collection[int]) -> None:
+        """Checksum blocks that have just been written."""
+        written = np.fromiter(blocks, np.intp)
+        self._latest[written] = np.fromiter(self._hashes(written), np.uint64)
+
+    def seal(self, table: Table) -> None:
+        """Seal the blocks that these rows have made whole, as `note` found them."""
+        slots = table["slot"]
+        filled = slots[slots % BLOCK_ROWS == BLOCK_ROWS - 1] // BLOCK_ROWS
+        self._checksums[filled] = self._latest[filled]
+
+    def check(self, blocks: Collection[int]) -> None:
+        """Raise `DamagedError` unless these are as `note` or `verify` last found them."""
+        if blocks and self.planes:
+            numbers = np.array(list(blocks))
+            if list(self._hashes(numbers)) != self._latest[numbers].tolist():
+                raise DamagedError(_DAMAGED)
+
+    def copy(self, held: Mapping[int, int], word_rows: Sequence[Numbers]) -> list[Copied]:
+        """Copy blocks that hold so many rows, and are about to get more. See `Slice.word_rows`."""
+        if not (held and word_rows):
+            return []
+        numbers, counts = np.array(list(held)), np.array(list(held.values()), np.uint8)
+        # Most planes share one map, and making its mask costs as much as the copy.
+        maps = {id(rows): rows for rows in word_rows}
+        masks = {key: rows < counts[:, None] for key, rows in maps.items()}
+        planes = (plane.view(np.uint32) for plane in self.planes)
+        return [
+            Copied(plane, numbers, plane[numbers], masks[id(rows)])
+            for plane, rows in zip(planes, word_rows, strict=True)
+        ]
+
+    def compare(self, copies: Sequence[Copied]) -> None:
+        """Raise `DamagedError` unless the rows that those blocks held are as they were."""
+        for plane, numbers, words, is_earlier in copies:
+            if ((plane[numbers] != words) & is_earlier).any():
+                raise DamagedError(_DAMAGED)
+
+    def verify(self) -> int:
+        """Clear the seal of every block that cannot be trusted, and return how many were read."""
+        if not (used := self.seals.used):
+            return 0
+        # With no planes, the blocks' bytes are the back end's own, and nothing can vouch for them.
+        sealed = np.flatnonzero(self._checksums[: used if self.planes else 0])
+        sound = np.zeros(used, bool)
+        # Safeguard: a kept block passes its checksum
+        sound[sealed] = np.fromiter(self._hashes(sealed), np.uint64) == self._checksums[sealed]
+        self.seals.records[:used][~sound] = BLANK
+        self._latest[:used] = self._checksums[:used]
+        return len(sealed)
+
+    def save(self, numbers: Sequence[int] | Numbers) -> bytes:
+        """Return a `record` for each of these blocks."""
+        numbers = np.asarray(numbers, np.intp)
+        records = np.empty(len(numbers), self.record)
+        records["block"] = numbers
+        records["seal"] = self.seals.records[numbers]
+        for plane, part in self._parts():
+            records["data"][:, part] = plane[numbers]
+        return records.tobytes()
+
+    def restore(self, saved: bytes | memoryview) -> None:
+        """Put `record`s into their blocks. The first for a block wins. `verify` must follow."""
+        records = np.frombuffer(saved, self.record, len(saved) // self.record.itemsize)[::-1]
+        for start in range(0, len(records), self._chunk):
+            chunk = records[start : start + self._chunk]
+            chunk = chunk[chunk["block"] < len(self._checksums)]
+            numbers = chunk["block"]
+            self.seals.records[numbers] = chunk["seal"]
+            for plane, part in self._parts():
+                plane[numbers] = chunk["data"][:, part]
+            self.seals.used = max(self.seals.used, int(numbers.max(initial=0)) + 1)
+
+    def _parts(self) -> Iterator[tuple[Plane, slice]]:
+        """Each plane, and where its bytes lie in a record's data."""
+        for plane, end in zip(self.planes, accumulate(self.layout.planes), strict=True):
+            yield plane, slice(end - plane.shape[1], end)
+
+    def _hashes(self, numbers: Numbers) -> Iterator[int]:
+        if self.record.itemsize >= _IN_PLACE_BYTES:
+            for number in numbers.tolist():
+                seed = number ^ int(self._owner)
+                checksum = xxh3_64(self._seal_bytes[number, _COVERED].data, seed)
+                for plane in self.planes:
+                    checksum.update(plane[number].data)
+                yield checksum.intdigest()
+            return
+        for start in range(0, len(numbers), self._chunk):
+            chunk = numbers[start : start + self._chunk]
+            parts = [self._seal_bytes[chunk, _COVERED], *(plane[chunk] for plane in self.planes)]
+            joined = np.concatenate(parts, axis=1)
+            whole = joined.view(f"V{joined.shape[1]}").ravel().tolist()
+            yield from map(
+                xxh3_64_intdigest, whole, (chunk.astype(np.uint64) ^ self._owner).tolist()
+            )

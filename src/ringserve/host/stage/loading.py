@@ -1,0 +1,121 @@
+"""Gets a stage's weights and KV cache into place, in the memory that its agent has given it.
+
+- Weights are written once, by the process that read and verified them, and are mapped read-only.
+- Whatever was in the memory before is checked before the stage says that it is ready.
+- A simulated back end is charged what a device would take. The real work runs inside that time.
+"""
+
+import mmap
+import os
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+from ringserve.backends.interface import Layout, Slice
+from ringserve.backends.memory import untouched_memory
+from ringserve.backends.registry import backend_named
+from ringserve.host.stage import weights
+from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
+from ringserve.host.stage.messages import Launch, ReadAhead, Source
+from ringserve.system import clock
+
+MAX_CHECKING_THREADS = 8
+
+
+class Loaded(NamedTuple):
+    """What a stage keeps from one agent to the next."""
+
+    layers: Slice
+    weights: memoryview
+    check_weights: Callable[[], None]
+    blocks: Blocks
+
+
+def map_read_only(descriptor: int, size: int = 0) -> memoryview:
+    return memoryview(mmap.mmap(descriptor, size, prot=mmap.PROT_READ))
+
+
+def map_blocks(cache: int, layout: Layout, blocks: int) -> Blocks:
+    """Look at the KV cache of a stage that has been ready, from any process."""
+    return Blocks(map_read_only(cache), layout, blocks)
+
+
+def read_ahead(job: ReadAhead, descriptor: int) -> Layout:
+    done_at = clock.now() + backend_named(job.pin.backend).charges(job.settings).read_s
+    layout = _read(job, descriptor)
+    _sleep_until(done_at)
+    return layout
+
+
+def load(
+    job: Launch, born_at: float, weights_file: int, cache_file: int, saved: int | None = None
+) -> Loaded:
+    """`born_at` is when this process started, and `saved` a file of blocks to start from."""
+    started = clock.now()
+    backend = backend_named(job.pin.backend)
+    charges = backend.charges(job.settings)
+    if job.source is Source.DISK:
+        _read(job, weights_file)
+    packed = map_read_only(weights_file)
+    layout, arrays = weights.unpack(packed)
+    threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_CHECKING_THREADS))
+    check_weights = weights.checker(packed, threads.map)
+    size = cache_bytes(layout, job.blocks)
+    untouched_memory(size).close()  # The kernel refuses no size of shared memory, so ask this way.
+    os.ftruncate(cache_file, size)
+    cache = memoryview(mmap.mmap(cache_file, size))
+    blocks = Blocks(cache, layout, job.blocks, owner_of(job.ring, job.index))
+    layers = backend.open_slice(
+        Path(job.folder),
+        job.pin,
+        _layers(job),
+        weights=arrays,
+        cache=blocks.planes,
+        blocks=job.blocks,
+        device=job.device,
+        settings=job.settings,
+    )
+    running_at = max(started, born_at + charges.start_s)
+    if job.source is Source.DISK:
+        in_place_at = max(running_at, started + charges.read_s)
+    elif job.source is Source.STAGED:
+        in_place_at = running_at + charges.attach_s + charges.copy_s(layout.weight_bytes)
+    else:
+        in_place_at = running_at + charges.attach_s + charges.check_s(layout.weight_bytes)
+    _sleep_until(in_place_at)
+    if saved is not None and os.fstat(saved).st_size:
+        blocks.restore(map_read_only(saved))
+    # Safeguard: a new process verifies the blocks that it finds
+    checked_bytes = blocks.verify() * layout.block_bytes
+    copy_s = 0 if saved is None else charges.copy_s(checked_bytes)
+    _sleep_until(in_place_at + copy_s + charges.check_s(checked_bytes))
+    return Loaded(layers, packed, check_weights, blocks)
+
+
+def check_again(job: Launch, loaded: Loaded) -> None:
+    """An agent can write to its stages' memory, and the last one may have done so as it died."""
+    started = clock.now()
+    layout, _ = weights.unpack(loaded.weights)
+    # Safeguard: an adopted stage verifies its blocks
+    checked_bytes = layout.weight_bytes + loaded.blocks.verify() * layout.block_bytes
+    charges = backend_named(job.pin.backend).charges(job.settings)
+    _sleep_until(started + charges.check_s(checked_bytes))
+
+
+def _read(job: Launch | ReadAhead, descriptor: int) -> Layout:
+    backend = backend_named(job.pin.backend)
+    what = Path(job.folder), job.pin, _layers(job)
+    layout = backend.layout(*what)
+    with open(descriptor, "wb", closefd=False) as file:
+        file.writelines(weights.pack(layout, backend.read_weights(*what)))
+    return layout
+
+
+def _layers(job: Launch | ReadAhead) -> range:
+    return range(job.layers[0], job.layers[1] + 1)
+
+
+def _sleep_until(deadline: float) -> None:
+    time.sleep(max(0, deadline - clock.now()))

@@ -1,0 +1,135 @@
+"""What a stage and its agent say to each other. Rows never pass here, only their buffers' numbers.
+
+A stage reports `Ready`, and then answers each `Run` with `Done`. Without a lease it answers
+`NotStarted`, or, if the lease lapsed while it ran, `Held` and later `Done`. It also answers
+`NotStarted` when a ready flag is not set in time. A step that has started may be announced as
+`NearlyDone`, after which the agent may send the next. `Failed` is a stage's last word.
+`agent.supervisor.LIFE` has every order in which these can come.
+"""
+
+from collections.abc import Sequence
+from enum import Enum
+from typing import Any
+
+from msgspec import Struct
+
+from ringserve.backends.footprint import Footprint
+from ringserve.backends.interface import Layout, Pin, Token
+from ringserve.protocol.fence import RingId
+
+
+class Source(Enum):
+    """Where a stage that starts finds its weights."""
+
+    DISK = "disk"
+    STAGED = "staged"
+    """In the host's memory."""
+    KEPT = "kept"
+    """In the memory of an earlier process, with that one's KV cache."""
+    ORPHAN = "orphan"
+    """It has them and its KV cache already, since it is the process that an earlier agent left."""
+
+
+class Launch(Struct, frozen=True, tag=True):
+    """Be a stage. It comes with the arena, flags, weights, cache and perhaps saved blocks."""
+
+    cluster_id: str
+    host: str
+    ring: RingId
+    index: int
+    folder: str
+    pin: Pin
+    layers: tuple[int, int]
+    device: str
+    blocks: int
+    settings: dict[str, Any]
+    record: str
+    """The file in which the stage records its usage."""
+    source: Source = Source.DISK
+
+
+class ReadAhead(Struct, frozen=True, tag=True):
+    """Read and verify a slice's weights into the memory that comes with this, and exit."""
+
+    folder: str
+    pin: Pin
+    layers: tuple[int, int]
+    settings: dict[str, Any]
+
+
+class Inspect(Struct, frozen=True, tag=True):
+    """Verify weights and exit, in a process of its own so that the agent imports no back end."""
+
+    folder: str
+    pin: Pin
+    slices: list[tuple[int, int, str]]
+    """First layer, last layer and device."""
+
+
+class SendRows(Struct, frozen=True, tag=True):
+    """Be the sender of a link between machines (see `agent.sender_process`)."""
+
+
+class SendBlocks(Struct, frozen=True, tag=True):
+    """Be the sender of a ring's mirror (see `mirror.sender`). Each order is answered `Ready`."""
+
+    secret: bytes | None
+    stages: list[tuple[int, int, Layout]]
+    """The index, number of blocks and layout of each."""
+
+
+Job = Launch | ReadAhead | Inspect | SendRows | SendBlocks
+
+
+class Run(Struct, frozen=True, array_like=True):
+    """Run these batches as one step."""
+
+    ring: RingId
+    epoch: int
+    batches: list[tuple[int, int, int]]
+    """Each batch's buffer, number of rows and size of attachment."""
+    slowdown: float
+    after: Sequence[int] = ()
+    """The ready flags that must be set before it starts."""
+    flag: int = 0
+    """If not 0, the stage announces it `notice_s` into the step, and sets it with the release."""
+    notice_s: float = 0
+    sent_at: float = 0
+    """By the machine's clock, or 0 if that is unknown."""
+    is_first: bool = False
+    """This is the ring's first stage, so the batches have no rows yet."""
+
+
+class Ready(Struct, frozen=True, tag=True, array_like=True):
+    layout: Layout | None = None
+    footprints: tuple[Footprint, ...] = ()
+    """In the answer to `Inspect`: one for each slice."""
+
+
+class NotStarted(Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class NearlyDone(Struct, frozen=True, tag=True, array_like=True):
+    flag: int
+
+
+class Held(Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
+class Done(Struct, frozen=True, tag=True, array_like=True):
+    seconds: float
+    tokens: list[list[Token]]
+    sampling_s: float = 0
+    """How much of that time went on logits and sampling, and on checking the weights and cache."""
+    late_s: float = 0
+    """Before that time: for how long the stage was free, and had not yet woken to the step."""
+
+
+class Failed(Struct, frozen=True, tag=True, array_like=True):
+    error: str
+    bad_model: bool = False
+
+
+StageMessage = Ready | NotStarted | NearlyDone | Held | Done | Failed

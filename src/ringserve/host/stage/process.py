@@ -1,0 +1,270 @@
+"""The body of each process that a keeper forks: it waits for a job, and does it.
+
+- A machine-wide lock keeps a second process of the same generation off the same device slot, even
+  if a second agent runs under the same name. A stage takes it before it touches kept memory, and
+  the kernel frees it only when the last holder can write no more.
+- A stage whose agent has gone is an orphan. It lets go of all that was that agent's, its usage
+  record too, and waits for the next agent's `Launch`.
+- Any error is sent to the agent as the process's last word, so that `status` can name the cause.
+"""
+
+import hashlib
+import os
+import queue
+import socket
+import threading
+import time
+import traceback
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+from setproctitle import setproctitle
+
+from ringserve.backends.interface import ModelError, Slice
+from ringserve.backends.registry import backend_named, footprint
+from ringserve.host.mirror import sender as mirror_sender
+from ringserve.host.net import sender_main
+from ringserve.host.stage import loading
+from ringserve.host.stage.arena import Arena
+from ringserve.host.stage.core import StageCore
+from ringserve.host.stage.flags import Outcome, ReadyFlags
+from ringserve.host.stage.messages import (
+    Failed,
+    Inspect,
+    Job,
+    Launch,
+    NearlyDone,
+    ReadAhead,
+    Ready,
+    Run,
+    SendBlocks,
+    SendRows,
+    StageMessage,
+)
+from ringserve.protocol.fence import written_name
+from ringserve.protocol.handshake import LENGTH, frame
+from ringserve.protocol.ring import LEAD_S
+from ringserve.rows import Rows, Table
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+from ringserve.system.linux import die_without, has_hung_up, wake_on_time
+from ringserve.usage.record import Record
+
+LOCK_WAIT_S = 5.0
+POLL_S = 0.005
+MAX_ERROR_CHARS = 2000
+MAX_DESCRIPTORS = 253
+"""The kernel's own limit for one message."""
+_JOB = msgspec.msgpack.Decoder(Job)
+_RUN = msgspec.msgpack.Decoder(Run)
+
+
+def main(jobs_descriptor: int, lifeline: int, backend: str = "") -> None:
+    """Each job is a message with a channel, a file that holds the job, and shared memory.
+
+    A parked process is told which `backend` to import while it waits.
+    """
+    die_without(lifeline)
+    born_at = clock.now()
+    jobs = socket.socket(fileno=jobs_descriptor)
+    if backend:
+        setproctitle("ringserve parked")
+        with suppress(ModelError):  # Its job will fail, and say why.
+            backend_named(backend)
+    loaded: loading.Loaded | None = None
+    while descriptors := socket.recv_fds(jobs, 1, MAX_DESCRIPTORS)[1]:
+        channel_descriptor, job_descriptor, *shared = descriptors
+        with socket.socket(fileno=channel_descriptor) as channel, _last_word(channel):
+            with open(job_descriptor, "rb") as file:
+                job = _JOB.decode(file.read())
+            if not isinstance(job, Launch):
+                _do_errand(job, channel, shared)
+                return
+            loaded = _be_stage(job, channel, shared, born_at, loaded)
+        for descriptor in shared:
+            os.close(descriptor)
+
+
+@contextmanager
+def _last_word(channel: socket.socket) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:
+        if isinstance(error, RingserveError | OSError):
+            text = str(error)
+        else:
+            traceback.print_exc()
+            text = f"{type(error).__name__}: {error}"
+        with suppress(OSError):
+            # Safeguard: wrong weights are named as such
+            channel.sendall(frame(Failed(text[:MAX_ERROR_CHARS], isinstance(error, ModelError))))
+        os._exit(0)
+
+
+def _do_errand(
+    job: ReadAhead | Inspect | SendRows | SendBlocks, channel: socket.socket, shared: list[int]
+) -> None:
+    if isinstance(job, ReadAhead):
+        setproctitle("ringserve reader")
+        channel.sendall(frame(Ready(loading.read_ahead(job, shared[0]))))
+    elif isinstance(job, Inspect):
+        setproctitle("ringserve verify")
+        channel.sendall(frame(_inspect(job)))
+    elif isinstance(job, SendBlocks):
+        setproctitle("ringserve mirror")
+        mirror_sender.main(job, channel, shared)
+    else:
+        setproctitle("ringserve sender")
+        sender_main.main(socket.socket(fileno=shared[0]), ReadyFlags(shared[1]))
+
+
+def _inspect(job: Inspect) -> Ready:
+    backend = backend_named(job.pin.backend)
+    folder = Path(job.folder)
+    slices = [(range(first, last + 1), device) for first, last, device in job.slices]
+    for layers, device in dict.fromkeys(slices):
+        backend.check_device(device)
+        backend.verify(folder, job.pin, layers)
+    return Ready(footprints=tuple(footprint(folder, job.pin, *each) for each in slices))
+
+
+def _be_stage(
+    job: Launch,
+    channel: socket.socket,
+    shared: list[int],
+    born_at: float,
+    loaded: loading.Loaded | None,
+) -> loading.Loaded:
+    """Serve one agent until it has gone. `loaded` is what an orphan had under the last one."""
+    place = f"{job.ring.generation} {written_name(job.ring.ring)} {job.index}"
+    arena = Arena(shared[0], job.pin.row_bytes)
+    flags = ReadyFlags(shared[1])
+    if loaded is None:
+        # Safeguard: the device slot's lock
+        _lock_slot(job)
+    setproctitle(f"ringserve stage {place}")
+    wake_on_time()
+    record = Record(Path(job.record))
+    if loaded is None:
+        loaded = loading.load(job, born_at, *shared[2:])
+    else:
+        loading.check_again(job, loaded)
+    io = _BlockingIO(channel, arena, flags, loaded.layers, record)
+    core = StageCore(job.ring, loaded.layers, loaded.check_weights, loaded.blocks, io)
+    with closing(io), suppress(StopIteration, _AgentGoneError):
+        # No call of `io` ever suspends, so the loop needs no event loop to drive it.
+        core.serve().send(None)
+    setproctitle(f"ringserve orphan {place}")
+    return loaded
+
+
+class _AgentGoneError(Exception):
+    """The other end of the stage's channel is closed."""
+
+
+class _BlockingIO:
+    """Implements `StageIO`, for as long as one agent lives."""
+
+    def __init__(
+        self, channel: socket.socket, arena: Arena, flags: ReadyFlags, layers: Slice, record: Record
+    ) -> None:
+        self._channel = channel
+        self._incoming = channel.makefile("rb")
+        self._arena = arena
+        self._flags = flags
+        self._layers = layers
+        self._record = record
+        self._announcements: queue.SimpleQueue[tuple[int, float]] = queue.SimpleQueue()
+        self._unannounced = 0
+        self._lock = threading.Lock()
+        threading.Thread(target=self._time_announcements, daemon=True).start()
+
+    def close(self) -> None:
+        self._announcements.put((0, 0))
+        self._incoming.close()
+        del self._record  # Which frees its lock, so that the next agent can close it.
+
+    def now(self) -> float:
+        return clock.now()
+
+    def lease_until(self) -> float:
+        # Safeguard: the lease is read from shared memory
+        return self._arena.lease_until
+
+    def say(self, message: StageMessage) -> None:
+        try:
+            self._channel.sendall(frame(message))
+        except ConnectionError as error:
+            raise _AgentGoneError from error
+
+    def batch(self, buffer: int, rows: int) -> tuple[Table, Rows]:
+        return self._arena.table(buffer, rows), self._arena.rows(buffer, rows)
+
+    def attachment(self, buffer: int, rows: int, size: int) -> bytes:
+        return self._arena.attachment(buffer, rows, size)
+
+    def record(self, table: Table) -> None:
+        self._record.add(table)
+
+    def set_flag(self, flag: int) -> None:
+        self._flags.set(flag)
+
+    def announce(self, flag: int, at: float) -> None:
+        self._flags.expect(flag, at + LEAD_S)
+        self._unannounced = flag
+        self._announcements.put((flag, at))
+
+    def cancel_announcement(self) -> None:
+        """After this the timer's thread says nothing, so the channel is the loop's again."""
+        with self._lock:
+            self._unannounced = 0
+
+    def _time_announcements(self) -> None:
+        while True:
+            flag, at = self._announcements.get()
+            if not flag:
+                return
+            notice = frame(NearlyDone(flag))
+            time.sleep(max(0, at - clock.now()))
+            with self._lock, suppress(OSError):  # The loop will find the agent gone.
+                if flag == self._unannounced:
+                    self._channel.sendall(notice)
+
+    async def next_step(self) -> Run | None:
+        try:
+            prefix = self._incoming.read(LENGTH.size)
+        except ConnectionError:
+            return None
+        return _RUN.decode(self._incoming.read(*LENGTH.unpack(prefix))) if prefix else None
+
+    async def wait_for_flag(self, flag: int) -> bool:
+        return self._flags.wait(flag) is Outcome.SET
+
+    async def wait_for_device(self, started: float, rows: int, slowdown: float) -> None:
+        self._layers.wait(started, rows, slowdown)
+
+    async def sleep(self) -> None:
+        if has_hung_up(self._channel.fileno(), POLL_S):
+            raise _AgentGoneError
+
+
+def _lock_slot(job: Launch) -> None:
+    """Hold, until this process ends, the machine's one lock for this generation and device slot.
+
+    It is an abstract socket address and not a file, so wiping a state folder cannot free it.
+    """
+    slot = f"{job.cluster_id}/{job.host}/{job.ring.generation}/{job.ring.ring}/{job.index}"
+    lock = socket.socket(socket.AF_UNIX)
+    deadline = clock.now() + LOCK_WAIT_S
+    while True:
+        try:
+            lock.bind(f"\0ringserve/{hashlib.sha256(slot.encode()).hexdigest()}")
+        except OSError as error:
+            if clock.now() > deadline:
+                raise RingserveError(f"another process holds this device slot: {error}") from error
+            time.sleep(POLL_S)
+        else:
+            lock.detach()
+            return

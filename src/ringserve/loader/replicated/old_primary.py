@@ -1,0 +1,83 @@
+"""How a primary comes back on an old disk.
+
+Patroni compares replicas before it promotes one, but takes the last primary's disk on trust. When
+no replica is up to take over, as after a blackout, an old disk would lead, and the replicas would
+give up what it lacks. A primary notes in etcd each second where its log ends. So one whose disk
+falls short of that gives up its lock, and starts Patroni only once another server leads.
+"""
+
+import base64
+import json
+import subprocess
+import sys
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from ringserve.loader.replicated.asking import Asker, NoAnswerError
+from ringserve.loader.replicated.folders import PORTS
+
+RETRY_S = 0.5
+KEYS = "/service/ringserve/"
+
+
+def wait_if_old(asker: Asker, host: str, hosts: Sequence[str], programs: Path, data: Path) -> None:
+    if not (data / "global" / "pg_control").exists():
+        return  # Patroni knows that there is nothing to lead with.
+    told = False
+    while True:
+        with suppress(NoAnswerError):
+            place = _place_as_primary(asker, host, hosts)
+            # Safeguard: a primary on an old disk does not lead
+            if place is None or _log_reaches(programs, data, *place):
+                return
+            if not told:
+                print("this disk lacks commits, so another server must lead", file=sys.stderr)
+                told = True
+            lock = {"key": _encoded(f"{KEYS}leader")}
+            is_own = lock | {"target": "VALUE", "value": _encoded(host)}
+            change = {"compare": [is_own], "success": [{"request_delete_range": lock}]}
+            asker.ask_any(hosts, PORTS["etcd"], "/v3/kv/txn", change)
+        time.sleep(RETRY_S)
+
+
+def _encoded(text: str) -> str:
+    return base64.b64encode(text.encode()).decode()
+
+
+def _place_as_primary(asker: Asker, host: str, hosts: Sequence[str]) -> tuple[int, int] | None:
+    """The timeline and the end of the log, if this host was the last primary."""
+    request = {"key": _encoded(KEYS), "range_end": _encoded(f"{KEYS}~")}
+    pairs = asker.ask_any(hosts, PORTS["etcd"], "/v3/kv/range", request).get("kvs", [])
+    values = {pair["key"]: base64.b64decode(pair.get("value", "")).decode() for pair in pairs}
+    holder, sync, status, history = (
+        values.get(_encoded(KEYS + name)) for name in ("leader", "sync", "status", "history")
+    )
+    if not status or host != (holder or json.loads(sync or "{}").get("leader")):
+        return None
+    timeline = max((line[0] for line in json.loads(history or "[]")), default=0) + 1
+    return timeline, json.loads(status).get("optime", 0)
+
+
+def _log_reaches(programs: Path, data: Path, timeline: int, end: int) -> bool:
+    control = subprocess.run(
+        [programs / "pg_controldata", data], capture_output=True, text=True, env={"LC_ALL": "C"}
+    )
+    facts = dict(line.split(":", 1) for line in control.stdout.splitlines() if ":" in line)
+
+    def place(timeline: str, position: str) -> tuple[int, int]:
+        high, low = facts.get(position, "0/0").split("/")
+        return int(facts.get(timeline, 0)), int(high, 16) << 32 | int(low, 16)
+
+    # The second is ahead on a server that has made no checkpoint since its promotion.
+    own_timeline, start = max(
+        place("Latest checkpoint's TimeLineID", "Latest checkpoint's REDO location"),
+        place("Min recovery ending loc's timeline", "Minimum recovery ending location"),
+    )
+    if own_timeline != timeline or start >= end:
+        return own_timeline >= timeline
+    first, last = (f"{each >> 32:X}/{each & 0xFFFFFFFF:X}" for each in (start, end))
+    options = ["--quiet", f"--timeline={timeline}", f"--start={first}", f"--end={last}"]
+    reading = [str(programs / "pg_waldump"), f"--path={data / 'pg_wal'}", *options]
+    return not subprocess.run(reading, capture_output=True).returncode

@@ -1,0 +1,457 @@
+"""The ledger's place in the loader: its links, and the one thread that uses its store.
+
+- A node is heard only once its run is in the journal, so the ledger knows which runs it lacks.
+- The loader hears the ledger's count of commits before anyone hears what was committed.
+- A node's link is not read while its report waits to be booked, so each has one waiting at most.
+- A store that fails may come back as an older copy, so every node is then made to ask again where
+  the ledger stands.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import Awaitable, Callable
+from contextlib import nullcontext, suppress
+from dataclasses import dataclass
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+
+from ringserve.loader import reserve, runs
+from ringserve.loader.backup import send_backup
+from ringserve.loader.core import Loader
+from ringserve.protocol import usage as wire
+from ringserve.protocol.handshake import LinkError
+from ringserve.protocol.link import Link
+from ringserve.protocol.operator import Problem
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+from ringserve.system.sql import Database, StoreError
+from ringserve.system.sql_worker import SharedWorker
+from ringserve.usage import gaps, tables
+from ringserve.usage.booking import Arrival
+from ringserve.usage.ledger import Journaled, Ledger
+from ringserve.usage.search import UNSURE, Collected, Search
+from ringserve.usage.tables import DamageError
+
+GATHER_S = 0.25
+"""Reports wait this long to share a commit, unless a backlog waits or all of them have come."""
+TICK_S = 1.0
+QUIET_S = 60.0
+MAX_BOOKED_BYTES = 32 << 20
+"""Of logs, in one transaction."""
+MAX_MESSAGE_BYTES = 4 << 20
+COLLECT_S = 4.0
+"""How long a query waits for a node that says nothing."""
+GONE_S = 200.0
+"""It does not wait for one whose last checkpoint is older than this."""
+JOURNAL_S = 8.0
+"""How long a node or a query waits for the journal, which listens to the nodes at a start."""
+CATCH_UP_S = 60.0
+"""How long a query waits for a node that is working through a backlog."""
+EXPIRE_AFTER_S = 600.0
+"""Nothing expires for this long after a start, so a wrong clock can be set before it costs any."""
+EXPIRE_S = 30.0
+RELIEF_AT_ONCE = 250
+"""The details that go in one transaction on a full disk, whose log must fit in the reserve."""
+RELIEF_ROUNDS = 40
+LINES_AT_ONCE = 250
+"""The command takes a message that is slow to arrive for silence, so each is small."""
+CLOCK_OFF_S = 5.0
+
+T = TypeVar("T")
+FROM_NODE = msgspec.msgpack.Decoder(wire.NodeToLedger)
+FROM_OPERATOR = msgspec.msgpack.Decoder(wire.OperatorToLedger)
+log = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class _Node:
+    link: Link
+    asked: float = 0
+    collected: float = 0
+    has_backlog: bool = True
+    busy_until: float = 0
+    """Until then, a query waits for the node's reports to be booked."""
+    trouble: wire.Trouble | None = None
+
+    @property
+    def name(self) -> tuple[str, str]:
+        return self.link.peer.role, self.link.peer.name
+
+
+class LedgerService:
+    def __init__(self, database: Database, loader: Loader) -> None:
+        self._db = database
+        self._loader = loader
+        self._has_a_past = loader.state.highest_generation > 0
+        self._ledger = Ledger(database)
+        self._worker = SharedWorker(database)
+        self._reserve = database.path and database.path.with_suffix(".reserve")
+        self._is_open = self._stopped = False
+        self._began_at = clock.now()
+        self._expire_at = self._began_at + EXPIRE_AFTER_S
+        self._nodes: dict[int, _Node] = {}
+        """By run."""
+        self._waiting: list[tuple[Arrival, asyncio.Future[wire.Booked]]] = []
+        self._work = asyncio.Event()
+        self._hurry = asyncio.Event()
+        self._share_at = 0.0
+        self._shared: Journaled | None = None
+        self._horizon: float | None = None
+        self._latest = 0.0
+        """No run is booked through a later time."""
+        self._rewinds: list[wire.Gap] = []
+        """The times that come twice, since a loader's clock went back."""
+        self._losses: list[wire.Gap] = []
+        """Of the store, until they are accepted."""
+        self._has_relieved = False
+        """Since booking last worked, a small transaction has."""
+        self._damage = ""
+        """What a report has met. Booking may never read that row."""
+        self.problem = ""
+        """Why nothing can be booked at present."""
+
+    def problems(self) -> list[Problem]:
+        problems = []
+        if self._damage and not self.problem:
+            problems.append(Problem("ledger_down", f"{self._damage}; then restart the loader"))
+        if abs(off_s := time.time() - self._now()) > CLOCK_OFF_S:
+            text = (
+                f"the loader's clock has moved by {off_s:.0f} s, and usage is still dated as "
+                "before; if the clock is right now, restart the loader"
+            )
+            problems.append(Problem("clock_stepped", text))
+        for gap in self._rewinds:
+            if not gap.accepted and self._now() < gap.until:
+                text = (
+                    f"the loader's clock is {gap.until - gap.since:.0f} s behind an earlier one's, "
+                    "so no period of usage is complete; if it is right now, run `ringserve usage "
+                    f"--accept {gap.id}`, and otherwise set it and restart the loader"
+                )
+                problems.append(Problem("clock_stepped", text))
+        for gap in self._losses:
+            text = (
+                "no period of usage can close since the store was lost or restored; once every "
+                f"node is back, run `ringserve usage --accept {gap.id}`"
+            )
+            problems.append(Problem("usage_gap", text))
+        for node in self._nodes.values():
+            if node.trouble and node.trouble.kind:
+                role, name = node.name
+                who = f"{role.replace('agent', 'host')} {name}"
+                kind = "disk_full" if node.trouble.kind == "full" else "usage_disk"
+                text = (
+                    f"{who} has trouble with the disk of its usage log: {node.trouble.text[:200]}"
+                )
+                problems.append(Problem(kind, text, name))
+        return problems
+
+    def _now(self) -> float:
+        return self._loader.unix_time(clock.now())
+
+    def _send_collect(self, node: _Node) -> None:
+        now = self._now()
+        # A ledger that was lost cannot know how far an earlier loader's clock had got.
+        went_back = bool(self._losses) or any(now < gap.until for gap in self._rewinds)
+        node.link.send(wire.Collect(node.asked, now, went_back, self._horizon))
+
+    async def run(self) -> None:
+        beating = asyncio.create_task(self._show_life())
+        try:
+            while True:
+                await _until(self._work, TICK_S)
+                await _until(self._hurry, GATHER_S if self._waiting else 0)
+                try:
+                    await self._book()
+                    await self._expire()
+                except StoreError as error:
+                    if not self.problem:
+                        log.warning("the ledger cannot book usage: %s", error)
+                    self.problem = str(error)
+                    self._share_at = 0
+                    await self._relieve()
+                    await asyncio.sleep(TICK_S)
+                else:
+                    if self.problem:
+                        self._hang_up()
+                    self.problem, self._has_relieved = "", False
+        finally:
+            self._stopped = True
+            beating.cancel()
+            self._worker.close()
+            self._hang_up()
+
+    @property
+    def _may_expire(self) -> bool:
+        return clock.now() >= self._expire_at and self._loader.sure
+
+    async def _expire(self) -> None:
+        if self._may_expire and not await self._call(self._ledger.expire):
+            await self._share()  # So that every gateway which has heard a horizon is awaited.
+            self._horizon = await self._call(lambda: self._ledger.advance(self._now()))
+            self._expire_at = clock.now() + EXPIRE_S
+
+    async def _relieve(self) -> None:
+        """A ledger is full if booking fails after its reserve has let a small change through."""
+        advance = partial(self._ledger.advance, self._now(), is_full=self._has_relieved)
+        with suppress(StoreError):
+            if self._may_expire:
+                self._horizon = await self._call(advance, lend=True)
+                was_full, self._has_relieved = self._has_relieved, True
+                for _ in range(RELIEF_ROUNDS):
+                    if not await self._call(
+                        partial(self._ledger.expire, RELIEF_AT_ONCE), lend=True
+                    ):
+                        self._expire_at = clock.now() + EXPIRE_S * was_full
+                        break
+
+    def _hang_up(self) -> None:
+        for node in self._nodes.values():
+            node.link.abort()
+        for _, booked in self._waiting:
+            if not booked.done():
+                booked.set_exception(LinkError("the ledger has hung up"))
+        self._waiting.clear()
+
+    async def _show_life(self) -> None:
+        while True:
+            await asyncio.sleep(2 * TICK_S)
+            for node in self._nodes.values():
+                self._send_collect(node)
+
+    async def converse(self, link: Link) -> None:
+        if link.peer.role == "operator":
+            while True:
+                await self._answer(link, await link.receive(FROM_OPERATOR, QUIET_S, 4096))
+        node = _Node(link)
+        run = link.peer.incarnation
+        is_known = await _wait_for(lambda: run in self._loader.state.runs)
+        if not is_known or self._stopped or "\0" in link.peer.name:
+            return
+        if earlier := self._nodes.pop(run, None):
+            earlier.link.abort()
+        self._nodes[run] = node
+        self._send_collect(node)
+        try:
+            while True:
+                await self._hear(node, await link.receive(FROM_NODE, QUIET_S, MAX_MESSAGE_BYTES))
+        except StoreError as error:
+            raise LinkError(str(error)) from error
+        finally:
+            if self._nodes.get(run) is node:
+                del self._nodes[run]
+
+    async def _hear(self, node: _Node, message: wire.NodeToLedger) -> None:
+        if isinstance(message, wire.Trouble):
+            node.trouble = message
+            return
+        node.busy_until = math.inf
+        if isinstance(message, wire.Offer):
+            booked = await self._call(partial(self._ledger.positions, message.runs))
+            self._send_collect(node)  # The ledger is open now, so this one has the horizon.
+        elif self._stopped:
+            raise LinkError("this loader no longer leads")
+        else:
+            future: asyncio.Future[wire.Booked] = asyncio.get_running_loop().create_future()
+            self._waiting.append((Arrival(*node.name, self._now(), message), future))
+            self._work.set()
+            behind = message.collected < node.asked
+            if message.more or behind or len(self._waiting) >= len(self._nodes):
+                self._hurry.set()
+            booked = await future
+            if booked.positions[message.run] >= message.end:
+                node.collected = max(node.collected, min(message.collected, node.asked))
+                node.has_backlog = message.more
+        node.link.send(booked)
+        node.busy_until = clock.now() + COLLECT_S
+
+    async def _call(self, work: Callable[[], T], *, lend: bool = False) -> T:
+        if self._stopped:
+            raise LinkError("this loader no longer leads")
+        loop = asyncio.get_running_loop()
+
+        def count() -> None:
+            loop.call_soon_threadsafe(self._loader.counted, "ledger", tables.commits(self._db))
+
+        def job() -> T:
+            room = lend and self._reserve and reserve.lending(self._reserve, reserve.RESERVE_BYTES)
+            with room or nullcontext():
+                return self._open_and(work, count)
+
+        return await self._worker.call(job)
+
+    def _open_and(self, work: Callable[[], T], count: Callable[[], object]) -> T:
+        """After an error the store may be another copy, so it is opened again."""
+        is_open, self._is_open = self._is_open, False
+        if not is_open:
+            # Safeguard: the ledger is counted before it is written
+            count()
+        if self._horizon is None:
+            self._horizon = self._ledger.open(self._now(), has_a_past=self._has_a_past)
+            if self._reserve:
+                reserve.refill(self._reserve)
+        result = work()
+        count()
+        self._is_open = True
+        return result
+
+    def _journaled(self) -> Journaled:
+        state = self._loader.state
+        recovered = state.recoveries[-1].at if state.recoveries else 0
+        return Journaled(dict(state.runs), runs.generations(state), recovered)
+
+    async def _share(self) -> None:
+        journaled = self._journaled()
+        follow = partial(self._ledger.follow_journal, journaled, self._now())
+        self._loader.drop_runs(await self._call(follow))
+        self._latest, found = await self._call(partial(self._ledger.follow_clock, self._now))
+        self._rewinds = [gap for gap in found if gap.cause == gaps.CLOCK]
+        self._losses = [gap for gap in found if gap.cause != gaps.CLOCK]
+        self._shared = journaled
+        self._share_at = clock.now() + TICK_S
+
+    async def _book(self) -> None:
+        arrivals = []
+        size = 0
+        for arrival, _ in self._waiting:
+            arrivals.append(arrival)
+            if (size := size + sum(map(len, arrival.report.entries))) >= MAX_BOOKED_BYTES:
+                self._hurry.set()
+                break
+        if self._shared != self._journaled() or clock.now() >= self._share_at:
+            await self._share()
+        replies = await self._call(partial(self._ledger.book, arrivals)) if arrivals else []
+        for (_, booked), reply in zip(self._waiting, replies, strict=False):
+            if not booked.done():
+                booked.set_result(reply)
+        del self._waiting[: len(replies)]
+        if self._waiting:
+            self._work.set()
+
+    async def _answer(self, link: Link, message: wire.OperatorToLedger) -> None:
+        work = asyncio.ensure_future(self._work_for(link, message))
+        try:
+            while not (await asyncio.wait([work], timeout=TICK_S))[0]:
+                link.send(wire.Lines([]))
+            link.send(work.result() or wire.Answer())
+        except LinkError:
+            raise
+        except RingserveError as error:
+            if isinstance(error, DamageError):
+                self._damage = str(error)
+            link.send(wire.Unanswerable(f"the store cannot do that: {error}"))
+        finally:
+            work.cancel()
+
+    def _work_for(
+        self, link: Link, message: wire.OperatorToLedger
+    ) -> Awaitable[wire.Answer | None]:
+        match message:
+            case wire.Keep(requests):
+                return self._call(partial(self._ledger.keep, requests), lend=bool(self.problem))
+            case wire.Accept(gap):
+                return self._accept(gap)
+            case wire.Backup():
+                return send_backup(link, self._db.path)
+            case _:
+                return self._search(link, message)
+
+    async def _accept(self, gap: str) -> None:
+        if not await _wait_for(lambda: self._loader.sure):
+            raise StoreError(UNSURE)
+        await self._share()
+        # What is read after a period has closed is dated too late.
+        if any(gap == each.id for each in self._losses) and not await _wait_for(
+            lambda: not any(node.has_backlog for node in self._nodes.values())
+        ):
+            raise StoreError("it is still reading the nodes' logs; accept this gap afterwards")
+        await self._call(partial(self._ledger.accept, gap, self._now()))
+        await self._share()
+
+    async def _search(self, link: Link, query: wire.Query) -> wire.Answer:
+        collected = await self._collect(query.until)
+        search = Search(self._db, query, collected)
+        steps = search.steps()
+        while (lines := await self._call(lambda: next(steps, None))) is not None:
+            for at in range(0, len(lines), LINES_AT_ONCE):
+                link.send(wire.Lines(lines[at : at + LINES_AT_ONCE]))
+                try:
+                    await asyncio.wait_for(link.drain(), QUIET_S)
+                except TimeoutError:
+                    raise LinkError("the command has stopped reading") from None
+        if collected.is_sure:  # Otherwise no period closes.
+            await self._announce()
+        return search.answer()
+
+    async def _announce(self) -> None:
+        """Otherwise a ledger from before a period closed could be put back with no halt."""
+        loader = self._loader
+        commits = loader.announce()
+        await _wait_for(lambda: loader.announced >= commits or not loader.sure)
+        if loader.announced < commits:
+            raise StoreError("it cannot tell the nodes of this report; see `ringserve status`")
+
+    async def _is_sure(self, through: float) -> bool:
+        """Whether the journal has every run that began before that time, and has lost nothing."""
+        loader = self._loader
+        await _wait_for(lambda: loader.state.halted or loader.runs_known_at >= through)
+        return loader.sure and loader.runs_known_at >= through
+
+    async def _collect(self, until: float | None) -> Collected:
+        """Have every node report all that it has, unless the period is booked already."""
+        if until is not None and 0 < until - self._now() < COLLECT_S:  # The operator's clock.
+            await asyncio.sleep(until - self._now() + 0.001)
+        is_sure = await self._is_sure(1)
+        await self._share()
+        if not is_sure:
+            return Collected(self._now(), is_sure=False)
+        # After a loader with a slightly faster clock, a silent run would seem to have answered.
+        await asyncio.sleep(self._latest - self._now() + 0.001)
+        through = self._now()
+        end = min(through, until or through)
+        behind = await self._call(partial(self._ledger.behind, end))
+        is_fresh = clock.now() < self._began_at + JOURNAL_S  # Some nodes have yet to dial.
+        if behind or is_fresh or end == through:
+            expected = (a for a, gap in behind if gap.until == end and gap.since > through - GONE_S)
+            missing = [a for a, _ in behind] if is_fresh else expected
+            await self._ask_all(through, {(each.run.role, each.run.name) for each in missing})
+        # A loader that has been replaced commits nothing, and so cannot miss a newer run.
+        is_sure = await self._is_sure(through)
+        await self._share()
+        return Collected(through, is_sure and self._loader.sure)
+
+    async def _ask_all(self, through: float, missing: set[tuple[str, str]]) -> None:
+        began = clock.now()
+        while True:
+            give_up_at = began + COLLECT_S
+            owing = False
+            for node in self._nodes.values():
+                if node.collected >= through:
+                    missing.discard(node.name)
+                    continue
+                owing = True
+                if node.asked < through:
+                    node.asked = through
+                    self._send_collect(node)
+                if not self.problem:
+                    give_up_at = max(give_up_at, node.busy_until)
+            if not (missing or owing) or clock.now() >= min(give_up_at, began + CATCH_UP_S):
+                return
+            await asyncio.sleep(0.01)
+
+
+async def _wait_for(condition: Callable[[], object]) -> bool:
+    give_up_at = clock.now() + JOURNAL_S
+    while not condition() and clock.now() < give_up_at:
+        await asyncio.sleep(0.02)
+    return bool(condition())
+
+
+async def _until(event: asyncio.Event, seconds: float) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(seconds):
+            await event.wait()
+    event.clear()

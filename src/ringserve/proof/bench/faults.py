@@ -1,0 +1,156 @@
+"""The one fault of a run. Each acts from outside, as a network, a crash or an operator would."""
+
+import re
+import signal
+import time
+from collections.abc import Sequence
+from contextlib import ExitStack
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+from ringserve.proof import history, sickness
+from ringserve.proof.bench.hosts import speed_of
+from ringserve.proof.bench.shape import SPARE
+from ringserve.proof.bench.target import Setup
+from ringserve.proof.bench.verify import spooled
+from ringserve.proof.check import Slack, Verdict
+from ringserve.proof.check import usage as check_usage
+from ringserve.proof.check.facts import Facts
+from ringserve.proof.local import LocalCluster, Node
+from ringserve.proof.machines import Network, tool
+from ringserve.proof.oracle import Oracle
+from ringserve.proof.watch import usage
+from ringserve.system.errors import RingserveError
+
+SICKNESSES = (*sickness.LOST_PACKETS, "hang-stage", "unkillable-stage", "slow-stage", "slow-link")
+KINDS = ("reset", "replace", "kill-stage", "kill-agent", "kill-host", "lose-host", *SICKNESSES)
+WITH_STANDBY = ("lose-host", *SICKNESSES)
+NEED_LINKS = ("reset", "slow-link", *sickness.LOST_PACKETS)
+SLOWDOWN = 5
+REPLACE_LIMIT_S = 900
+RESTART_S = 1
+"""The deployment guide's `RestartSec`."""
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    victims: tuple[str, ...]
+    connection: int | None
+    """A reset takes only the victims' connection of this rank by bytes, from 1."""
+
+
+def aim(
+    kind: str, victims: Sequence[str] | None, connection: int | None, setup: Setup | None
+) -> Fault:
+    """By default a fault hits the first ring's middle host, and a reset its link to the next."""
+    assert setup, "only a cluster that is started for the run has faults"
+    shape = setup.shape
+    hosts = shape.rings[0].hosts
+    middle = hosts.index(shape.rings[0].stages[shape.middle].host)
+    known = [host for ring in shape.rings for host in ring.hosts]
+    usual = [hosts[middle]]
+    if kind in NEED_LINKS and not setup.links:
+        raise RingserveError(f"--fault {kind} needs --link")
+    if kind == "reset":
+        known += ["loader", *(f"gw{number + 1}" for number in range(setup.gateways))]
+        usual.append(hosts[(middle + 1) % len(hosts)])
+    victims = victims or usual
+    if len(victims) != len(usual) or len(set(victims) & set(known)) != len(usual):
+        raise RingserveError(f"--victim needs {len(usual)} of {', '.join(known)}")
+    return Fault(kind, tuple(victims), connection)
+
+
+def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack) -> dict[str, Any]:
+    """Do it, and return what the report should say of it. A sickness ends with `lasting`."""
+    victim = fault.victims[0]
+    match fault.kind:
+        case "reset":
+            return _reset(cluster, fault)
+        case "replace":
+            return _replace(cluster, victim)
+        case "kill-stage":
+            cluster.signal_stage(_first_stage(cluster, victim))
+        case "hang-stage":
+            cluster.signal_stage(_first_stage(cluster, victim), signal.SIGSTOP)
+        case "unkillable-stage":
+            lasting.enter_context(sickness.unkillable(cluster, _first_stage(cluster, victim)))
+        case "kill-agent":
+            cluster.kill(victim)
+            time.sleep(RESTART_S)
+            cluster.restart(victim)
+        case "kill-host" | "lose-host":
+            if fault.kind == "lose-host" and cluster.machines:
+                cluster.machines.unplug(victim)
+            cluster.kill(victim, whole_host=True)
+        case "slow-stage":
+            lasting.enter_context(sickness.noted(cluster, victim, "slow"))
+            stage = _first_stage(cluster, victim)
+            cluster.run("slow", "--ring", stage.ring, "--stage", stage.index, "--factor", SLOWDOWN)
+        case "slow-link":
+            assert cluster.machines and setup.links
+            lasting.enter_context(sickness.noted(cluster, victim, "slow"))
+            number = cluster.role("agent").index(cluster.node(victim))
+            cluster.machines.shape(victim, speed_of(number, setup.links.speeds) / SLOWDOWN)
+        case _:
+            lasting.enter_context(sickness.losing_packets(cluster, victim, fault.kind))
+    return {}
+
+
+def _first_stage(cluster: LocalCluster, host: str) -> history.StageProcess:
+    return next(stage for stage in cluster.stages() if stage.host == host)
+
+
+def _replace(cluster: LocalCluster, victim: str) -> dict[str, Any]:
+    before = set(cluster.stages())
+    command = cluster.replace(victim, SPARE, within_s=REPLACE_LIMIT_S)
+    if command.error:
+        raise RingserveError(f"`replace` failed: {command.error}")
+    untouched = [stage for stage in cluster.stages() if stage in before and stage.host != victim]
+    return {"took_s": command.ended_at - command.at, "untouched_stages": len(untouched)}
+
+
+def judge_usage(cluster: LocalCluster, spools: Sequence[Path]) -> dict[str, Any]:
+    """Have the history checker count the rows again from what the clients got."""
+    report = usage(cluster)
+    events = cluster.events()
+    for spool in spools:
+        with spool.open("rb") as lines:
+            events += spooled(lines)
+    facts = Facts(events, Oracle(), Slack())
+    verdict = Verdict(facts.began_at)
+    check_usage.check(facts, verdict)
+    wrong = [f"{each.rule}: {each.explanation}" for each in verdict.violations]
+    return {"complete": report.complete, "wrong": wrong}
+
+
+def _reset(cluster: LocalCluster, fault: Fault) -> dict[str, Any]:
+    """Abort connections at the first victim's end, which sends the other a TCP reset."""
+    network = cluster.machines
+    assert network
+    near, far = (_connections(network, cluster.node(name)) for name in fault.victims)
+    shared = sorted((ends for ends in near if ends[::-1] in far), key=near.__getitem__)[::-1]
+    chosen = shared[fault.connection - 1 : fault.connection] if fault.connection else shared
+    if not chosen:
+        raise RingserveError(f"{' and '.join(fault.victims)} have {len(shared)} connections")
+    at = history.now()
+    cluster.history.append(history.Fault(at, at, "reset", "agent", fault.victims[0]))
+    wanted = " or ".join(f"( src {local} and dst {peer} )" for local, peer in chosen)
+    with network.on(fault.victims[0]):
+        tool("ss", "--kill", "--tcp", "--numeric", *wanted.split())
+    if _connections(network, cluster.node(fault.victims[0])).keys() & set(chosen):
+        raise RingserveError("this kernel cannot abort a connection (CONFIG_INET_DIAG_DESTROY)")
+    return {"connections": len(shared), "reset_bytes": [near[ends] for ends in chosen]}
+
+
+def _connections(network: Network, node: Node) -> dict[tuple[str, str], int]:
+    """The bytes that each of a node's connections has carried, by its own and its peer's end."""
+    with network.on(node.name):
+        listing = tool("ss", "-HOtinp", "state", "established")
+    found = {}
+    for line in listing.splitlines():
+        if f"pid={node.process.pid}," in line:
+            _, _, local, peer, *_ = line.split()
+            found[local, peer] = sum(map(int, re.findall(r"bytes_(?:acked|received):(\d+)", line)))
+    return found

@@ -1,0 +1,278 @@
+"""One client process: it plays its share of the traffic, and spools each answer for checking."""
+
+import asyncio
+import gc
+import itertools
+import signal
+import time
+from collections import Counter
+from collections.abc import Coroutine
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+from pathlib import Path
+from random import Random
+from typing import Any, BinaryIO
+
+import msgspec
+import numpy as np
+import numpy.typing as npt
+import uvloop
+
+from ringserve.head.schedule.mixes import MIXES
+from ringserve.proof import client
+from ringserve.proof.bench import traffic as generate
+from ringserve.proof.bench.record import (
+    GAP_BUCKETS_PER_E,
+    MOMENT_S,
+    SMALL_TENANT,
+    UNFINISHED,
+    Load,
+    Request,
+    Traffic,
+)
+from ringserve.proof.bench.trace import TraceTraffic
+from ringserve.proof.history import Exchange, now
+from ringserve.protocol.node import raise_file_limit
+
+TICK_S = 0.05
+REPORT_TICKS = 5
+PATIENCE_S = 900
+"""Under a flood, a stream may rightly wait for minutes. The run's tail ends the wait anyway."""
+RETRY_S = 1
+"""A closed loop waits this long after a failure, or it would spin on refusals."""
+
+
+@dataclass(frozen=True)
+class Part:
+    """The process plays the conversations or loops numbered `first`, `first + step` and so on."""
+
+    traffic: Traffic
+    urls: tuple[str, ...]
+    model: str
+    keys: tuple[str, ...]
+    """The last is the small tenant's, if there is one."""
+    first: int
+    step: int
+    spool: Path
+
+
+@dataclass
+class Progress:
+    open: int = 0
+    ended: int = 0
+    failed: int = 0
+    settled: bool = False
+    """Whether the window is over, and every request that arrived in it has ended."""
+
+
+def play(part: Part, pipe: Connection) -> None:
+    """Say that the process is ready, learn the start time, and play until the pipe is readable."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    raise_file_limit()
+    gc.freeze()
+    gc.set_threshold(100_000)  # A full collection stalls every stream of the process at once.
+    pipe.send(Progress())
+    origin = pipe.recv()
+    with part.spool.open("wb") as spool:
+        load = uvloop.run(_Player(part, origin, spool).play(pipe))
+    pipe.send(load)  # The process is killed once this has arrived, so the spool is closed first.
+
+
+def _buckets(seconds: npt.ArrayLike) -> list[int]:
+    buckets: list[int] = (
+        np.rint(np.log(np.maximum(seconds, 1e-6)) * GAP_BUCKETS_PER_E).astype(int).tolist()
+    )
+    return buckets
+
+
+class _Player:
+    def __init__(self, part: Part, origin: float, spool: BinaryIO) -> None:
+        self._part = part
+        self._traffic = part.traffic
+        self._origin = origin
+        self._spool = spool
+        self._rng = Random(f"{part.traffic.seed}/gateways/{part.first}")
+        self._load = Load()
+        self._progress = Progress()
+        self._seconds: Counter[int] = Counter()
+        self._gaps: Counter[int] = Counter()
+        self._client = client.Client(reuse_connections=True, patience_s=PATIENCE_S)
+        self._scored_open = 0
+        self._tasks: set[asyncio.Task[object]] = set()
+
+    async def play(self, pipe: Connection) -> Load:
+        part = self._part
+        async with asyncio.TaskGroup() as self._group:
+            if self._traffic.rate:
+                self._start(self._open_conversations())
+            if self._traffic.small_per_s and part.first == 0:
+                self._start(self._ask_as_small_tenant())
+            for number in range(part.first, self._traffic.sessions, part.step):
+                self._start(self._loop(number))
+            await self._watch(pipe)
+            for task in self._tasks:
+                task.cancel()
+        self._load.tokens_by_second = dict(self._seconds)
+        self._load.gaps = dict(self._gaps)
+        return self._load
+
+    def _start(self, work: Coroutine[Any, Any, object]) -> None:
+        task = self._group.create_task(work)
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    def _now(self) -> float:
+        return now() - self._origin
+
+    def _scored(self, at: float) -> bool:
+        return self._traffic.warm_s <= at < self._traffic.end_s
+
+    async def _watch(self, pipe: Connection) -> None:
+        lags = []
+        for tick in itertools.count():
+            due = self._now() + TICK_S
+            cpu_s = time.process_time()
+            await asyncio.sleep(TICK_S)
+            if self._scored(due):
+                lags.append(self._now() - due)
+                self._load.cpu_s += time.process_time() - cpu_s
+            if tick % REPORT_TICKS == 0:
+                if pipe.poll():
+                    break
+                self._progress.settled = due > self._traffic.end_s and not self._scored_open
+                pipe.send(self._progress)
+        self._load.lags = dict(Counter(_buckets(lags)))
+
+    async def _open_conversations(self) -> None:
+        traffic = self._traffic
+        chat: TraceTraffic | generate.ChatTraffic
+        if traffic.trace:
+            chat = TraceTraffic(traffic.seed, Path(traffic.trace))
+        else:
+            chat = generate.ChatTraffic(traffic.seed, MIXES[traffic.mix])
+        arrivals = enumerate(chat.arrivals(self._traffic.rate))
+        for number, due in itertools.islice(arrivals, self._part.first, None, self._part.step):
+            conversation = chat.conversation(number)
+            await asyncio.sleep(due - self._now())
+            self._start(self._converse(conversation, due))
+
+    async def _converse(self, conversation: generate.Conversation, due: float) -> None:
+        """A refused turn does not end its conversation: refusing must not lighten the load."""
+        history = (
+            [{"role": "system", "content": conversation.system}] if conversation.system else []
+        )
+        tenant = self._tenant(conversation.topic)
+        previous_tokens = 0
+        for turn in conversation.turns:
+            due += turn.pause_s
+            await asyncio.sleep(due - self._now())
+            exchange = await self._ask(history, turn, due, tenant, previous_tokens)
+            history.append({"role": "user", "content": turn.user})
+            history.append({"role": "assistant", "content": exchange.text})
+            previous_tokens = exchange.tokens[0] if exchange.tokens else 0
+            due = self._now()
+
+    async def _loop(self, number: int) -> None:
+        traffic = self._traffic
+        await asyncio.sleep(-self._now())
+        for turn in generate.unique_turns(
+            traffic.seed, number, traffic.prompt_tokens, traffic.answer_tokens
+        ):
+            if _error(await self._ask([], turn, self._now(), self._tenant(number))):
+                await asyncio.sleep(RETRY_S)
+
+    async def _ask_as_small_tenant(self) -> None:
+        for number in itertools.count():
+            due = number / self._traffic.small_per_s
+            await asyncio.sleep(due - self._now())
+            turn = generate.small_turn(self._traffic.seed, number)
+            self._start(self._ask([], turn, due, SMALL_TENANT))
+
+    def _tenant(self, topic: int) -> int:
+        return topic % max(1, len(self._part.keys) - bool(self._traffic.small_per_s))
+
+    async def _ask(
+        self,
+        history: list[generate.Message],
+        turn: generate.Turn,
+        due: float,
+        tenant: int,
+        previous_tokens: int = 0,
+    ) -> Exchange:
+        part = self._part
+        messages = [*history, {"role": "user", "content": turn.user}]
+        body = generate.request_body(part.model, messages, turn.answer_tokens)
+        if self._traffic.running_usage:
+            body["stream_options"]["continuous_usage_stats"] = True
+        api_key = part.keys[tenant] if part.keys else ""
+        call = client.Call(client.Request(self._rng.choice(part.urls), body, api_key=api_key))
+        self._progress.open += 1
+        self._scored_open += self._scored(due)
+        try:
+            return await self._client.run(call)
+        finally:
+            exchange = call.ended.result()
+            request = Request(
+                due=due,
+                end=self._now(),
+                pause_s=turn.pause_s,
+                tenant=tenant,
+                prompt_tokens=generate.count_tokens(messages),
+                asked_tokens=turn.answer_tokens,
+                status=exchange.status,
+                error=_error(exchange),
+                generation=exchange.generation,
+                previous_tokens=previous_tokens,
+            )
+            self._progress.open -= 1
+            self._progress.ended += 1
+            self._progress.failed += request.error is not None
+            self._scored_open -= self._scored(due)
+            self._book(request, exchange)
+            self._spool.write(msgspec.json.encode(exchange) + b"\n")
+
+    def _book(self, request: Request, exchange: Exchange) -> None:
+        self._load.requests.append(request)
+        if exchange.tokens:
+            request.prompt_tokens, request.cached_tokens, _ = exchange.tokens
+        times = _token_times(exchange) - self._origin
+        if not len(times):
+            return
+        gaps = np.diff(times)
+        request.tokens = len(times)
+        request.first = float(times[0])
+        request.last = float(times[-1])
+        if len(gaps):
+            longest = gaps.argmax()
+            request.longest_gap_s = float(gaps[longest])
+            request.longest_gap_from = float(times[longest])
+        inside = (times >= self._traffic.warm_s) & (times < self._traffic.end_s)
+        self._seconds.update(times.astype(int).tolist())
+        self._load.moments.update((times / MOMENT_S).astype(int).tolist())
+        self._gaps.update(_buckets(gaps[inside[1:]]))
+        self._load.tokens += int(inside.sum())
+        self._load.rows += int(inside[1:].sum())
+        if inside[0] and request.cached_tokens is not None:
+            self._load.rows += request.prompt_tokens - request.cached_tokens
+
+
+def _error(exchange: Exchange) -> str | None:
+    """The gateway's error code, or else how the exchange fell short."""
+    if exchange.outcome in ("refused", "error"):
+        return exchange.error or "error"
+    if exchange.outcome == "complete":
+        return None if exchange.finish_reason else "cut"
+    if exchange.outcome == "hung_up":
+        return UNFINISHED
+    return exchange.outcome if exchange.status or exchange.outcome == "hung" else "unreachable"
+
+
+def _token_times(exchange: Exchange) -> npt.NDArray[np.float64]:
+    """A chunk may hold several tokens. Running usage tells how many, as do a stand-in's spaces."""
+    chunks = [chunk for chunk in exchange.chunks if chunk.text]
+    totals = [chunk.tokens[2] for chunk in chunks if chunk.tokens]
+    if len(totals) == len(chunks):
+        counts = np.diff([0, *totals])
+    else:
+        counts = np.array([max(1, chunk.text.count(" ")) for chunk in chunks])
+    return np.repeat([chunk.at for chunk in chunks], counts)

@@ -1,0 +1,247 @@
+"""One run: the traffic, what is done to the cluster meanwhile, and the check of the answers."""
+
+import json
+import math
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+from ringserve.proof.bench import faults, hosts, players
+from ringserve.proof.bench.meter import MachineMeter, Meter
+from ringserve.proof.bench.player import Part
+from ringserve.proof.bench.progress import say
+from ringserve.proof.bench.record import Load, Record, Traffic
+from ringserve.proof.bench.shape import Shape
+from ringserve.proof.bench.target import Setup, Target
+from ringserve.proof.bench.verify import verify
+from ringserve.proof.bench.watcher import PERIOD_S, Watcher
+from ringserve.proof.history import now
+from ringserve.proof.plans import PlanFile
+from ringserve.system.errors import RingserveError
+
+IDLE_SETTLE_S = 2
+COMMAND_LIMIT_S = 3600
+AFTER_SWAP_S = 30
+"""The load stays on for this long after a swap, so that its aftermath is counted too."""
+READ_AT_ONCE = 2
+"""How many stages' weights the stand-in reads at a time when it stages them."""
+
+
+@dataclass(frozen=True)
+class Settings:
+    workload: str
+    traffic: Traffic
+    setup: Setup | None
+    """`None` for a cluster that the benchmark did not start."""
+    processes: int
+    shard: int
+    shard_count: int
+    start_at: float | None
+    reload: bool
+    fault: faults.Fault | None
+    event_s: float
+    """How far into the window a reload or a fault comes."""
+    noisy: bool
+    slowdown: float
+    idle_s: float
+    check_idly: bool
+
+
+class Run:
+    """`measure` needs the cluster. `check` comes after it has gone, since it takes every core."""
+
+    def __init__(self, settings: Settings, target: Target, work: Path) -> None:
+        self._settings = settings
+        self._target = target
+        self._spools = [work / f"answers-{n}.jsonl" for n in range(settings.processes)]
+        self._nodes = target.cluster.nodes
+        self._hosts = [node.name for node in target.cluster.role("agent")]
+        self._cluster: dict[str, Any] = {}
+        self._abandoned = threading.Event()
+        self._watcher = Watcher(target.cluster)
+        self._lasting = ExitStack()
+
+    def measure(self) -> None:
+        settings = self._settings
+        if settings.setup:
+            self._prepare(settings.setup.shape)
+        if settings.workload == "fleet":
+            self._measure_idle()
+        with self._lasting:
+            self._loads = self._play()
+            if settings.setup:
+                self._cluster |= self._watcher.figures()
+        if fault := settings.fault:
+            self._cluster["fault"]["named_after_s"] = self._watcher.named_after_s(fault.victims[0])
+        if settings.fault or settings.workload == "swap":
+            self._cluster["usage"] = faults.judge_usage(self._target.cluster, self._spools)
+        if settings.workload == "fleet":
+            generation = str(self._target.serving())
+            self._cluster["unload_s"], _ = self._timed("unload", generation)
+
+    def check(self) -> Record:
+        settings = self._settings
+        checked, wrong = verify(self._spools, self._target.weights, idly=settings.check_idly)
+        answered = sum(request.status == 200 for load in self._loads for request in load.requests)
+        if checked != answered:
+            raise RingserveError(f"{answered} requests were answered, but {checked} were checked")
+        return Record(
+            workload=settings.workload,
+            traffic=settings.traffic,
+            start_at=self._start_at,
+            shards=[settings.shard],
+            shard_count=settings.shard_count,
+            loads=self._loads,
+            checked=checked,
+            wrong=wrong,
+            cluster=self._cluster,
+        )
+
+    def _prepare(self, shape: Shape) -> None:
+        slowdown = self._settings.slowdown
+        self._cluster |= {
+            "rings": len(shape.rings),
+            "stages": sum(len(ring.stages) for ring in shape.rings),
+            "hosts": len(self._hosts),
+            "load_s": shape.delays.get("load_s"),
+            "start_s": self._target.start_s,
+        }
+        if shape.delays.get("row_us"):
+            self._cluster["possible_rows_per_s"] = shape.possible_rows_per_s(slowdown)
+        if slowdown != 1:
+            place = ["--ring", shape.rings[0].name, "--stage", str(shape.middle)]
+            self._target.cluster.run("slow", *place, "--factor", slowdown)
+            self._cluster["slowdown"] = slowdown
+        if self._settings.fault:
+            # Staging that outlasts the warm-up gets a head start.
+            reads = math.ceil(len(shape.rings[0].stages) / READ_AT_ONCE)
+            staging_s = reads * shape.delays.get("load_s", math.inf)
+            warm_s = self._settings.traffic.warm_s + self._settings.event_s
+            self._wait_for_staging(now() + min(staging_s - warm_s, COMMAND_LIMIT_S))
+
+    def _wait_for_staging(self, until: float) -> bool:
+        while now() < until:
+            if self._watcher.standbys_staged():
+                return True
+            self._abandoned.wait(PERIOD_S)
+        return False
+
+    def _measure_idle(self) -> None:
+        say("measuring the idle cluster")
+        meter = Meter(self._nodes)
+        time.sleep(IDLE_SETTLE_S)
+        meter.start_cpu()
+        time.sleep(self._settings.idle_s)
+        self._cluster["idle"] = {"cores": meter.cores(), "memory_mib": meter.memory_mib()}
+        self._cluster["status_s"], _ = self._timed("status")
+
+    def _timed(self, *arguments: str) -> tuple[float, Any]:
+        began = time.monotonic()
+        output = self._target.cluster.run(*arguments, "--json", within_s=COMMAND_LIMIT_S).stdout
+        return time.monotonic() - began, json.loads(output)
+
+    def _play(self) -> list[Load]:
+        settings = self._settings
+        target = self._target
+        traffic = settings.traffic
+        shards = settings.shard_count
+        step = shards * settings.processes
+        parts = [
+            Part(traffic, target.urls, target.model, target.keys, first, step, spool)
+            for first, spool in zip(range(settings.shard, step, shards), self._spools, strict=True)
+        ]
+        with players.started(parts) as pipes:
+            self._start_at = settings.start_at or now() + 0.2
+            if self._start_at < now():
+                raise RingserveError("--start-at had passed by the time the clients were ready")
+            planned = self._events()
+            noisy = target.cluster.role("agent") if settings.noisy else []
+            threads = ThreadPoolExecutor(len(planned) + len(noisy))
+            events = [threads.submit(event) for event in planned]
+            for agent in noisy:
+                threads.submit(hosts.make_noise, agent, traffic.seed, self._abandoned)
+            try:
+                return players.conduct(
+                    pipes,
+                    traffic,
+                    self._start_at,
+                    # Taking each result raises a failed reload at once, and not minutes later.
+                    may_stop=lambda: len([e.result() for e in events if e.done()]) == len(events),
+                )
+            finally:
+                self._abandoned.set()
+                threads.shutdown(wait=False)
+
+    def _events(self) -> list[Callable[[], None]]:
+        settings = self._settings
+        events: list[Callable[[], None]] = [self._meter_window]
+        if settings.reload:
+            events.append(self._reload)
+        if settings.fault:
+            events.append(partial(self._strike, settings.fault))
+        if settings.setup and settings.setup.links:
+            events += [partial(self._reshape, *change) for change in settings.setup.links.changes]
+        return events
+
+    def _wait_for(self, into_window_s: float) -> float:
+        at = self._settings.traffic.warm_s + into_window_s
+        if self._abandoned.wait(self._start_at + at - now()):
+            raise RingserveError("the run was abandoned")
+        return now() - self._start_at
+
+    def _meter_window(self) -> None:
+        meter = Meter(self._nodes)
+        network = self._target.cluster.machines
+        self._wait_for(0)
+        meter.start_cpu()
+        machine = MachineMeter()
+        links = hosts.LinkMeter(network, self._hosts) if network else None
+        if self._nodes and self._settings.workload == "overload":
+            self._cluster["memory_before_mib"] = meter.memory_mib()
+        self._wait_for(self._settings.traffic.window_s)
+        self._cluster["machine"] = machine.shares()
+        if links:
+            self._cluster["links"] = links.figures()
+        if self._nodes:
+            self._cluster["cores"] = meter.cores()
+            self._cluster["memory_mib"] = meter.memory_mib()
+
+    def _reshape(self, at_s: float, speeds: hosts.Speeds) -> None:
+        assert self._target.cluster.machines
+        self._wait_for(at_s)
+        hosts.shape(self._target.cluster.machines, self._hosts, speeds)
+        say("changed the links' speeds")
+
+    def _reload(self) -> None:
+        at = self._wait_for(self._settings.event_s)
+        say("reloading")
+        plan = self._target.reload_plan
+        if isinstance(plan, PlanFile):
+            command = self._target.cluster.load(plan, within_s=COMMAND_LIMIT_S)
+            took_s, generation = command.ended_at - command.at, command.generation
+        else:
+            took_s, output = self._timed("load", str(plan))
+            generation = output["generation"]
+        say(f"reloaded in {took_s:.1f} s")
+        self._cluster["reload"] = {"at_s": at, "took_s": took_s, "generation": generation}
+        if self._settings.workload == "swap":
+            self._abandoned.wait(min(AFTER_SWAP_S, self._settings.traffic.window_s))
+
+    def _strike(self, fault: faults.Fault) -> None:
+        settings = self._settings
+        assert settings.setup
+        self._wait_for(settings.event_s - PERIOD_S)
+        if not self._wait_for_staging(self._start_at + settings.traffic.end_s):
+            raise RingserveError("the window ended before the standby was staged")
+        at = self._wait_for(settings.event_s)
+        say(f"{fault.kind}: {' and '.join(fault.victims)}")
+        self._lasting.enter_context(self._watcher.following(fault.victims[0]))
+        figures = faults.strike(self._target.cluster, settings.setup, fault, self._lasting)
+        self._cluster["fault"] = {"at_s": at, "kind": fault.kind, "victims": fault.victims}
+        self._cluster["fault"] |= figures

@@ -1,0 +1,86 @@
+"""Checks every answer against the reference, after the timed part and on every core."""
+
+import io
+import multiprocessing
+import os
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+import msgspec
+
+from ringserve.proof.bench.progress import EVERY_S, say
+from ringserve.proof.history import Exchange
+from ringserve.proof.oracle import Oracle, mixed_generations
+
+PORTION_BYTES = 200_000
+
+Weights = Mapping[int | None, Path]
+"""Each generation's model folder. `None` stands for every other generation."""
+
+
+_oracle = Oracle()
+
+
+def fault(exchange: Exchange, weights: Weights) -> str:
+    if not exchange.chunks and exchange.outcome != "complete":
+        return ""  # It got its 200 early, and no answer.
+    if why := mixed_generations(exchange):
+        return why
+    if not (folder := weights.get(exchange.generation) or weights.get(None)):
+        return f"it names generation {exchange.generation}, whose weights were not given"
+    if exchange.outcome == "complete" and exchange.finish_reason and not exchange.tokens:
+        return "it has no usage"
+    return _oracle.difference(str(folder), exchange)
+
+
+def spooled(lines: Iterable[bytes]) -> Iterator[Exchange]:
+    return map(msgspec.json.Decoder(Exchange).decode, lines)
+
+
+def verify(
+    spools: Sequence[Path], weights: Weights, *, idly: bool = False
+) -> tuple[int, list[str]]:
+    """Return how many answers were checked, and a line for each wrong one."""
+    portions = [portion for spool in spools for portion in _portions(spool)]
+    processes = max(1, min(len(portions), len(os.sched_getaffinity(0))))
+    checked = 0
+    wrong = []
+    shown = time.monotonic()
+    pool = ProcessPoolExecutor(
+        processes, multiprocessing.get_context("spawn"), _give_way if idly else None
+    )
+    try:
+        for done, faults in enumerate(pool.map(partial(_check, weights), portions), 1):
+            checked += len(faults)
+            wrong += [line for line in faults if line]
+            if time.monotonic() > shown + EVERY_S:
+                shown = time.monotonic()
+                say(f"checking answers: {done / len(portions):.0%}")
+    finally:
+        pool.shutdown(cancel_futures=True)
+    return checked, wrong
+
+
+def _give_way() -> None:
+    """A check on every core would otherwise spoil the runs that share the machine."""
+    os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
+
+
+def _portions(spool: Path) -> Iterator[tuple[Path, int, int]]:
+    with spool.open("rb") as file:
+        start = 0
+        while file.readlines(PORTION_BYTES):
+            yield spool, start, file.tell() - start
+            start = file.tell()
+
+
+def _check(weights: Weights, portion: tuple[Path, int, int]) -> list[str]:
+    spool, start, size = portion
+    with spool.open("rb") as file:
+        file.seek(start)
+        lines = io.BytesIO(file.read(size))
+    answered = (exchange for exchange in spooled(lines) if exchange.status == 200)
+    return [(why := fault(one, weights)) and f"{one.completion!r}: {why}" for one in answered]

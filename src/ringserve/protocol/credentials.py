@@ -1,0 +1,216 @@
+"""Issues and rotates a cluster's certificates: one authority, and one credential for each role.
+
+The authority's key stays in the folder that has every role, where it issues the credentials that
+are bound to one node's name. Rotation brings in a new authority in three steps. If each step
+reaches every machine before the next starts, any two nodes trust each other throughout. A step that
+is cut short can be run again.
+
+1. `prepare`: trust the new authority beside the old. The new credentials wait in `next/`.
+2. `switch`: use the new credentials.
+3. `finish`: trust the new authority alone.
+
+The loader's key also signs its news. Its file ends with the other public keys that it believes:
+the one before, and after `prepare` the next. So a node's memory outlasts one rotation.
+"""
+
+import os
+import re
+import shutil
+from collections.abc import Collection
+from datetime import UTC, datetime
+from functools import lru_cache
+from pathlib import Path
+from typing import Literal, get_args
+
+from cryptography import x509
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.x509.oid import NameOID
+
+from ringserve.protocol.cluster import SETTINGS_FILE, Cluster, Role
+from ringserve.protocol.signing import Signer
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import make_folder, stamp, write_durably
+
+PEM = serialization.Encoding.PEM
+ROLES: tuple[Role, ...] = get_args(Role)
+TRUSTED, AUTHORITY, LOADER = "trusted.pem", "authority.pem", "loader.pem"
+SECRETS = (*(f"{role}.pem" for role in ROLES), AUTHORITY)
+NAMED_ROLES = ("agent", "gateway")
+PUBLIC_KEY = re.compile(rb"-----BEGIN PUBLIC KEY-----.*?-----END PUBLIC KEY-----", re.DOTALL)
+
+Step = Literal["prepare", "switch", "finish"]
+
+
+def issue(cluster_folder: Path) -> None:
+    _write_new(cluster_folder / "credentials", former=b"")
+
+
+def signer(cluster: Cluster) -> Signer:
+    """The loader's, which is the same object until its file changes."""
+    path = cluster.folder / "credentials" / LOADER
+    try:
+        return _signer(path, stamp(path))
+    except (OSError, ValueError) as error:
+        raise RingserveError(f"cannot use the loader credential {path}: {error}") from error
+
+
+@lru_cache(maxsize=1)
+def _signer(path: Path, _stamp: object) -> Signer:
+    data = path.read_bytes()
+    keys = map(serialization.load_pem_public_key, PUBLIC_KEY.findall(data))
+    believed = tuple(key.public_bytes_raw() for key in keys if isinstance(key, Ed25519PublicKey))
+    return Signer(_private(data), believed)
+
+
+def export(
+    cluster: Cluster, roles: Collection[Role], target: Path, name: str | None = None
+) -> None:
+    """Write a cluster folder that holds the credentials of these roles alone.
+
+    With a name, only a node of that name can use them. A later export to the folder keeps that.
+    """
+    if name and not set(roles) <= set(NAMED_ROLES):
+        raise RingserveError("only an agent's or a gateway's credential can be bound to a name")
+    if target.resolve() == cluster.folder:
+        raise RingserveError(f"{target} is the cluster folder itself; export to another folder")
+    if (target / SETTINGS_FILE).exists() and Cluster(target).id != cluster.id:
+        raise RingserveError(f"{target} belongs to another cluster")
+    source, folder = cluster.folder / "credentials", target / "credentials"
+    for role in ROLES:
+        if role in roles:
+            cluster.tls(role, server=False)
+        elif (folder / f"{role}.pem").exists():
+            raise RingserveError(f"{target} holds the {role} credential; export to another folder")
+    files = {TRUSTED: (source / TRUSTED).read_bytes()}
+    for role in roles:
+        file = f"{role}.pem"
+        bound = name or _bound_name(folder / file)
+        files[file] = _bind(source, role, bound) if bound else (source / file).read_bytes()
+    make_folder(target)
+    if not folder.exists():
+        make_folder(folder)
+        _leave_to_owner(folder)
+    for file, data in files.items():
+        _write(folder / file, data)
+    cluster.settings.write(target)
+    _leave_to_owner(target / SETTINGS_FILE)
+
+
+def _bound_name(path: Path) -> str | None:
+    try:
+        subject = x509.load_pem_x509_certificate(path.read_bytes()).subject
+    except (FileNotFoundError, ValueError):
+        return None
+    return next((str(each.value) for each in subject.get_attributes_for_oid(NameOID.USER_ID)), None)
+
+
+def _bind(folder: Path, role: Role, name: str) -> bytes:
+    if not (folder / AUTHORITY).exists():
+        raise RingserveError(
+            f"{folder} has no {AUTHORITY}, which a credential for one name needs; export from the "
+            "folder that `ringserve init` made, and if release 0.1.0 made it, rotate there first"
+        )
+    data, key = (folder / AUTHORITY).read_bytes(), Ed25519PrivateKey.generate()
+    issuer = x509.load_pem_x509_certificate(data).subject
+    subject = _subject(role, x509.NameAttribute(NameOID.USER_ID, name))
+    return _secret(key) + _certify(subject, key, issuer, _private(data))
+
+
+def next_step(cluster: Cluster) -> Step:
+    folder = cluster.folder / "credentials"
+    if missing := [role for role in ROLES if not (folder / f"{role}.pem").exists()]:
+        raise RingserveError(
+            f"{cluster.folder} has no {missing[0]} credential; "
+            "rotate in the folder that `ringserve init` made, which has them all"
+        )
+    new = folder / "next"
+    if not (new / TRUSTED).exists():
+        return "prepare"
+    if (new / TRUSTED).read_bytes() not in (folder / TRUSTED).read_bytes():
+        return "prepare"
+    return "switch" if any((new / file).exists() for file in SECRETS) else "finish"
+
+
+def rotate(cluster: Cluster) -> Step:
+    """Take the next step, and return which that was."""
+    step, folder = next_step(cluster), cluster.folder / "credentials"
+    new = folder / "next"
+    if step == "prepare":
+        loader = (folder / LOADER).read_bytes()
+        _write_new(new, former=_public(_private(loader)))
+        _write(folder / LOADER, loader + _public(_private((new / LOADER).read_bytes())))
+        both = (folder / TRUSTED).read_bytes() + (new / TRUSTED).read_bytes()
+        _write(folder / TRUSTED, both)
+    elif step == "switch":
+        for waiting in (new / file for file in SECRETS):
+            if waiting.exists():
+                _write(folder / waiting.name, waiting.read_bytes())
+                waiting.unlink()
+    else:
+        _write(folder / TRUSTED, (new / TRUSTED).read_bytes())
+        shutil.rmtree(new)
+    return step
+
+
+def _write_new(folder: Path, former: bytes) -> None:
+    make_folder(folder)
+    authority = Ed25519PrivateKey.generate()
+    issuer = _subject(f"ringserve authority {x509.random_serial_number():x}")
+    for role in ROLES:
+        key = Ed25519PrivateKey.generate()
+        believed = former if role == "loader" else b""
+        certificate = _certify(_subject(role), key, issuer, authority)
+        _write(folder / f"{role}.pem", _secret(key) + certificate + believed)
+    certificate = _certify(issuer, authority, issuer, authority)
+    _write(folder / AUTHORITY, _secret(authority) + certificate)
+    _write(folder / TRUSTED, certificate)
+
+
+def _subject(name: str, *more: x509.NameAttribute[str]) -> x509.Name:
+    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name), *more])
+
+
+def _secret(key: Ed25519PrivateKey) -> bytes:
+    return key.private_bytes(PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+
+
+def _public(key: Ed25519PrivateKey) -> bytes:
+    return key.public_key().public_bytes(PEM, serialization.PublicFormat.SubjectPublicKeyInfo)
+
+
+def _private(data: bytes) -> Ed25519PrivateKey:
+    key = serialization.load_pem_private_key(data, None)
+    if not isinstance(key, Ed25519PrivateKey):
+        raise ValueError("its key is not Ed25519")
+    return key
+
+
+def _write(path: Path, data: bytes) -> None:
+    write_durably(path, data)
+    _leave_to_owner(path)
+
+
+def _leave_to_owner(path: Path) -> None:
+    if os.geteuid() == 0:
+        # Or a rotation by root would lock out the nodes, which run as the folder's owner.
+        owner = path.parent.stat()
+        os.chown(path, owner.st_uid, owner.st_gid)
+
+
+def _certify(
+    subject: x509.Name, key: Ed25519PrivateKey, issuer: x509.Name, signer: Ed25519PrivateKey
+) -> bytes:
+    # Validity has no real bounds, so that a wrong clock never takes a node out of the cluster.
+    return (
+        x509.CertificateBuilder()
+        .subject_name(subject)
+        .issuer_name(issuer)
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(datetime(1970, 1, 1, tzinfo=UTC))
+        .not_valid_after(datetime(9999, 12, 31, tzinfo=UTC))
+        .add_extension(x509.BasicConstraints(ca=key is signer, path_length=None), critical=True)
+        .sign(signer, None)
+        .public_bytes(PEM)
+    )

@@ -1,0 +1,88 @@
+"""Reads a plan file, and pins the model that it names."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from datetime import UTC, datetime
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from ringserve.backends.interface import Pin
+from ringserve.backends.registry import backend_for, backend_named, renewed, resolve_model
+from ringserve.protocol.plan import manifest
+from ringserve.protocol.plan.manifest import Manifest
+from ringserve.protocol.plan.parse import check_depth, own_settings, parse_plan, parse_toml
+from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.plan.values import PlanError
+from ringserve.system.errors import RingserveError
+
+MAX_FILE_CHARACTERS = 4_000_000
+
+
+@contextmanager
+def naming(path: Path) -> Iterator[None]:
+    """Put the file's name before any refusal."""
+    try:
+        yield
+    except RingserveError as error:
+        raise PlanError(f"{path}: {error}") from error
+
+
+def read_file(path: Path) -> str:
+    try:
+        with path.open(encoding="utf-8-sig") as file:
+            text = file.read(MAX_FILE_CHARACTERS + 1)
+    except OSError as error:
+        raise PlanError(f"cannot read the file: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise PlanError(f"not UTF-8 ({error.reason}); save the file as UTF-8") from error
+    if len(text) > MAX_FILE_CHARACTERS:
+        raise PlanError(f"the file is over the limit of {MAX_FILE_CHARACTERS:,} characters")
+    return text
+
+
+def make_manifest(path: Path) -> Manifest:
+    with naming(path):
+        return _pin_model(path, parse_plan(parse_toml(read_file(path))))
+
+
+def _pin_model(path: Path, written: Plan) -> Manifest:
+    folder = resolve_model(written.model, path.absolute().parent)
+    backend = backend_for(folder)
+    settings = own_settings(written.settings, backend.settings_table)
+    pin = backend.pin(folder, settings)
+    return Manifest(model=written.model, folder=str(folder), settings=settings, pin=pin)
+
+
+def _read_manifest(path: Path, written: Plan) -> Manifest:
+    with naming(path):
+        found = manifest.decode(read_file(path))
+    if found.model != written.model:
+        raise PlanError(f"its model is {written.model!r}, but {path} is of {found.model!r}")
+    table = backend_named(found.pin.backend).settings_table
+    if own_settings(written.settings, table) != found.settings:
+        raise PlanError(f"its [{table}] table has changed since {path} was made; make that again")
+    pin = renewed(found.pin)
+    if pin.date:
+        pin = replace(pin, date=datetime.now(UTC).date().isoformat())
+    return replace(found, pin=pin)
+
+
+def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]:
+    """The model's digests come from the manifest if there is one, and else from its folder."""
+    with naming(path):
+        document = parse_toml(read_file(path))
+        written = parse_plan(document)
+        if manifest_path:
+            model = _read_manifest(manifest_path, written)
+        else:
+            model = _pin_model(path, written)
+        plan = replace(written, model=model.folder, settings=model.settings)
+        pin = model.pin
+        check_depth(plan, pin.layers)
+    if pin.cache_rows and "cache_rows" not in document.get("limits", {}):
+        # The default suits the stand-in. With a real model's rows it would outgrow a host's memory.
+        longest = min(plan.limits.context_tokens, pin.context_tokens or plan.limits.context_tokens)
+        rows = max(longest, min(plan.limits.cache_rows, pin.cache_rows))
+        plan = replace(plan, limits=replace(plan.limits, cache_rows=rows))
+    return plan, pin

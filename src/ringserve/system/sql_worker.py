@@ -1,0 +1,71 @@
+"""Workers for a store's calls, which give up on a store that does not answer."""
+
+import asyncio
+from collections.abc import Callable
+from typing import TypeVar
+
+from ringserve.system import clock, worker
+from ringserve.system.sql import Database, StoreError
+
+GIVE_UP_S = 15.0
+"""After this long a call is given up, and a new connection may find another server."""
+LONGEST_S = 960.0
+WATCH_S = 0.25
+
+T = TypeVar("T")
+
+
+class Worker(worker.Worker):
+    """Use a new one after a `StoreError`. `abort` frees the thread of a call that is given up."""
+
+    def __init__(
+        self, finish: Callable[[], None], abort: Callable[[], None] = lambda: None
+    ) -> None:
+        super().__init__(finish)
+        self._abort = abort
+
+    async def call(self, job: Callable[[], T], within_s: float | None = GIVE_UP_S) -> T:
+        try:
+            async with asyncio.timeout(within_s):
+                return await super().call(job)
+        except TimeoutError:
+            self._abort()
+            raise StoreError(f"the store has not answered for {within_s:g} s") from None
+
+
+class SharedWorker(worker.Worker):
+    """For long calls of many callers, so it times each statement, and outlives errors.
+
+    A statement that is given up may only be large, so for a while the next get twice as long.
+    """
+
+    def __init__(self, database: Database) -> None:
+        super().__init__(database.close)
+        self._database = database
+        self._patience_s = GIVE_UP_S
+        self._patient_until = 0.0
+        self._given_up: float | None = None
+        """When that statement began."""
+
+    async def call(self, job: Callable[[], T]) -> T:
+        done = asyncio.wrap_future(self.submit(job))
+        try:
+            while not (await asyncio.wait([done], timeout=WATCH_S))[0]:
+                self._watch(clock.now())
+            return done.result()
+        finally:
+            done.cancel()
+
+    def _watch(self, now: float) -> None:
+        since = self._database.waiting_since
+        if since is None:
+            return
+        if since != self._given_up:
+            patience_s = self._patience_s if since < self._patient_until else GIVE_UP_S
+            if now - since < patience_s:
+                return
+            self._given_up = since
+            self._patience_s = min(2 * patience_s, LONGEST_S)
+            self._patient_until = now + LONGEST_S
+            self._database.abort()
+        raise StoreError(f"the store has not answered for {now - since:.0f} s")

@@ -1,0 +1,78 @@
+"""Reads the store's URL so that no part of its password is ever shown."""
+
+import re
+import sys
+from pathlib import Path
+
+from setproctitle import setproctitle
+
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import write_durably
+
+INVALID = (
+    "the store is not a valid PostgreSQL URL; in a password, write @ as %40, / as %2F and % as %25"
+)
+HIDDEN = "(hidden)"
+_SECRET = re.compile(r"://[^/]*:.*@|password\s*=", re.DOTALL)
+_MAY_HOLD_AT = ("user", "password", "sslpassword")
+"""In any other setting, a bare @ may be where a password was meant to end."""
+
+
+def settings(url: str) -> dict[str, str]:
+    """libpq's errors quote the URL, or the host, port or database that it took from a password."""
+    try:
+        from psycopg import Error
+        from psycopg.conninfo import conninfo_to_dict
+    except ImportError as error:
+        raise RingserveError("for PostgreSQL, install ringserve's postgres extra") from error
+    try:
+        found = conninfo_to_dict(url)
+        bare = conninfo_to_dict(url.replace("%40", "_"))
+    except (Error, UnicodeError):
+        found = None
+    # Raised out here, so that no traceback has libpq's error as its context.
+    # Safeguard: the rest of a password is not dialled
+    if (
+        found is None
+        or any("@" in str(value) for name, value in bare.items() if name not in _MAY_HOLD_AT)
+        or "?password=" in f"{found.get('user')}{found.get('password')}".replace("&", "?")
+        or not re.fullmatch(r"[\d,]*", str(found.get("port", "")))
+    ):
+        raise RingserveError(INVALID)
+    return {name: str(value) for name, value in found.items()}
+
+
+def read(given: str) -> str:
+    """A URL, or `@FILE` for the one in that file."""
+    if not given.startswith("@"):
+        return given
+    try:
+        if url := Path(given[1:]).read_text(errors="surrogateescape").strip():
+            return url
+        why = "it is empty"
+    except OSError as error:
+        why = error.strerror or ""
+    raise RingserveError(f"cannot read the store's URL from {given[1:]}: {why}")
+
+
+def in_file(url: str, folder: Path) -> str:
+    """What to give another process as its `--store`, since anyone may read a command line."""
+    write_durably(path := folder / "store.url", url.encode())
+    return f"@{path}"
+
+
+def from_command_line(given: str) -> str:
+    """The same, checked. From now on `ps` does not show a URL that may hold a password."""
+    if _SECRET.search(given):
+        setproctitle(" ".join(word.replace(given, HIDDEN) for word in sys.orig_argv))
+    settings(url := read(given))
+    return url
+
+
+def without_passwords(message: str) -> str:
+    """An error may quote the command line, where a URL may be in the wrong place."""
+    for word in filter(_SECRET.search, sys.argv):
+        value = word.partition("=")[2] if word.startswith("--") else word
+        for form in (value, repr(value)[1:-1], str(Path(value))):
+            message = message.replace(form, HIDDEN)
+    return message
