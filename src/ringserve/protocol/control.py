@@ -178,6 +178,17 @@ class Staged(Struct, frozen=True):
     """The failure was a `ModelError`."""
 
 
+class Fetching(Struct, frozen=True):
+    """How much of its share of one generation's model a node has on its own disk."""
+
+    generation: int
+    done_bytes: int
+    total_bytes: int
+    """The node has its share when the two are equal. Bytes that it had before count as done."""
+    error: str = ""
+    """Why the last try failed. The node goes on trying."""
+
+
 class Unreachable(Struct, frozen=True):
     """A node has dialled a host's agent, and failed."""
 
@@ -218,6 +229,7 @@ class AgentStatus(Struct, frozen=True, tag=True):
     """What it hears of each host with which it has a link."""
     restarting: bool = False
     """The agent is about to exit, and leaves its stages to the next one."""
+    fetching: tuple[Fetching, ...] = ()
 
 
 class GatewayStatus(Struct, frozen=True, tag=True):
@@ -238,6 +250,7 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     held: int = 0
     """Requests that wait here for a ring."""
     api_keys: KeysFile | None = None
+    fetching: tuple[Fetching, ...] = ()
 
 
 class Leave(Struct, frozen=True, tag=True):
