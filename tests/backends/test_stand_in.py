@@ -99,6 +99,7 @@ def test_the_native_kernel_equals_numpy(depth, first, lengths, seed):
     assert np.array_equal(memory, numpy_memory)
 
 
+@pytest.mark.native
 def test_a_slot_outside_the_cache_is_refused(model):
     with pytest.raises(IndexError):
         load(model, range(2), blocks=1).run([batch(17)])
