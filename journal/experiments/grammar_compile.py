@@ -7,9 +7,9 @@ import time
 from pathlib import Path
 
 import numpy as np
-
 from ringserve.answer import Options
 from ringserve.attachments import attachment
+
 from ringserve.backends.features import Sampling
 from ringserve.backends.llama import grammar
 from ringserve.backends.reference import Reference, sequence_table

@@ -12,10 +12,10 @@ import time
 from pathlib import Path
 
 import msgspec
+from ringserve.cluster import Cluster, Settings
 from xxhash import xxh3_64_intdigest
 
 from ringserve import credentials
-from ringserve.cluster import Cluster, Settings
 
 ROWS, BATCHES, CHUNK = 64, 200, 112 << 10
 SIZE = ROWS * 16384

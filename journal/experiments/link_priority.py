@@ -17,13 +17,13 @@ import time
 from pathlib import Path
 
 import psutil
-
 from ringserve.agent.buffer import Buffer
-from ringserve.cli.agent import SWITCH_INTERVAL_S
 from ringserve.net import joining, meter, records, tcp
+from ringserve.stage import spawner
+
+from ringserve.cli.agent import SWITCH_INTERVAL_S
 from ringserve.proof.machines import Network
 from ringserve.protocol.ring import LEAD_S, Batch, Lane
-from ringserve.stage import spawner
 from tests.net.hop import RING, ROW_BYTES, Host, new_cluster
 
 PERIOD_S = 0.2

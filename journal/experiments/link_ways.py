@@ -21,8 +21,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
-
 from ringserve.cluster import Cluster
+
 from ringserve.protocol.handshake import split_address
 
 SECONDS, WARM_S, ROW = 1.5, 0.4, 16384

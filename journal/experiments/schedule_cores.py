@@ -20,6 +20,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[2]))
 from ringserve.bench.traffic import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES, ChatTraffic
+
 from ringserve.protocol.ring import Lane
 from tests.schedule.model_ring import ModelRing, Shape
 

@@ -8,9 +8,10 @@ from random import Random
 
 from ringserve.api.constraints import Constraint
 from ringserve.api.grammar.answers import grammar
-from ringserve.backends.llama.checkpoint import Checkpoint
 from ringserve.backends.llama.grammar import Grammars, _compile
 from ringserve.backends.llama.vocabulary import Vocabulary
+
+from ringserve.backends.llama.checkpoint import Checkpoint
 from ringserve.backends.registry import resolve_model
 
 vocabulary = Vocabulary(

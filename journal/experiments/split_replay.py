@@ -22,16 +22,16 @@ from pathlib import Path
 from random import Random
 
 import numpy as np
-from xxhash import xxh3_64_intdigest
-
 from ringserve.answer import Options
-from ringserve.backends.reference import sequence_table
-from ringserve.backends.stand_in.layers import run_layers
-from ringserve.backends.stand_in.weights import ROW_BYTES, read_tensors, tensor_names, write_model
 from ringserve.bench.traffic import ChatTraffic, count_tokens
 from ringserve.net.cipher import Decryptor, Encryptor
 from ringserve.net.records import MAX_RECORD_BYTES, ROWS, Record
 from ringserve.net.wire import Receiver, Writer
+from xxhash import xxh3_64_intdigest
+
+from ringserve.backends.reference import sequence_table
+from ringserve.backends.stand_in.layers import run_layers
+from ringserve.backends.stand_in.weights import ROW_BYTES, read_tensors, tensor_names, write_model
 from ringserve.proof.machines import Network
 from ringserve.rows import blocks_for
 

@@ -35,8 +35,9 @@ def note(event, table, stage, rows):
 
 def patch():
     from ringserve.net import records
-    from ringserve.rows import ENTRY
     from ringserve.stage import core, process
+
+    from ringserve.rows import ENTRY
 
     def wrap(owner, name):
         return lambda new: setattr(owner, name, make(new, getattr(owner, name)))

@@ -9,6 +9,13 @@ SMALL = ["--stages", 4, "--layers", 4, "--load-s", 0, "--gateways", 1, "--warm",
 BRIEF = [*SMALL, "--mix", "brief", "--rate", 100, "--window", 5]
 
 
+def test_with_no_window_chat_is_scored_from_the_reload_until_30_s_after_it(bench):
+    shape = ("--stages", 2, "--layers", 4, "--load-s", 0)
+    figures = bench("chat", *shape, "--rate", 200, "--warm", 1, "--reload")
+    assert figures["traffic"]["window_s"] >= figures["reload"]["took_s"] + 30
+    assert max(map(int, figures["by_10_s"])) >= 20
+
+
 def test_chat_crosses_a_reload_with_uneven_tenants(bench):
     figures = bench("chat", *BRIEF, "--reload", "--tenants", 3, "--set", "reload.drain_s=30")
     assert figures["failed"] == 0

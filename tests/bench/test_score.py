@@ -56,6 +56,17 @@ def test_a_bad_spell_and_starved_long_prompts_show():
     assert figures["by_prompt_tokens"][4096]["misses"] == {"first token": 1}
 
 
+def test_a_whole_reload_judges_an_answer_that_still_runs_by_what_it_has_delivered():
+    running = request(200, error=UNFINISHED)
+    silent = request(200, error=UNFINISHED, end=240)
+    waiting = request(200, error=UNFINISHED, end=240, tokens=0)
+    reload = {"at_s": 90, "took_s": 90, "generation": 2, "whole": True}
+    requests = [request(75, wait=9), request(100), running, silent, waiting]
+    figures = score(record(requests, reload=reload))
+    assert (figures["requests"], figures["misses"]) == (4, {"longest gap": 1, "first token": 1})
+    assert (figures["first_120_s"]["requests"], figures["first_120_s"]["good_share"]) == (2, 0.5)
+
+
 FAULT = {"at_s": 110, "kind": "kill-host", "victims": ["h"]}
 
 

@@ -16,9 +16,10 @@ import math
 from collections import deque
 from dataclasses import dataclass
 
+from ringserve.plan.schema import Limits
+
 from ringserve.head.session import Session
 from ringserve.head.work import Work
-from ringserve.plan.schema import Limits
 from ringserve.rows import MAX_SESSIONS
 
 ACCEPTED_QUEUE = 0.8

@@ -23,6 +23,9 @@ from dataclasses import dataclass
 from operator import attrgetter
 
 from ringserve.attachments import MAX_ATTACHMENT_BYTES
+from ringserve.schedule.planner import RoundPlan
+from ringserve.schedule.rounds import Conditions
+
 from ringserve.head.cache import KvCache
 from ringserve.head.forecast import Forecast
 from ringserve.head.handover import bitmap_of, seats_and_blocks
@@ -33,8 +36,6 @@ from ringserve.head.waiting import Waiting
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open
 from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS, blocks_for
-from ringserve.schedule.planner import RoundPlan
-from ringserve.schedule.rounds import Conditions
 
 CATCH_UP_ROWS = 2 * BLOCK_ROWS
 """An interrupted session that lacks no more than this goes ahead of all prefill."""

@@ -14,8 +14,8 @@ little.
 import math
 
 from ringserve.head.costs import Cost, RingCosts
-
 from ringserve.plan.schema import Limits
+
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 

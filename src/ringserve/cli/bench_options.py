@@ -89,7 +89,7 @@ def add_traffic(parser: argparse.ArgumentParser) -> None:
     add("--window", type=_positive, help="seconds whose requests are scored")
     add("--tail", type=_amount, help="seconds after the window for its requests to end")
     add("--seed", type=_at_least(0, int), help="default: a fresh one")
-    add("--reload", action="store_true", help="load other weights during the window")
+    add("--reload", action="store_true", help="load other weights; chat scores the whole reload")
     add("--event-at", type=_amount, help="seconds into the window of the reload or fault")
     add("--processes", type=_count, help="client processes (default: by the load)")
     add("--check-idly", action="store_true", help="check answers only on otherwise idle cores")
@@ -175,6 +175,10 @@ def settings_from(args: argparse.Namespace) -> Settings:
     defaults = dict(workloads.WORKLOADS[args.workload][1])
     if args.workload == "fleet" and not args.rate:
         defaults |= workloads.FLEET_PROBE
+    # Other shards cannot hear when the reload ends, so a sharded run keeps a fixed window.
+    is_open = args.workload == "chat" and not (args.window or args.fault or args.shard[1] > 1)
+    if is_open and (args.reload or args.reload_plan):
+        defaults |= workloads.WHOLE_RELOAD
     if args.workload == "overload":
         defaults["rate"] = workloads.OVERLOAD_RATE * (args.rings or 1) / args.slow
     if args.deep:

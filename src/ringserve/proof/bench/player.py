@@ -66,7 +66,10 @@ class Progress:
 
 
 def play(part: Part, pipe: Connection) -> None:
-    """Say that the process is ready, learn the start time, and play until the pipe is readable."""
+    """Say that the process is ready, learn the start time, and play until the pipe says None.
+
+    Before that, the pipe may bring the traffic again, with the window's length decided.
+    """
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     raise_file_limit()
     gc.freeze()
@@ -138,7 +141,9 @@ class _Player:
                 self._load.cpu_s += time.process_time() - cpu_s
             if tick % REPORT_TICKS == 0:
                 if pipe.poll():
-                    break
+                    if (traffic := pipe.recv()) is None:
+                        break
+                    self._traffic = traffic
                 self._progress.settled = due > self._traffic.end_s and not self._scored_open
                 pipe.send(self._progress)
         self._load.lags = dict(Counter(_buckets(lags)))

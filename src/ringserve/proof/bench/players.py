@@ -38,14 +38,23 @@ def started(parts: Sequence[Part]) -> Iterator[list[Connection]]:
 
 
 def conduct(
-    pipes: Sequence[Connection], traffic: Traffic, origin: float, may_stop: Callable[[], bool]
+    pipes: Sequence[Connection],
+    current: Callable[[], Traffic],
+    origin: float,
+    may_stop: Callable[[], bool],
 ) -> list[Load]:
     """Keep the load on from `origin` until the window's requests have ended in every process."""
     for pipe in pipes:
         pipe.send(origin)
     latest: dict[object, Progress] = {pipe: Progress() for pipe in pipes}
     shown = 0.0
+    traffic = None
     while True:
+        if traffic != current():
+            traffic = current()
+            for pipe in pipes:
+                pipe.send(traffic)
+        assert traffic
         ready = wait(pipes)
         latest.update({pipe: pipe.recv() for pipe in pipes if pipe in ready})
         now = history.now() - origin

@@ -24,6 +24,7 @@ class Traffic(Struct, frozen=True):
     seed: int
     warm_s: float
     window_s: float
+    """Infinite while it waits for the end of a reload, which sets its length."""
     tail_s: float
     """How long after the window its requests may take to end."""
     rate: float = 0

@@ -15,12 +15,13 @@ STEAL_SHARE = 0.05
 _ALWAYS = ("failed", "checked", "wrong", "machine.steal", "traffic.seed")
 _CHAT = ("offered_tokens_per_s", "good_share", "tokens_per_s")
 _COUNTED = ("counted_gb.device", "counted_gb.host")
+_RELOAD = ("first_120_s.good_share", "reload.took_s", *_COUNTED)
 _FAULT = (
     *("fault.longest_gap_ms.p50", "fault.longest_gap_ms.p99", "fault.refused", "fault.lost"),
     *("fault.trouble_s", "fault.named_after_s", "moves", *_COUNTED),
 )
 _HEADLINES = {
-    "chat": (*_CHAT, "worst_10_s.good_share", "reload.took_s"),
+    "chat": (*_CHAT, "good_tokens_per_s", "worst_10_s.good_share", *_RELOAD),
     "saturate": ("tokens_per_s", "rows_per_s", "cpu_us_per_row.total"),
     "streams": ("tokens_per_s", "rows_per_s", "gap_ms.p50"),
     "single": ("mean_gap_ms.p50", "gap_ms.p99"),
@@ -88,6 +89,10 @@ def _traffic(figures: Figures) -> Iterator[tuple[str, str]]:
             f"{figures['good_share']:.1%} of {figures['requests']:,} requests;"
             f" {worst['good_share']:.1%} in the worst 10 s, from {worst['from_s']:.0f} s",
         )
+        yield "  each 10 s", " ".join(f"{s['good_share']:.0%}" for s in figures["by_10_s"].values())
+        if first := figures.get("first_120_s"):
+            offered = f"{first['offered_tokens_per_s']:,.0f} tokens/s offered"
+            yield "  first 120 s", f"{_percent(first['good_share'])} at {offered}"
         yield "misses", _listed(figures["misses"])
         if UNFINISHED in figures["misses"]:
             yield "warning", "unfinished requests count as misses; a longer --tail lets them end"
@@ -112,6 +117,8 @@ def _events(figures: Figures) -> Iterator[tuple[str, str]]:
     if reload := figures.get("reload"):
         answers = _listed({f"generation {g}:": n for g, n in figures["by_generation"].items()})
         yield "reload", f"at {reload['at_s']:.0f} s, took {reload['took_s']:.1f} s; {answers}"
+        if prepared_s := reload.get("prepared_s"):
+            yield "  of which", f"at least {prepared_s:.0f} s to fetch and stage weights"
     if fault := figures.get("fault"):
         yield (
             "fault",

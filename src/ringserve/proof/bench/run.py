@@ -12,6 +12,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from ringserve.proof.bench import faults, hosts, players
 from ringserve.proof.bench.meter import MachineMeter, Meter
 from ringserve.proof.bench.player import Part
@@ -20,15 +22,15 @@ from ringserve.proof.bench.record import Load, Record, Traffic
 from ringserve.proof.bench.shape import Shape
 from ringserve.proof.bench.target import Setup, Target
 from ringserve.proof.bench.verify import verify
-from ringserve.proof.bench.watcher import PERIOD_S, Watcher
+from ringserve.proof.bench.watcher import PERIOD_S, RELOAD_PERIOD_S, Watcher
 from ringserve.proof.history import now
 from ringserve.proof.plans import PlanFile
 from ringserve.system.errors import RingserveError
 
 IDLE_SETTLE_S = 2
 COMMAND_LIMIT_S = 3600
-AFTER_SWAP_S = 30
-"""The load stays on for this long after a swap, so that its aftermath is counted too."""
+AFTER_RELOAD_S = 30
+"""The load stays on for this long after a reload, so that its aftermath is counted too."""
 READ_AT_ONCE = 2
 """How many stages' weights the stand-in reads at a time when it stages them."""
 
@@ -58,6 +60,7 @@ class Run:
 
     def __init__(self, settings: Settings, target: Target, work: Path) -> None:
         self._settings = settings
+        self._traffic = settings.traffic
         self._target = target
         self._spools = [work / f"answers-{n}.jsonl" for n in range(settings.processes)]
         self._nodes = target.cluster.nodes
@@ -93,7 +96,7 @@ class Run:
             raise RingserveError(f"{answered} requests were answered, but {checked} were checked")
         return Record(
             workload=settings.workload,
-            traffic=settings.traffic,
+            traffic=self._traffic,
             start_at=self._start_at,
             shards=[settings.shard],
             shard_count=settings.shard_count,
@@ -169,7 +172,7 @@ class Run:
             try:
                 return players.conduct(
                     pipes,
-                    traffic,
+                    lambda: self._traffic,
                     self._start_at,
                     # Taking each result raises a failed reload at once, and not minutes later.
                     may_stop=lambda: len([e.result() for e in events if e.done()]) == len(events),
@@ -204,7 +207,9 @@ class Run:
         links = hosts.LinkMeter(network, self._hosts) if network else None
         if self._nodes and self._settings.workload == "overload":
             self._cluster["memory_before_mib"] = meter.memory_mib()
-        self._wait_for(self._settings.traffic.window_s)
+        while math.isinf(self._traffic.window_s) and not self._abandoned.wait(RELOAD_PERIOD_S):
+            self._watcher.look()
+        self._wait_for(self._traffic.window_s)
         self._cluster["machine"] = machine.shares()
         if links:
             self._cluster["links"] = links.figures()
@@ -230,8 +235,14 @@ class Run:
             generation = output["generation"]
         say(f"reloaded in {took_s:.1f} s")
         self._cluster["reload"] = {"at_s": at, "took_s": took_s, "generation": generation}
-        if self._settings.workload == "swap":
-            self._abandoned.wait(min(AFTER_SWAP_S, self._settings.traffic.window_s))
+        traffic = self._traffic
+        if math.isinf(traffic.window_s):
+            window_s = now() - self._start_at + AFTER_RELOAD_S - traffic.warm_s
+            self._traffic = replace(traffic, window_s=window_s)
+            prepared_s = max(0, self._watcher.preparing_at - self._start_at - at)
+            self._cluster["reload"] |= {"whole": True, "prepared_s": prepared_s}
+        elif self._settings.workload == "swap":
+            self._abandoned.wait(min(AFTER_RELOAD_S, traffic.window_s))
 
     def _strike(self, fault: faults.Fault) -> None:
         settings = self._settings

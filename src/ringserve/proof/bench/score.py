@@ -2,6 +2,7 @@
 
 A request is scored if it was due inside the window. It is good if it was answered in full and met
 all three limits. A refusal is a miss, and so is a request that had not ended when the run did.
+After a whole reload the run ends sooner, and such a request is judged by what it had got.
 """
 
 import bisect
@@ -34,6 +35,9 @@ WORST_SPAN_S = 10
 TROUBLE_SPAN_S = 5
 RECOVERED_SHARE = 0.95
 SWAP_WINDOW_S = 120
+FIRST_PART_S = 120
+FIRST_PART_LEAD_S = 20
+"""The peers are scored on a reload's first part alone, which begins this long before it."""
 PROMPT_SIZES = (0, 256, 1024, 4096, 16384)
 INTERRUPTED_S = 0.5
 """A stream that is silent from a fault until this long after it counts as interrupted."""
@@ -60,11 +64,15 @@ def miss(request: Request) -> str | None:
 
 def miss_so_far(request: Request) -> str | None:
     """Like `miss`, but a request that the run's end cut short is judged by what it had got."""
+    return miss(_as_if_ended(request))
+
+
+def _as_if_ended(request: Request) -> Request:
     if request.error != UNFINISHED:
-        return miss(request)
+        return request
     if not request.tokens:
-        return _missed_limit(msgspec.structs.replace(request, first=request.end, last=request.end))
-    return _missed_limit(msgspec.structs.replace(request, longest_gap_s=_longest_gap_s(request)))
+        return msgspec.structs.replace(request, error=None, first=request.end, last=request.end)
+    return msgspec.structs.replace(request, error=None, longest_gap_s=_longest_gap_s(request))
 
 
 def _longest_gap_s(request: Request) -> float:
@@ -85,6 +93,8 @@ def score(record: Record) -> Figures:
     loads = record.loads
     requests = [request for load in loads for request in load.requests]
     scored = [request for request in requests if traffic.warm_s <= request.due < traffic.end_s]
+    if is_whole_reload := record.cluster.get("reload", {}).get("whole"):
+        scored = list(map(_as_if_ended, scored))
     answered = [request for request in scored if request.tokens]
     failures = [r for r in requests if r.error and r.error != UNFINISHED]
     failed = Counter(r.error for r in failures)
@@ -109,8 +119,9 @@ def score(record: Record) -> Figures:
         "by_prompt_tokens": _judge_by(scored, _size_class),
         "by_tenant": _judge_by(scored, lambda request: request.tenant),
         "worst_10_s": _worst_span(scored, traffic.warm_s, traffic.end_s),
+        "by_10_s": _judge_by(scored, lambda request: int(request.due // 10) * 10),
         "offered_tokens_per_s": per_s(request.asked_tokens for request in scored),
-        "good_tokens_per_s": per_s(request.tokens for request in scored if not miss(request)),
+        "good_tokens_per_s": per_s(r.asked_tokens for r in scored if not miss(r)),
         "tokens_per_s": per_s(load.tokens for load in loads),
         "rows_per_s": per_s(load.rows for load in loads),
         "cached_share": _share(
@@ -137,6 +148,9 @@ def score(record: Record) -> Figures:
         },
     }
     figures |= _of_cluster(record.cluster, requests, figures["rows_per_s"])
+    start = traffic.warm_s - FIRST_PART_LEAD_S
+    if is_whole_reload and 0 <= start <= traffic.end_s - FIRST_PART_S:
+        figures["first_120_s"] = _first_part(requests, start)
     if fault := record.cluster.get("fault"):
         at = fault["at_s"]
         figures["fault"] = fault | _of_fault(requests, at) | _trouble(scored, at, traffic.end_s)
@@ -160,6 +174,12 @@ def _of_cluster(cluster: Figures, requests: Sequence[Request], rows_per_s: float
         first = min(firsts, default=None)
         figures["reload"] = reload | {"first_token_after_s": first and first - reload["at_s"]}
     return figures
+
+
+def _first_part(requests: Sequence[Request], start: float) -> Figures:
+    part = [_as_if_ended(r) for r in requests if start <= r.due < start + FIRST_PART_S]
+    offered = sum(request.asked_tokens for request in part) / FIRST_PART_S
+    return _judge(part) | {"offered_tokens_per_s": offered}
 
 
 def _trouble(scored: Sequence[Request], at: float, end: float) -> Figures:

@@ -12,6 +12,8 @@ from ringserve.proof.local import LocalCluster
 EAGER_S = 15
 """For this long, `status` is asked again as soon as it has answered, unless it has named a host."""
 PERIOD_S = 2
+RELOAD_PERIOD_S = 5
+"""Each look starts a process, on the cores of the ring that is being timed."""
 
 
 class Watcher:
@@ -21,12 +23,18 @@ class Watcher:
         self._latest: dict[str, Any] = {}
         self._problems: dict[tuple[str, str], dict[str, Any]] = {}
         self._most_bytes: dict[str, int] = {}
+        self.preparing_at = 0.0
+        """When a load was last seen to fetch or stage its weights."""
 
     def look(self) -> dict[str, Any]:
+        asked_at = now()
         done = self._cluster.run("status", "--json", check=False)
         status: dict[str, Any] = {} if done.returncode else json.loads(done.stdout)
         with self._lock:
             self._latest = status or self._latest
+            phases = {(each.get("progress") or {}).get("phase") for each in status.get("loads", ())}
+            if phases & {"fetching", "staging"}:
+                self.preparing_at = asked_at
             for node in status.get("nodes", ()):
                 for name in {"device_bytes", "host_bytes"} & node.keys():
                     self._most_bytes[name] = max(self._most_bytes.get(name, 0), node[name])

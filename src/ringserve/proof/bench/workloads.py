@@ -1,5 +1,6 @@
 """The workloads. Each is a set of defaults for the command's options."""
 
+import math
 from typing import Any
 
 OVERLOAD_RATE = 3 * 4500
@@ -72,6 +73,8 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
         | {"sessions": 12, "prompt_tokens": 16, "answer_tokens": 4},
     ),
 }
+WHOLE_RELOAD = {"warm": 120, "window": math.inf, "event_at": 0, "tail": 30}
+"""The window begins with the `load` command, and the reload's end decides its length."""
 FLEET_PROBE = {"warm": 0, "window": 5}
 """A fleet with no chat load still has to answer a few requests."""
 DEEP_STAGES_PER_HOST = 10
