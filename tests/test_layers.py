@@ -20,6 +20,7 @@ SHELLS = {
     "host/agent": "children data_plane keeping pool sender_process shell stages verify",
     "host/health": "",
     "host/keeper": "handover messages process",
+    "host/memory": "tally",
     "host/mirror": "image sender shell",
     "host/stage": "arena flags loading process",
     "loader": "backup key_store keys reserve shell store usage_service",

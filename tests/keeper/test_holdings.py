@@ -40,7 +40,7 @@ def test_memory_outlives_one_kill_but_not_a_failure_or_a_second_kill_soon_after(
 
 def test_a_stage_that_is_no_longer_assigned_keeps_nothing_even_if_it_is_ready_late():
     holdings = serving()
-    assert holdings.device_bytes == 1080
+    assert list(holdings.kept) == [STAGE]
     holdings.assign(set())
     holdings.ready(STAGE, "memory", LAYOUT, pid=5)
     assert not holdings.kept

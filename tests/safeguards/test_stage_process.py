@@ -87,6 +87,7 @@ class Slot:
         self.stack.callback(self.process.kill)
         if source is Source.DISK:
             self.weights, self.cache = memory_file("weights"), memory_file("cache")
+            self.claim = memory_file("device")
         return self.launch(source)
 
     def launch(self, source):
@@ -98,7 +99,14 @@ class Slot:
         self.channel, theirs = socket.socketpair()
         self.stack.enter_context(self.channel).settimeout(WAIT_S)
         with theirs, (self.folder / "job").open("rb") as file:
-            shared = self.descriptor, self.flags.descriptor, self.weights, self.cache, *self.saved
+            shared = (
+                self.descriptor,
+                self.flags.descriptor,
+                self.weights,
+                self.cache,
+                self.claim,
+                *self.saved,
+            )
             socket.send_fds(self.jobs, [b"+"], [theirs.fileno(), file.fileno(), *shared])
         return self.hear()
 

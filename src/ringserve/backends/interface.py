@@ -13,6 +13,7 @@ from typing import Any, Protocol
 import numpy as np
 import numpy.typing as npt
 from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
 
 from ringserve.backends.features import Features
 from ringserve.rows import Rows, Table, TokenIds
@@ -28,6 +29,8 @@ Array = npt.NDArray[Any]
 Floats = npt.NDArray[np.float32]
 Plane = npt.NDArray[np.uint8]
 """One part of every block of a KV cache, such as one layer's, of shape (blocks, bytes)."""
+Numbers = npt.NDArray[np.integer]
+"""Of blocks."""
 
 
 class ModelError(RingserveError):
@@ -42,6 +45,20 @@ class PromptError(RingserveError):
         super().__init__(message)
         self.param = param
         self.unsupported = unsupported
+
+
+class Sizes(Struct, frozen=True):
+    """What a plan's devices hold, and what its model takes of that."""
+
+    device_bytes: int
+    weight_bytes: tuple[int, ...]
+    block_bytes: tuple[int, ...]
+    """These two are by layer. The first and the last layer count the tensors beyond them too."""
+
+    def of(self, layers: range) -> tuple[int, int]:
+        """The most that a slice's weights, and one block of its cache, can take."""
+        part = slice(layers.start, layers.stop)
+        return sum(self.weight_bytes[part]), sum(self.block_bytes[part])
 
 
 class Pin(Struct, frozen=True):
@@ -66,6 +83,8 @@ class Pin(Struct, frozen=True):
     """The day that a chat template takes for today, as YYYY-MM-DD, if the template asks."""
     rules: int | UnsetType = UNSET
     """`features.RULES` when it was made. The stand-in follows none of those rules."""
+    sizes: Sizes | UnsetType = UNSET
+    """If the plan says how large a device is. See `Backend.sized`."""
 
 
 class Layout(Struct, frozen=True):
@@ -89,6 +108,13 @@ class Charges(Struct, frozen=True):
     check_bytes_per_s: float = math.inf
     copy_bytes_per_s: float = math.inf
     """From the host's memory to the device's."""
+    resize_bytes_per_s: float = math.inf
+    """To take memory, or to give it up."""
+
+    def resize_s(self, before: int, after: int) -> float:
+        """A cache that shrinks may have to move a block out of each place that it gives up."""
+        moved = min(max(0, before - after), after)
+        return min(self.read_s, abs(after - before) / self.resize_bytes_per_s + self.check_s(moved))
 
     def check_s(self, size: int) -> float:
         return min(self.read_s, size / self.check_bytes_per_s)
@@ -111,6 +137,29 @@ class Tokenizer(Protocol):
 
     def ids(self, ids: Sequence[int]) -> TokenIds:
         """Return the ids as given, or raise `PromptError` for one that the model lacks."""
+
+
+class CacheMemory(Protocol):
+    """The bytes of a slice's KV cache. The stage reaches them only through these calls.
+
+    A block's number is only its name. The memory may keep the block anywhere, and may move it
+    during `resize`, as long as the slice still finds it by that number.
+    """
+
+    planes: Sequence[Plane]
+    """For `open_slice`."""
+
+    def sums(self, blocks: Numbers) -> npt.NDArray[np.uint64]:
+        """Return a checksum of each block, which depends on its bytes alone."""
+
+    def read(self, blocks: Numbers) -> Plane:
+        """Copy blocks to host memory, each with its planes joined."""
+
+    def write(self, blocks: Numbers, data: Plane) -> None:
+        """Put back what `read` gave."""
+
+    def resize(self, released: npt.NDArray[np.bool_]) -> None:
+        """Give up the memory of these blocks, and have memory for all others."""
 
 
 class Slice(Protocol):
@@ -156,6 +205,15 @@ class Backend(Protocol):
     def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
         """Digest a whole model folder. Raise `ModelError` if it or a setting is wrong."""
 
+    def sized(self, folder: Path, pin: Pin, device_gb: float | None) -> Pin:
+        """For `pin` to call: add the sizes by which generations share a device of this size."""
+        if device_gb is None:
+            return pin
+        layouts = [self.layout(folder, pin, range(at, at + 1)) for at in range(pin.layers)]
+        weights = tuple(each.weight_bytes for each in layouts)
+        blocks = tuple(each.block_bytes for each in layouts)
+        return replace(pin, sizes=Sizes(math.ceil(device_gb * 1e9), weights, blocks))
+
     def check_device(self, device: str) -> None:
         """Raise `ModelError` if `open_slice` would refuse this device on this host."""
 
@@ -181,6 +239,14 @@ class Backend(Protocol):
 
     def read_weights(self, folder: Path, pin: Pin, layers: range) -> Iterable[tuple[str, Array]]:
         """Give named copies of the slice's tensors, checked against the pin and ready to run."""
+
+    def cache_memory(
+        self, shared: memoryview, layout: Layout, blocks: int, device: str
+    ) -> CacheMemory:
+        """Make a slice's cache, or find it again. `shared` is host memory that the keeper holds."""
+        from ringserve.backends.memory import HostCache  # It imports this module.
+
+        return HostCache(shared, layout, blocks)
 
     def open_slice(
         self,

@@ -1,16 +1,72 @@
-"""Weights and caches in a process's own memory."""
+"""Weights and caches in host memory."""
 
 import math
 import mmap
+from collections.abc import Sequence
 from contextlib import suppress
-from typing import Any
+from itertools import accumulate
+from typing import Annotated, Any
 
 import numpy as np
 import numpy.typing as npt
+from msgspec import Meta
+from xxhash import xxh3_64_intdigest
 
-from ringserve.backends.interface import Array, ModelError, Plane
+from ringserve.backends.interface import Array, Layout, ModelError, Numbers, Plane
+from ringserve.system.linux import advise
 
 CACHE_LINE_BYTES = 64
+PAGE_BYTES = mmap.PAGESIZE
+
+DeviceGb = Annotated[float, Meta(gt=0, le=1_000_000)]
+"""A plan's `device_gb`: the room that a device has for all generations' weights and caches."""
+
+
+def plane_offsets(layout: Layout, blocks: int) -> list[int]:
+    """Where each plane of a `HostCache` starts, and where the last ends."""
+    sizes = (blocks * size for size in layout.planes)
+    return list(accumulate((size + -size % PAGE_BYTES for size in sizes), initial=0))
+
+
+class HostCache:
+    """Implements `CacheMemory`. Its blocks never move, since the kernel can take back any page."""
+
+    def __init__(self, memory: memoryview, layout: Layout, blocks: int) -> None:
+        self._memory = memory
+        self._places = list(zip(layout.planes, plane_offsets(layout, blocks), strict=False))
+        self.planes: Sequence[Plane] = [
+            np.ndarray((blocks, size), np.uint8, memory, offset) for size, offset in self._places
+        ]
+        self._released = np.zeros(blocks, bool)
+
+    def sums(self, blocks: Numbers) -> npt.NDArray[np.uint64]:
+        sums = [0] * len(blocks)
+        for plane in self.planes:
+            sums = list(
+                map(xxh3_64_intdigest, (plane[each].data for each in blocks.tolist()), sums)
+            )
+        return np.array(sums, np.uint64)
+
+    def read(self, blocks: Numbers) -> Plane:
+        return np.concatenate([plane[blocks] for plane in self.planes], axis=1)
+
+    def write(self, blocks: Numbers, data: Plane) -> None:
+        for plane in self.planes:
+            plane[blocks], data = data[:, : plane.shape[1]], data[:, plane.shape[1] :]
+
+    def resize(self, released: npt.NDArray[np.bool_]) -> None:
+        runs = np.flatnonzero(np.diff(released, prepend=False, append=False)).reshape(-1, 2)
+        news = np.searchsorted(np.flatnonzero(released & ~self._released), runs)
+        runs = runs[news[:, 0] < news[:, 1]]
+        self._released = released.copy()
+        for size, offset in self._places:
+            firsts, ends = -(-runs[:, 0] * size // PAGE_BYTES), runs[:, 1] * size // PAGE_BYTES
+            for first, end in np.stack((firsts, ends), 1)[firsts < ends] * PAGE_BYTES + offset:
+                self.discard(self._memory[first:end])
+
+    def discard(self, pages: memoryview) -> None:
+        # Safeguard: released blocks go back to the kernel
+        advise(pages, mmap.MADV_REMOVE)
 
 
 def aligned_empty(shape: tuple[int, ...], kind: npt.DTypeLike) -> npt.NDArray[Any]:

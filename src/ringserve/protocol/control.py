@@ -167,6 +167,19 @@ class StageStatus(Struct, frozen=True):
     """For how long that has been measured."""
 
 
+class DeviceStatus(Struct, frozen=True):
+    """The memory of one device slot, as the back end counts it."""
+
+    ring: str
+    stage: int
+    budget_bytes: int | None
+    """The plan's `device_gb`, if it has one."""
+    weight_bytes: int
+    cache_bytes: int
+    cache_rows: dict[int, int]
+    """By generation: the rows for which its cache has memory now."""
+
+
 class Staged(Struct, frozen=True):
     """How far an agent is with the slices of one `Staging`."""
 
@@ -227,6 +240,7 @@ class AgentStatus(Struct, frozen=True, tag=True):
     """Weights that wait in the host's memory, counted likewise."""
     neighbours: tuple[Neighbour, ...] = ()
     """What it hears of each host with which it has a link."""
+    devices: tuple[DeviceStatus, ...] = ()
     restarting: bool = False
     """The agent is about to exit, and leaves its stages to the next one."""
     fetching: tuple[Fetching, ...] = ()

@@ -36,6 +36,9 @@ MAX_CLAIMS = 64
 HeartbeatId = tuple[int, int]
 """The head's incarnation and a counter. It is never reused."""
 
+Demand = tuple[int, ...]
+"""The blocks that a cache would hold at each level of need, rising. See `head.quota`."""
+
 _COST = struct.Struct("<I5f")
 
 
@@ -115,6 +118,21 @@ class Claim(Struct, frozen=True, array_like=True):
     waiting_rows: int = 0
 
 
+class CacheSize(Struct, frozen=True, array_like=True):
+    """How a head and the devices of its ring agree on the blocks that its cache has."""
+
+    epoch: int
+    number: int
+    """It rises whenever the head wants other blocks."""
+    demand: Demand
+    released: bytes | None
+    """A bitmap of the blocks that need no memory, until every stage has followed it."""
+    followed: bool = True
+    """Every stage so far has memory for all other blocks."""
+    quota: int = 2**32
+    """The least that a device so far grants, the probes' blocks included."""
+
+
 class Heartbeat(Struct, frozen=True, tag=True):
     """Renews the ring's lease (see `agent.lease`), and gathers its condition on the way round."""
 
@@ -150,6 +168,7 @@ class Heartbeat(Struct, frozen=True, tag=True):
     """From a head whose sessions are owed room: the most blocks that earlier ones should keep."""
     may_keep: int | None = None
     """This placement's part of what a later one `leaves`."""
+    size: CacheSize | None = None
 
     def stage_costs(self) -> list[StageCost]:
         """By stage index."""

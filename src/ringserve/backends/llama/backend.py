@@ -25,6 +25,7 @@ from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint
 from ringserve.backends.llama.config import Config, rotary_table
 from ringserve.backends.llama.engine import Cache, Head, Weights, cache_planes, engine_class
 from ringserve.backends.llama.fingerprint import arithmetic
+from ringserve.backends.memory import DeviceGb
 from ringserve.backends.sampling.sampler import Sampler
 from ringserve.backends.text.tokenizer import LlamaTokenizer
 from ringserve.backends.text.vocabulary import VOCABULARY_FILES, Vocabulary
@@ -38,6 +39,7 @@ LOADED_BYTES_PER_S = 100e6
 
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     threads: Annotated[int, Meta(ge=1, le=256)] | None = None
+    device_gb: DeviceGb | None = None
 
 
 class LlamaSlice:
@@ -123,13 +125,13 @@ class Llama(Backend):
     settings_table = "llama"
 
     def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
-        self._settings(settings)
+        device_gb = self._settings(settings).device_gb
         checkpoint = Checkpoint(folder, None)
         config = checkpoint.config
         tokenizer = LlamaTokenizer(checkpoint)
         tokenizer.prove(folder)
         size = _read_tensors(checkpoint, range(config.num_hidden_layers))
-        return Pin(
+        pin = Pin(
             backend=config.model_type,
             arithmetic=arithmetic(config),
             layers=config.num_hidden_layers,
@@ -141,6 +143,7 @@ class Llama(Backend):
             date=tokenizer.template.date if tokenizer.template else UNSET,
             rules=RULES,
         )
+        return self.sized(folder, pin, device_gb)
 
     def layout(self, folder: Path, pin: Pin, layers: range) -> Layout:
         checkpoint = Checkpoint(folder, pin)

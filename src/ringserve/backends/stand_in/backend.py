@@ -10,6 +10,7 @@ from msgspec import Meta, Struct
 
 from ringserve.backends import folder as files
 from ringserve.backends.interface import Array, Backend, Charges, Layout, Pin, Plane, Token
+from ringserve.backends.memory import DeviceGb
 from ringserve.backends.stand_in.layers import run_layers
 from ringserve.backends.stand_in.tokens import StandInTokenizer, next_tokens
 from ringserve.backends.stand_in.weights import (
@@ -31,6 +32,7 @@ START_S = 5.0
 ATTACH_S = 0.2
 CHECK_BYTES_PER_S = 1000e9
 COPY_BYTES_PER_S = 25e9
+RESIZE_BYTES_PER_S = 1000e9
 MAX_SPIN_S = 250e-6
 MAX_SPIN_SHARE = 1 / 32
 """Of a delay, so that hundreds of small stages on one machine do not spin each other out."""
@@ -45,6 +47,7 @@ class Delay(Struct, frozen=True, forbid_unknown_fields=True):
     batch_ms: Annotated[float, Meta(ge=0, le=60_000)] = 0
     row_us: Annotated[float, Meta(ge=0, le=60_000_000)] = 0
     load_s: Annotated[float, Meta(ge=0, le=3600)] = 0
+    device_gb: DeviceGb | None = None
 
 
 class StandInSlice:
@@ -92,7 +95,7 @@ class StandIn(Backend):
         config = files.convert(files.read_config(folder), Config, str(folder / files.CONFIG))
         names = tensor_names(range(config.num_hidden_layers))
         tensors = read_tensors(folder, names)
-        return Pin(
+        pin = Pin(
             backend=MODEL_TYPE,
             arithmetic=ARITHMETIC,
             layers=config.num_hidden_layers,
@@ -101,6 +104,7 @@ class StandIn(Backend):
             load_s=delay.load_s,
             can_slow=True,
         )
+        return self.sized(folder, pin, delay.device_gb)
 
     def check_device(self, device: str) -> None:
         """The stand-in plays any device."""
@@ -108,7 +112,7 @@ class StandIn(Backend):
     def charges(self, settings: Mapping[str, Any]) -> Charges:
         load_s = self._delay(settings).load_s
         fixed = min(START_S, load_s), min(ATTACH_S, load_s)
-        return Charges(load_s, *fixed, CHECK_BYTES_PER_S, COPY_BYTES_PER_S)
+        return Charges(load_s, *fixed, CHECK_BYTES_PER_S, COPY_BYTES_PER_S, RESIZE_BYTES_PER_S)
 
     def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, float] | None:
         delay = self._delay(settings)

@@ -29,8 +29,9 @@ from ringserve.host.agent.pipeline import Pipeline
 from ringserve.host.agent.supervisor import KILLED
 from ringserve.host.health.links import links, row_links
 from ringserve.host.health.watch import Watch
+from ringserve.host.memory.device import Usable
 from ringserve.host.mirror.feed import Standby
-from ringserve.host.stage.messages import Done, NearlyDone, NotStarted, StageMessage
+from ringserve.host.stage.messages import Done, NearlyDone, NotStarted, Resized, StageMessage
 from ringserve.host.stage.seals import Seals
 from ringserve.protocol import signing
 from ringserve.protocol.control import (
@@ -86,6 +87,10 @@ class AgentCore:
     @property
     def members(self) -> list[Membership]:
         return [pipeline.member for pipeline in self.pipelines]
+
+    def use_kept(self, usable: Usable) -> None:
+        """Learn of the host's kept memory, before the first assignment."""
+        self._host.usable = usable
 
     # The fence
 
@@ -156,7 +161,10 @@ class AgentCore:
         sequence = self._stored_sequence
         status = AgentStatus(now, sequence, tuple(stages), rings, self._problem, unreachable)
         neighbours = self._watch.report(self._byte_s())
-        self.out.append(do.ToLoader(replace(status, neighbours=neighbours)))
+        devices = tuple(slot.device.status(*key) for key, slot in self._host.slots.items())
+        fullest = max((each.weight_bytes + each.cache_bytes for each in devices), default=0)
+        status = replace(status, neighbours=neighbours, devices=devices, device_bytes=fullest)
+        self.out.append(do.ToLoader(status))
 
     def _byte_s(self) -> dict[str, float]:
         return {host: cost for host, (_, cost) in self.links.measures.items()}
@@ -234,7 +242,9 @@ class AgentCore:
         for (ring_id, index), (load, ring) in wanted.items():
             if ring_id not in self.rings:
                 self.rings[ring_id] = HostedRing(self._host, ring_id, load.pin.row_bytes)
-            self.rings[ring_id].supervise(load, ring, index, now)
+            self.rings[ring_id].supervise(load, ring, index)
+        for slot in self._host.slots.values():
+            slot.start_stages(now)
 
     def _close_if_empty(self, hosted: HostedRing) -> None:
         if not hosted.stages:
@@ -440,7 +450,8 @@ class AgentCore:
         else:
             self.rings[ring].stage_said(index, message, now)
             self._flush_all(now)
-            self.send_status(now)
+            if not isinstance(message, Resized):
+                self.send_status(now)
 
     def stage_exited(self, ring: RingId, index: int, now: float) -> None:
         self.rings[ring].stage_exited(index, now)

@@ -25,12 +25,13 @@ from ringserve.host.agent.queue import StageQueue
 from ringserve.host.agent.slot import DeviceSlot
 from ringserve.host.agent.supervisor import Event, State, Supervisor
 from ringserve.host.health.slowness import Usual
+from ringserve.host.memory.device import Device, Usable
 from ringserve.host.mirror.feed import Feed, Standby
-from ringserve.host.stage.messages import Failed, Held, Ready
+from ringserve.host.stage.messages import Failed, Held, Ready, Resized
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.plan.schema import Ring
-from ringserve.protocol.ring import Heartbeat, StageCost
+from ringserve.protocol.ring import CacheSize, Heartbeat, StageCost
 
 
 @dataclass
@@ -46,6 +47,7 @@ class Host:
     joins: int = 0
     pasts: dict[tuple[str, int], tuple[object, Usual]] = field(default_factory=dict)
     """For each device slot that it has had: the work of the last stage, and what that cost."""
+    usable: Usable = lambda stage: None
 
     def usual(self, load: Load, ring: Ring, index: int) -> Usual:
         """Other weights of the same shape and settings cost the same, so a past outlasts them."""
@@ -73,18 +75,19 @@ class HostedRing:
 
     # Stage processes
 
-    def supervise(self, load: Load, ring: Ring, index: int, now: float) -> None:
+    def supervise(self, load: Load, ring: Ring, index: int) -> None:
         ring_id = load.ring_id(ring.name)
         if index in self.stages:
             self.stages[index].assign(ring_id, load, ring)
             return
         out = self._host.out
         usual = self._host.usual(load, ring, index)
-        self.stages[index] = Supervisor(ring_id, load, ring, index, out, usual)
-        slot = self._host.slots.setdefault((written_name(ring.name), index), DeviceSlot(index, out))
-        slot.stages.append(self.stages[index])
+        new = DeviceSlot(index, out, Device(self._host.usable))
+        slot = self._host.slots.setdefault((written_name(ring.name), index), new)
+        stage = self.stages[index] = Supervisor(ring_id, load, ring, index, out, usual, slot.device)
+        slot.stages.append(stage)
+        slot.device.allocations.append(stage.memory)
         out.append(Log(ring_id, "starting a stage", index))
-        self.stages[index].start_if_due(now)
 
     def retire(self, index: int) -> None:
         self.stages[index].retire()
@@ -93,6 +96,7 @@ class HostedRing:
     def _forget_if_gone(self, index: int) -> None:
         if self.stages[index].state is State.GONE:
             slot = self._slot(index)
+            slot.device.allocations.remove(self.stages[index].memory)
             slot.stages.remove(self.stages.pop(index))
             if not slot.stages:
                 del self._host.slots[written_name(self.id.ring), index]
@@ -121,12 +125,15 @@ class HostedRing:
             if placement < self._shared.newest_served and not pipeline.member.lease.holds(now):
                 pipeline.lose("its lease lapsed while it drained", now)
 
-    def stage_said(self, index: int, message: Ready | Held | Failed, now: float) -> None:
+    def stage_said(self, index: int, message: Ready | Held | Resized | Failed, now: float) -> None:
         stage = self.stages[index]
         if isinstance(message, Ready):
-            stage.has_loaded()
+            stage.has_loaded(message)
             for pipeline in self._users(index):
                 pipeline.mended(now)
+        elif isinstance(message, Resized):
+            stage.has_resized()
+            self._slot(index).start_stages(now)
         elif isinstance(message, Held):
             stage.happen(Event.HELD)
         else:
@@ -252,9 +259,18 @@ class HostedRing:
             highest_epoch=max(heartbeat.highest_epoch, pipeline.epoch),
             blocks=min(heartbeat.blocks, *(stage.blocks for stage in stages)),
             costs=heartbeat.costs + costs,
+            size=self._sized(heartbeat.size, pipeline),
             # Safeguard: a heartbeat says what an earlier placement keeps
             taken=self._taken(heartbeat),
         )
+
+    def _sized(self, size: CacheSize | None, pipeline: Pipeline) -> CacheSize | None:
+        # Safeguard: only the head of the open epoch resizes a cache
+        if size is None or not (pipeline.epoch_open and pipeline.epoch == size.epoch):
+            return None
+        for queue in pipeline.queues.values():
+            size = queue.stage.follow(pipeline.member.id.placement, size)
+        return size
 
     def _surveyed(self, marks: bytes | None, pipeline: Pipeline) -> bytes | None:
         for index in pipeline.queues:

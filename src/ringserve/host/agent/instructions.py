@@ -9,9 +9,9 @@ from msgspec import Struct
 
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.link import LinkOrder
-from ringserve.host.keeper.holdings import StageId, WeightsId
+from ringserve.host.keeper.holdings import Copy, StageId, WeightsId
 from ringserve.host.mirror.feed import MirrorOrder
-from ringserve.host.stage.messages import Run
+from ringserve.host.stage.messages import Resize, Run
 from ringserve.protocol.control import AgentStatus, Assignment, Load
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Ring
@@ -71,6 +71,9 @@ class StartStage(Struct):
     ring: Ring
     index: int
     blocks: int
+    lacks: int = 0
+    """For how many of those the device has no room now."""
+    copy: Copy = (0, 0)
 
     @property
     def stage_id(self) -> StageId:
@@ -78,6 +81,12 @@ class StartStage(Struct):
         weights = WeightsId.of(self.load.pin, (stage.first_layer, stage.last_layer))
         ring = self.load.ring_id(self.ring.name).unplaced
         return StageId(ring, self.index, weights, stage.device, self.blocks)
+
+
+class ResizeCache(Struct):
+    ring: RingId
+    index: int
+    order: Resize
 
 
 class KillStage(Struct):

@@ -15,9 +15,10 @@ from xxhash import xxh3_128_digest
 
 from ringserve.backends.interface import Layout
 from ringserve.host.agent.children import Child, Children
-from ringserve.host.keeper.holdings import Holdings, StageId, StageNote, WeightsId
+from ringserve.host.keeper.holdings import Copy, Holdings, StageId, StageNote, WeightsId
 from ringserve.host.keeper.messages import Hold, Parcel
 from ringserve.host.keeper.staging import Shelf, WeightsNote, to_park
+from ringserve.host.memory import tally
 from ringserve.host.stage.messages import Failed, ReadAhead, Ready, Source, StageMessage
 from ringserve.host.stage.seals import seals_bytes
 from ringserve.protocol.control import Load, Staging
@@ -28,13 +29,17 @@ from ringserve.system.linux import Descriptor, memory_file
 _NOTE = msgspec.msgpack.Decoder(StageNote | WeightsNote)
 
 
-@dataclass
+@dataclass(eq=False)
 class Memory:
     """One stage's weights and KV cache, and the process that has them."""
 
     weights: Descriptor
     cache: Descriptor
+    claim: Descriptor
+    """See `memory.tally`."""
     process: Child | None = None
+    in_use: bool = False
+    """From a start until that process has ended."""
 
     def abandon(self) -> None:
         if self.process:
@@ -59,6 +64,8 @@ class Keeping:
         self._model_root = model_root
         self._staging_changed = staging_changed
         self._readers: dict[WeightsId, Child] = {}
+        self._claimed: dict[Memory, StageId] = {}
+        """All memory that is in use or kept."""
         self._parked: list[Child] = []
         """The oldest comes first."""
         self._to_park = 0
@@ -73,12 +80,20 @@ class Keeping:
         if isinstance(note, WeightsNote):
             self.shelf.inherit(note, parcel.descriptors[0])
             return
-        weights, cache, *process = parcel.descriptors
+        weights, cache, claim, *process = parcel.descriptors
         orphan = Child(process[0], process[1], process[2], note.pid) if process else None
-        self.holdings.inherit(note, Memory(weights, cache, orphan))
+        memory = Memory(weights, cache, claim, orphan)
+        self._claimed[memory] = note.id
+        self.holdings.inherit(note, memory)
 
     def take(self, stage: StageId) -> tuple[Source, Memory, Child]:
         """Return the memory and the process for a start, or raise `OSError`."""
+        source, memory, process = self._find(stage)
+        memory.in_use = True
+        self._claimed[memory] = stage
+        return source, memory, process
+
+    def _find(self, stage: StageId) -> tuple[Source, Memory, Child]:
         if kept := self.holdings.claim(stage):
             if orphan := kept.memory.process:
                 self._children.watch(orphan)
@@ -86,19 +101,27 @@ class Keeping:
             return Source.KEPT, kept.memory, self._unpark()
         cache = Descriptor(memory_file("ringserve-cache"))
         os.ftruncate(cache.number, seals_bytes(stage.blocks))
+        beside = (each.claim for each, its in self._claimed.items() if its.slot == stage.slot)
+        claim = tally.new_claim(next(beside, None))
+        if alike := self.holdings.usable(stage):
+            weights = self.holdings.kept[alike.id].memory.weights
+            return Source.SHARED, Memory(weights, cache, claim), self._unpark()
         if staged := self.shelf.kept.get(stage.weights):
-            return Source.STAGED, Memory(staged.memory, cache), self._unpark()
+            return Source.STAGED, Memory(staged.memory, cache, claim), self._unpark()
         # A new process starts while it reads, so the parked ones are left for a crash.
         weights = Descriptor(memory_file("ringserve-weights"))
-        return Source.DISK, Memory(weights, cache), self._children.fork()
+        return Source.DISK, Memory(weights, cache, claim), self._children.fork()
 
-    def ready(self, stage: StageId, memory: Memory, process: Child, layout: Layout) -> None:
+    def ready(
+        self, stage: StageId, memory: Memory, process: Child, layout: Layout, copy: Copy
+    ) -> None:
         memory.process = process
-        self.holdings.ready(stage, memory, layout, process.pid)
+        self.holdings.ready(stage, memory, layout, process.pid, copy)
         self.deposit()
 
     def ended(self, stage: StageId, memory: Memory, process: Child) -> None:
         memory.process = None
+        memory.in_use = False
         self.holdings.ended(stage, process.failed, clock.now())
         staged = self.shelf.kept.get(stage.weights)
         if process.failed and staged and staged.memory is memory.weights:
@@ -134,11 +157,15 @@ class Keeping:
         self.deposit()
 
     def deposit(self) -> None:
+        still_kept = {each.memory for each in self.holdings.kept.values()}
+        for dropped in [each for each in self._claimed if not (each.in_use or each in still_kept)]:
+            tally.free(dropped.claim)
+            del self._claimed[dropped]
         parcels = [_parcel(held.note, held.memory) for held in self.shelf.kept.values()]
         for kept in self.holdings.kept.values():
             memory = kept.memory
             process = memory.process.descriptors if memory.process else ()
-            parcels.append(_parcel(kept.note, memory.weights, memory.cache, *process))
+            parcels.append(_parcel(kept.note, memory.weights, memory.cache, memory.claim, *process))
         self._children.deposit({parcel.label.key: parcel for parcel in parcels})
 
     def _park(self) -> None:

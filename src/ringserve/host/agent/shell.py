@@ -181,10 +181,9 @@ class Shell:
 
     def _with_memory(self, status: AgentStatus) -> AgentStatus:
         shelf = self._keeping.shelf
-        held = self._keeping.holdings.device_bytes
         host_bytes = shelf.host_bytes + self._mirrors.images.counted_bytes
         status = replace(status, restarting=self._restarting)
-        return replace(status, staged=shelf.status, device_bytes=held, host_bytes=host_bytes)
+        return replace(status, staged=shelf.status, host_bytes=host_bytes)
 
     def stored(self, known: Assignment, problem: str) -> None:
         self._core.stored(known.sequence, problem, clock.now())
@@ -293,6 +292,8 @@ class Shell:
                 self.stages.close_ring(order.ring)
             case do.StartStage():
                 self.stages.start(order)
+            case do.ResizeCache():
+                self.stages.resize(order)
             case do.KillStage():
                 self.stages.kill(order.ring, order.index)
             case do.Log():

@@ -18,6 +18,7 @@ from ringserve.host.agent.instructions import Instruction, RunStep, WakeAt
 from ringserve.host.agent.policy import Policy
 from ringserve.host.agent.queue import StageQueue
 from ringserve.host.agent.supervisor import ON_DEVICE, Event, State, Step, Supervisor
+from ringserve.host.memory.device import Device
 from ringserve.protocol.ring import LEAD_S
 
 TIMER_ERROR_S = 0.002
@@ -25,7 +26,8 @@ TIMER_ERROR_S = 0.002
 
 
 class DeviceSlot:
-    def __init__(self, index: int, out: list[Instruction]) -> None:
+    def __init__(self, index: int, out: list[Instruction], device: Device) -> None:
+        self.device = device
         self.stages: list[Supervisor] = []
         self.queues: list[StageQueue] = []
         """The one that has waited longest comes first."""
@@ -34,6 +36,11 @@ class DeviceSlot:
         self._scheduler = None if index else Scheduler()
         self._out = out
         self._wake_at = math.inf
+
+    def start_stages(self, now: float) -> None:
+        """Those with kept memory go first, since only then does the device know what is free."""
+        for stage in sorted(self.stages, key=lambda each: not self.device.keeps(each.memory)):
+            stage.start_if_due(now)
 
     def dispatch(self, now: float) -> None:
         """Start a step, if the device is free and a stage has one to run."""

@@ -11,11 +11,11 @@ from msgspec.structs import replace
 from ringserve.host.agent.children import Child
 from ringserve.host.agent.core import AgentCore
 from ringserve.host.agent.data_plane import DataPlane
-from ringserve.host.agent.instructions import RunStep, StartStage
+from ringserve.host.agent.instructions import ResizeCache, RunStep, StartStage
 from ringserve.host.agent.keeping import Keeping, Memory
 from ringserve.host.agent.pool import Pool
 from ringserve.host.agent.supervisor import wanted
-from ringserve.host.keeper.holdings import ADOPT_S, StageId
+from ringserve.host.keeper.holdings import ADOPT_S, Copy, StageId
 from ringserve.host.stage.blocks import Blocks
 from ringserve.host.stage.flags import ReadyFlags
 from ringserve.host.stage.loading import map_blocks, map_read_only
@@ -30,6 +30,7 @@ from ringserve.usage.reporter import Reporter
 _HOW = {
     Source.DISK: "it read its weights",
     Source.STAGED: "its weights were staged",
+    Source.SHARED: "its device had its weights",
     Source.KEPT: "its memory was kept",
     Source.ORPHAN: "it was adopted",
 }
@@ -41,6 +42,7 @@ class _Started:
     """One process of a stage, from `StartStage` until `stage_exited`."""
 
     id: StageId
+    copy: Copy
     source: Source
     memory: Memory
     process: Child
@@ -75,6 +77,7 @@ class Stages:
         self._drain = drain
         self._tasks = tasks
         self._keeping = keeping
+        core.use_kept(keeping.holdings.usable)
         self._reporter = reporter
         self._model_root = model_root
         self._flags = flags
@@ -113,7 +116,7 @@ class Stages:
         stage = order.stage_id
         try:
             self.pools[stage.ring] = self._data_plane.open(stage.ring, order.load.pin.row_bytes)
-            started = _Started(stage, *self._keeping.take(stage))
+            started = _Started(stage, order.copy, *self._keeping.take(stage))
         except OSError as error:
             asyncio.get_running_loop().call_soon(self._give_up, stage, error)
             return
@@ -131,6 +134,9 @@ class Stages:
     def run(self, order: RunStep) -> None:
         step = replace(order.for_stage(self._flags.new), sent_at=clock.now())
         self._started[order.ring, order.index].process.send(step)
+
+    def resize(self, order: ResizeCache) -> None:
+        self._started[order.ring, order.index].process.send(order.order)
 
     async def _launch(self, order: StartStage, started: _Started) -> None:
         stage = started.id
@@ -165,10 +171,11 @@ class Stages:
             plan.settings,
             str(record),
             started.source,
+            order.lacks,
         )
         shared = [self.pools[stage.ring].descriptor, self._flags.descriptor]
-        shared += memory.weights.number, memory.cache.number
-        is_fresh = started.source in (Source.DISK, Source.STAGED)
+        shared += memory.weights.number, memory.cache.number, memory.claim.number
+        is_fresh = started.source not in (Source.KEPT, Source.ORPHAN)
         if is_fresh and (saved := self.saved(stage.ring, stage.index)) is not None:
             shared.append(saved)
         seals = Seals(map_read_only(memory.cache.number, seals_bytes(stage.blocks)))
@@ -193,7 +200,7 @@ class Stages:
             except OSError as error:
                 message = Failed(f"cannot start the stage: {error}")
             else:
-                self._keeping.ready(stage, started.memory, started.process, layout)
+                self._keeping.ready(stage, started.memory, started.process, layout, started.copy)
                 generation, name = stage.ring.generation, written_name(stage.ring.ring)
                 fields = {"generation": generation, "ring": name, "stage": stage.index}
                 took = clock.now() - started.at, _HOW[started.source]

@@ -3,6 +3,7 @@
 - A process belongs to a generation, some layers and a device, and not to a placement. So it keeps
   its weights when another host of its ring is replaced.
 - A process starts only once the one before it has exited, so a device never holds two copies.
+  It also waits until its device has room.
 - A process that fails, or hangs, is killed and started again: at once the first time, and then
   after a back-off. What was measured of its cost stays.
 - Time is counted in the agent's ticks, so a pause of the whole host makes no stage overdue.
@@ -16,16 +17,19 @@ from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Literal, Protocol
 
+from msgspec.structs import replace
+
 from ringserve.head.schedule.costs import Cost
 from ringserve.host.agent.buffer import Buffer
-from ringserve.host.agent.instructions import Instruction, KillStage, StartStage
+from ringserve.host.agent.instructions import Instruction, KillStage, ResizeCache, StartStage
 from ringserve.host.health.slowness import Usual
-from ringserve.host.stage.messages import Done, NearlyDone, NotStarted
+from ringserve.host.memory.device import Allocation, Device
+from ringserve.host.stage.messages import Done, NearlyDone, NotStarted, Ready, Resize
 from ringserve.host.stage.seals import Seals, seals_bytes
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Ring
-from ringserve.protocol.ring import CALIBRATING_BATCHES, Lane
+from ringserve.protocol.ring import CALIBRATING_BATCHES, CacheSize, Lane
 from ringserve.rows import PROBE_ROWS, cache_blocks
 
 FIRST_BACKOFF_S = 0.1
@@ -153,6 +157,7 @@ class Supervisor:
         index: int,
         out: list[Instruction],
         usual: Usual,
+        device: Device,
     ) -> None:
         self.ring_id = ring_id
         """With the newest placement that has named this stage."""
@@ -167,7 +172,10 @@ class Supervisor:
         """Without logits and sampling. Those follow the traffic, and only the last stage has them,
         so they would single its host out as slow."""
         self._usual = usual
-        self.blocks = 0
+        self.blocks = cache_blocks(load.plan.limits.cache_rows)
+        stage = StartStage(load, ring, index, self.blocks).stage_id
+        self.memory = Allocation.of(stage, load.pin.sizes or None)
+        self._device = device
         self.pid: int | None = None
         self.seals = Seals(bytearray(seals_bytes(0)))
         """Those of its process's cache. They count only while it is `loaded`."""
@@ -203,6 +211,7 @@ class Supervisor:
         self.ring_id = ring_id
         self.load = load
         self.ring = ring
+        self.memory.leaving = False
         if self.state is State.RETIRING:
             # Safeguard: a stage waits for its old process
             self.happen(Event.ASSIGN)
@@ -212,21 +221,45 @@ class Supervisor:
             return
         has_process = self.state is not State.DOWN
         self.happen(Event.RETIRE)
+        self.memory.leaving = True
         if has_process:
             # Safeguard: a retired ring's stages are killed
             self._out.append(KillStage(self.ring_id.unplaced, self.index))
 
     def start_if_due(self, now: float) -> None:
-        if self.state is State.DOWN and now >= self._start_at:
+        memory = self.memory
+        if self.state is State.DOWN and now >= self._start_at and self._device.admit(memory, now):
             self.happen(Event.START)
             self._age_s = 0
-            self.blocks = cache_blocks(self.load.plan.limits.cache_rows)
-            self._out.append(StartStage(self.load, self.ring, self.index, self.blocks))
+            assert memory.copy
+            room = self.blocks, self.blocks - (memory.blocks or 0), memory.copy
+            self._out.append(StartStage(self.load, self.ring, self.index, *room))
 
-    def has_loaded(self) -> None:
+    def follow(self, placement: int, size: CacheSize) -> CacheSize:
+        """Have the stage hold the blocks that its head wants, and add its device's quota."""
+        memory = self.memory
+        released = size.released
+        # Safeguard: a late heartbeat releases nothing
+        if not self.loaded or (size.epoch, size.number) < memory.heard.get(placement, (0, 0)):
+            return replace(size, followed=False)
+        memory.heard[placement] = size.epoch, size.number
+        memory.demand = size.demand or memory.demand
+        is_new = released != memory.released and memory.resizing is None
+        if released is not None and is_new and self._device.resize(memory, released):
+            self._out.append(ResizeCache(self.ring_id.unplaced, self.index, Resize(released)))  # type: ignore[arg-type]
+        quota = min(size.quota, self._device.quota(memory))
+        # Safeguard: a heartbeat says whether every stage has the blocks
+        return replace(size, quota=quota, followed=size.followed and released == memory.released)
+
+    def has_loaded(self, ready: Ready) -> None:
         self.happen(Event.LOADED)
+        self.memory.ready(ready.layout, ready.lacks)
         self.error = ""
         self._bad_model = False
+
+    def has_resized(self) -> None:
+        self.memory.resized()
+        self._silent_s = self.overdue_s = 0
 
     def fault(self, error: str, bad_model: bool = False) -> None:
         self.happen(Event.FAULT)
@@ -236,6 +269,7 @@ class Supervisor:
 
     def exited(self, now: float) -> None:
         self.happen(Event.EXIT)
+        self._device.ended(self.memory)
         if self._age_s > STABLE_S:
             self._backoff_s = 0
         # Wrong weights are not tried again at once, so that a status can show the failure.
@@ -291,7 +325,7 @@ class Supervisor:
             return "the stage hung while it started" if too_long else ""
         # A stage that holds its output for want of a lease is not at fault.
         excused = self.state in HOLDING and not leased and not self.overdue_s
-        if self.loaded and self.steps and not excused:
+        if self.loaded and (self.steps or self.memory.resizing is not None) and not excused:
             self._silent_s += elapsed_s
             self.overdue_s = max(0, self._silent_s - self._allowed_s())
         # Safeguard: a hung stage is killed

@@ -4,6 +4,7 @@ Kept memory is only a shortcut, so any doubt drops it.
 
 - A stage's memory is kept from when the stage is ready until the assignment no longer has it.
 - It serves only a start of exactly the same ring, index, layers, pin, device and size.
+- Its weights also serve another generation that has equal ones on the same device.
 - It is dropped if its process failed by itself, or is the second to end within `SECOND_CRASH_S`.
 - What an earlier agent left is kept for as long as this one waits for a loader, and is dropped
   unless the first assignment asks for it.
@@ -11,7 +12,6 @@ Kept memory is only a shortcut, so any doubt drops it.
 
 import hashlib
 import math
-from collections import Counter
 from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from typing import Any, Generic, Protocol, TypeVar
@@ -31,6 +31,8 @@ COST_DRIFT = 0.1
 
 Memory = TypeVar("Memory")
 """The shell's handle. Memory is freed with its last handle."""
+Copy = tuple[int, float]
+"""Names one copy of some weights on a device: the generation that brought it there, and when."""
 
 
 class WeightsId(Struct, frozen=True, array_like=True):
@@ -55,6 +57,11 @@ class StageId(Struct, frozen=True, array_like=True):
     device: str
     blocks: int
 
+    @property
+    def slot(self) -> tuple[str, int]:
+        """Its device."""
+        return written_name(self.ring.ring), self.index
+
 
 class StageNote(Struct, tag=True):
     """What the next agent is told about a stage's memory."""
@@ -66,6 +73,7 @@ class StageNote(Struct, tag=True):
     crashed_at: float = -math.inf
     pid: int = 0
     """Of the process that has the memory, if there is one."""
+    copy: Copy = (0, 0)
 
     def remember(self, cost: Cost) -> None:
         """Only a real change is noted, since each one is a message to the keeper."""
@@ -118,6 +126,18 @@ class Holdings(Inheritable[StageId, StageNote, Memory]):
         super().__init__(abandon)
         self._assigned: Collection[tuple[RingId, int]] = ()
 
+    def usable(self, stage: StageId) -> StageNote | None:
+        """The stage's own kept memory, or else one with the same weights on the same device."""
+        alike = (
+            kept.note
+            for other, kept in self.kept.items()
+            if (other.slot, other.device, other.weights)
+            == (stage.slot, stage.device, stage.weights)
+            and other.ring != stage.ring
+            and not kept.is_inherited
+        )
+        return self.kept[stage].note if stage in self.kept else next(alike, None)
+
     def claim(self, stage: StageId) -> Kept[StageNote, Memory] | None:
         """Return what a start may use. If it has a pid, that process is to be adopted."""
         if kept := self.kept.get(stage):
@@ -127,9 +147,12 @@ class Holdings(Inheritable[StageId, StageNote, Memory]):
                 self._abandon(self.kept.pop(other).memory)
         return kept
 
-    def ready(self, stage: StageId, memory: Memory, layout: Layout, pid: int) -> None:
+    def ready(
+        self, stage: StageId, memory: Memory, layout: Layout, pid: int, copy: Copy = (0, 0)
+    ) -> None:
         if (stage.ring, stage.index) in self._assigned:
-            self.kept.setdefault(stage, Kept(StageNote(stage, layout), memory)).note.pid = pid
+            note = StageNote(stage, layout, copy=copy)
+            self.kept.setdefault(stage, Kept(note, memory)).note.pid = pid
 
     def ended(self, stage: StageId, by_itself: bool, now: float) -> None:
         if kept := self.kept.get(stage):
@@ -147,13 +170,3 @@ class Holdings(Inheritable[StageId, StageNote, Memory]):
         for stage in list(self.kept):
             if (stage.ring, stage.index) not in stages:
                 del self.kept[stage]
-
-    @property
-    def device_bytes(self) -> int:
-        """What the fullest device holds."""
-        slots: Counter[tuple[str, int]] = Counter()
-        for stage, kept in self.kept.items():
-            layout = kept.note.layout
-            size = layout.weight_bytes + stage.blocks * layout.block_bytes
-            slots[written_name(stage.ring.ring), stage.index] += size
-        return max(slots.values(), default=0)

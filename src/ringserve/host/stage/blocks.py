@@ -1,6 +1,6 @@
 """A stage's KV cache as blocks of bytes with their seals. It needs no model, only a `Layout`.
 
-- When a block is whole, its seal gets a checksum of its number, its stamp and its bytes.
+- When a block is whole, its seal gets a checksum of its stamp and its bytes, wherever they lie.
   That is seeded with its owner, so another generation's or stage's block can never pass.
 - A dying process can write anywhere, so memory that another process or host has had is verified
   before it is used. A block that fails, or was not whole, loses its seal and counts as empty.
@@ -8,41 +8,34 @@
 - A saved block carries its seal. One that was read while it changed just fails that check.
 """
 
-from collections.abc import Collection, Iterator, Mapping, Sequence
-from itertools import accumulate
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 import numpy.typing as npt
-from xxhash import xxh3_64, xxh3_64_intdigest
+from xxhash import xxh3_64_intdigest
 
-from ringserve.backends.interface import Layout, Plane
+from ringserve.backends.interface import CacheMemory, Layout, Numbers
+from ringserve.backends.memory import PAGE_BYTES, HostCache, plane_offsets
 from ringserve.host.stage.seals import BLANK, SEAL, Seals, seals_bytes
 from ringserve.host.stage.weights import DamagedError
 from ringserve.protocol.fence import RingId
 from ringserve.rows import BLOCK_ROWS, Table
 
-_ALIGNMENT = 4096
 _CHUNK_BYTES = 1 << 20
-"""Blocks are copied together to be hashed, this much at a time."""
-_IN_PLACE_BYTES = 4096
-"""A block of this size costs less to hash where it lies."""
+"""Saved blocks are put back this much at a time."""
 _COVERED = slice(0, SEAL.itemsize - 8)
 """A seal's bytes but for its checksum."""
 _DAMAGED = "the cache was damaged in memory, and will be computed again"
 
-Numbers = npt.NDArray[np.integer]
 
-
-def _offsets(layout: Layout, blocks: int) -> list[int]:
-    """Where the seals end, and then each plane."""
-    sizes = [seals_bytes(blocks), *(blocks * size for size in layout.planes)]
-    return list(accumulate(size + -size % _ALIGNMENT for size in sizes))
+def _seals_end(blocks: int) -> int:
+    return seals_bytes(blocks) + -seals_bytes(blocks) % PAGE_BYTES
 
 
 def cache_bytes(layout: Layout, blocks: int) -> int:
-    return _offsets(layout, blocks)[-1]
+    return _seals_end(blocks) + plane_offsets(layout, blocks)[-1]
 
 
 def owner_of(ring: RingId, index: int) -> int:
@@ -82,15 +75,20 @@ class Copied(NamedTuple):
 class Blocks:
     """A view of `cache_bytes` of memory, which starts with the seals and is all zeros at first."""
 
-    def __init__(self, memory: memoryview, layout: Layout, blocks: int, owner: int = 0) -> None:
+    def __init__(
+        self,
+        memory: memoryview,
+        layout: Layout,
+        blocks: int,
+        owner: int = 0,
+        make: Callable[[memoryview, Layout, int], CacheMemory] = HostCache,
+    ) -> None:
         """Only checksums need the `owner`, which comes from `owner_of`."""
         self.layout = layout
         self._owner = np.uint64(owner)
         self.seals = Seals(memory[: seals_bytes(blocks)])
-        self.planes: list[Plane] = [
-            np.ndarray((blocks, size), np.uint8, memory, offset)
-            for size, offset in zip(layout.planes, _offsets(layout, blocks), strict=False)
-        ]
+        self.memory = make(memory[_seals_end(blocks) :], layout, blocks)
+        self.planes = self.memory.planes
         size = sum(layout.planes)
         self.record = np.dtype([("block", "<u4"), ("seal", SEAL), ("data", np.uint8, (size,))])
         """One saved block."""
@@ -157,8 +155,7 @@ class Blocks:
         records = np.empty(len(numbers), self.record)
         records["block"] = numbers
         records["seal"] = self.seals.records[numbers]
-        for plane, part in self._parts():
-            records["data"][:, part] = plane[numbers]
+        records["data"] = self.memory.read(numbers)
         return records.tobytes()
 
     def restore(self, saved: bytes | memoryview) -> None:
@@ -169,29 +166,22 @@ class Blocks:
             chunk = chunk[chunk["block"] < len(self._checksums)]
             numbers = chunk["block"]
             self.seals.records[numbers] = chunk["seal"]
-            for plane, part in self._parts():
-                plane[numbers] = chunk["data"][:, part]
+            self.memory.write(numbers, chunk["data"])
             self.seals.used = max(self.seals.used, int(numbers.max(initial=0)) + 1)
 
-    def _parts(self) -> Iterator[tuple[Plane, slice]]:
-        """Each plane, and where its bytes lie in a record's data."""
-        for plane, end in zip(self.planes, accumulate(self.layout.planes), strict=True):
-            yield plane, slice(end - plane.shape[1], end)
+    def resize(self, bitmap: bytes) -> int:
+        """Release these blocks, have memory for all others, and return how many those are."""
+        released = self.seals.released
+        bits = np.unpackbits(np.frombuffer(bitmap, np.uint8), bitorder="little")[: len(released)]
+        released[: len(bits)] = bits
+        released[len(bits) :] = False
+        used = self.seals.used
+        written = self.seals.records["next_position"][:used] != 0
+        # Safeguard: a released block loses its seal
+        self.seals.records[np.flatnonzero(released[:used] & written)] = BLANK
+        self.memory.resize(released)
+        return len(released) - int(np.count_nonzero(released))
 
     def _hashes(self, numbers: Numbers) -> Iterator[int]:
-        if self.record.itemsize >= _IN_PLACE_BYTES:
-            for number in numbers.tolist():
-                seed = number ^ int(self._owner)
-                checksum = xxh3_64(self._seal_bytes[number, _COVERED].data, seed)
-                for plane in self.planes:
-                    checksum.update(plane[number].data)
-                yield checksum.intdigest()
-            return
-        for start in range(0, len(numbers), self._chunk):
-            chunk = numbers[start : start + self._chunk]
-            parts = [self._seal_bytes[chunk, _COVERED], *(plane[chunk] for plane in self.planes)]
-            joined = np.concatenate(parts, axis=1)
-            whole = joined.view(f"V{joined.shape[1]}").ravel().tolist()
-            yield from map(
-                xxh3_64_intdigest, whole, (chunk.astype(np.uint64) ^ self._owner).tolist()
-            )
+        seals = (self._seal_bytes[number, _COVERED].data for number in numbers.tolist())
+        return map(xxh3_64_intdigest, seals, (self.memory.sums(numbers) ^ self._owner).tolist())

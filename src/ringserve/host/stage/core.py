@@ -22,7 +22,17 @@ import numpy as np
 
 from ringserve.backends.interface import Slice, Token
 from ringserve.host.stage.blocks import Blocks, Touched
-from ringserve.host.stage.messages import Done, Held, NotStarted, Ready, Run, StageMessage
+from ringserve.host.stage.messages import (
+    Done,
+    Held,
+    NotStarted,
+    Ready,
+    Resize,
+    Resized,
+    Run,
+    StageMessage,
+)
+from ringserve.host.stage.seals import PROBE_BLOCKS
 from ringserve.host.stage.sums import Summed
 from ringserve.host.stage.weights import DamagedError
 from ringserve.protocol.fence import RingId, admits
@@ -52,8 +62,11 @@ class StageIO(Protocol):
 
     def cancel_announcement(self) -> None: ...
 
-    async def next_step(self) -> Run | None:
+    async def next_step(self) -> Run | Resize | None:
         """None once the agent has gone."""
+
+    async def hold_blocks(self, count: int) -> None:
+        """Have so much of the device for the cache, or fail."""
 
     async def wait_for_flag(self, flag: int) -> bool:
         """Whether it was set within a short time."""
@@ -85,12 +98,19 @@ class StageCore:
         self._lost_device = False
         """It was held after an announcement, so another generation may have taken the device."""
 
-    async def serve(self) -> None:
-        self._io.say(Ready(self._blocks.layout))
+    async def serve(self, lacks: int = 0) -> None:
+        """`lacks` is how many blocks have no memory. Only a `Resize` says which those are."""
+        if lacks:
+            self._blocks.seals.released[PROBE_BLOCKS:] = True
+        self._io.say(Ready(self._blocks.layout, lacks=lacks))
         while step := await self._io.next_step():
-            answer = await self.run(step)
+            answer = await self.run(step) if isinstance(step, Run) else await self._resize(step)
             self._free_at = self._io.now()
             self._io.say(answer)
+
+    async def _resize(self, order: Resize) -> Resized:
+        await self._io.hold_blocks(self._blocks.resize(order.released))
+        return Resized()
 
     async def run(self, step: Run) -> Done | NotStarted:
         io = self._io

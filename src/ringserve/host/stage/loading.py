@@ -5,23 +5,49 @@
 - A simulated back end is charged what a device would take. The real work runs inside that time.
 """
 
+import math
 import mmap
 import os
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
 from ringserve.backends.interface import Layout, Slice
 from ringserve.backends.memory import untouched_memory
 from ringserve.backends.registry import backend_named
+from ringserve.host.memory.tally import Claim
 from ringserve.host.stage import weights
 from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
 from ringserve.host.stage.messages import Launch, ReadAhead, Source
+from ringserve.host.stage.seals import PROBE_BLOCKS
 from ringserve.system import clock
 
 MAX_CHECKING_THREADS = 8
+
+
+class DeviceRoom:
+    """What a stage has taken of its device. Taking more than there is raises `OutOfMemoryError`."""
+
+    def __init__(self, job: Launch, layout: Layout, weights: int, cache: int, claim: int) -> None:
+        self._claim = Claim(claim, job.pin.sizes.device_bytes if job.pin.sizes else math.inf)
+        self._cache = os.fstat(cache).st_ino
+        self._block_bytes = layout.block_bytes
+        self._charges = backend_named(job.pin.backend).charges(job.settings)
+        self._claim.hold(os.fstat(weights).st_ino, layout.weight_bytes)
+
+    @property
+    def blocks(self) -> int:
+        return self._claim.blocks
+
+    def hold(self, blocks: int) -> float:
+        """Have room for so many blocks, and return how long a simulated device takes for that."""
+        before, after = self.blocks * self._block_bytes, blocks * self._block_bytes
+        self._claim.blocks = blocks
+        self._claim.hold(self._cache, after)
+        return self._charges.resize_s(before, after)
 
 
 class Loaded(NamedTuple):
@@ -31,6 +57,7 @@ class Loaded(NamedTuple):
     weights: memoryview
     check_weights: Callable[[], None]
     blocks: Blocks
+    room: DeviceRoom
 
 
 def map_read_only(descriptor: int, size: int = 0) -> memoryview:
@@ -50,7 +77,12 @@ def read_ahead(job: ReadAhead, descriptor: int) -> Layout:
 
 
 def load(
-    job: Launch, born_at: float, weights_file: int, cache_file: int, saved: int | None = None
+    job: Launch,
+    born_at: float,
+    weights_file: int,
+    cache_file: int,
+    claim: int,
+    saved: int | None = None,
 ) -> Loaded:
     """`born_at` is when this process started, and `saved` a file of blocks to start from."""
     started = clock.now()
@@ -62,11 +94,14 @@ def load(
     layout, arrays = weights.unpack(packed)
     threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_CHECKING_THREADS))
     check_weights = weights.checker(packed, threads.map)
+    room = DeviceRoom(job, layout, weights_file, cache_file, claim)
+    taking_s = room.hold(room.blocks or job.blocks - job.lacks)
     size = cache_bytes(layout, job.blocks)
     untouched_memory(size).close()  # The kernel refuses no size of shared memory, so ask this way.
     os.ftruncate(cache_file, size)
     cache = memoryview(mmap.mmap(cache_file, size))
-    blocks = Blocks(cache, layout, job.blocks, owner_of(job.ring, job.index))
+    memory = partial(backend.cache_memory, device=job.device)
+    blocks = Blocks(cache, layout, job.blocks, owner_of(job.ring, job.index), memory)
     layers = backend.open_slice(
         Path(job.folder),
         job.pin,
@@ -77,7 +112,7 @@ def load(
         device=job.device,
         settings=job.settings,
     )
-    running_at = max(started, born_at + charges.start_s)
+    running_at = max(started, born_at + charges.start_s) + taking_s
     if job.source is Source.DISK:
         in_place_at = max(running_at, started + charges.read_s)
     elif job.source is Source.STAGED:
@@ -86,12 +121,14 @@ def load(
         in_place_at = running_at + charges.attach_s + charges.check_s(layout.weight_bytes)
     _sleep_until(in_place_at)
     if saved is not None and os.fstat(saved).st_size:
-        blocks.restore(map_read_only(saved))
+        blocks.restore(
+            map_read_only(saved)[: (room.blocks - PROBE_BLOCKS) * blocks.record.itemsize]
+        )
     # Safeguard: a new process verifies the blocks that it finds
     checked_bytes = blocks.verify() * layout.block_bytes
     copy_s = 0 if saved is None else charges.copy_s(checked_bytes)
     _sleep_until(in_place_at + copy_s + charges.check_s(checked_bytes))
-    return Loaded(layers, packed, check_weights, blocks)
+    return Loaded(layers, packed, check_weights, blocks, room)
 
 
 def check_again(job: Launch, loaded: Loaded) -> None:

@@ -24,6 +24,8 @@ class Source(Enum):
     DISK = "disk"
     STAGED = "staged"
     """In the host's memory."""
+    SHARED = "shared"
+    """On the device, where another generation has the same ones."""
     KEPT = "kept"
     """In the memory of an earlier process, with that one's KV cache."""
     ORPHAN = "orphan"
@@ -31,7 +33,7 @@ class Source(Enum):
 
 
 class Launch(Struct, frozen=True, tag=True):
-    """Be a stage. It comes with the arena, flags, weights, cache and perhaps saved blocks."""
+    """Be a stage. It comes with the arena, flags, weights, cache, claim and any saved blocks."""
 
     cluster_id: str
     host: str
@@ -46,6 +48,8 @@ class Launch(Struct, frozen=True, tag=True):
     record: str
     """The file in which the stage records its usage."""
     source: Source = Source.DISK
+    lacks: int = 0
+    """For how many of its `blocks` a new cache is to take no memory."""
 
 
 class ReadAhead(Struct, frozen=True, tag=True):
@@ -81,7 +85,7 @@ class SendBlocks(Struct, frozen=True, tag=True):
 Job = Launch | ReadAhead | Inspect | SendRows | SendBlocks
 
 
-class Run(Struct, frozen=True, array_like=True):
+class Run(Struct, frozen=True, tag=0, array_like=True):
     """Run these batches as one step."""
 
     ring: RingId
@@ -100,10 +104,23 @@ class Run(Struct, frozen=True, array_like=True):
     """This is the ring's first stage, so the batches have no rows yet."""
 
 
+class Resize(Struct, frozen=True, tag=1, array_like=True):
+    """Have memory for all blocks but these. It is taken in order with steps, and gets `Resized`."""
+
+    released: bytes
+    """A bitmap."""
+
+
+class Resized(Struct, frozen=True, tag=True, array_like=True):
+    pass
+
+
 class Ready(Struct, frozen=True, tag=True, array_like=True):
     layout: Layout | None = None
     footprints: tuple[Footprint, ...] = ()
     """In the answer to `Inspect`: one for each slice."""
+    lacks: int = 0
+    """How many blocks have no memory. If any, only probes may run before the first `Resize`."""
 
 
 class NotStarted(Struct, frozen=True, tag=True, array_like=True):
@@ -132,4 +149,4 @@ class Failed(Struct, frozen=True, tag=True, array_like=True):
     bad_model: bool = False
 
 
-StageMessage = Ready | NotStarted | NearlyDone | Held | Done | Failed
+StageMessage = Ready | NotStarted | NearlyDone | Held | Done | Resized | Failed

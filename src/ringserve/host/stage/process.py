@@ -22,7 +22,7 @@ from pathlib import Path
 import msgspec
 from setproctitle import setproctitle
 
-from ringserve.backends.interface import ModelError, Slice
+from ringserve.backends.interface import ModelError
 from ringserve.backends.registry import backend_named, footprint
 from ringserve.host.mirror import sender as mirror_sender
 from ringserve.host.net import sender_main
@@ -38,6 +38,7 @@ from ringserve.host.stage.messages import (
     NearlyDone,
     ReadAhead,
     Ready,
+    Resize,
     Run,
     SendBlocks,
     SendRows,
@@ -58,7 +59,7 @@ MAX_ERROR_CHARS = 2000
 MAX_DESCRIPTORS = 253
 """The kernel's own limit for one message."""
 _JOB = msgspec.msgpack.Decoder(Job)
-_RUN = msgspec.msgpack.Decoder(Run)
+_RUN = msgspec.msgpack.Decoder(Run | Resize)
 
 
 def main(jobs_descriptor: int, lifeline: int, backend: str = "") -> None:
@@ -151,11 +152,11 @@ def _be_stage(
         loaded = loading.load(job, born_at, *shared[2:])
     else:
         loading.check_again(job, loaded)
-    io = _BlockingIO(channel, arena, flags, loaded.layers, record)
+    io = _BlockingIO(channel, arena, flags, loaded, record)
     core = StageCore(job.ring, loaded.layers, loaded.check_weights, loaded.blocks, io)
     with closing(io), suppress(StopIteration, _AgentGoneError):
         # No call of `io` ever suspends, so the loop needs no event loop to drive it.
-        core.serve().send(None)
+        core.serve(job.blocks - loaded.room.blocks).send(None)
     setproctitle(f"ringserve orphan {place}")
     return loaded
 
@@ -168,13 +169,19 @@ class _BlockingIO:
     """Implements `StageIO`, for as long as one agent lives."""
 
     def __init__(
-        self, channel: socket.socket, arena: Arena, flags: ReadyFlags, layers: Slice, record: Record
+        self,
+        channel: socket.socket,
+        arena: Arena,
+        flags: ReadyFlags,
+        loaded: loading.Loaded,
+        record: Record,
     ) -> None:
         self._channel = channel
         self._incoming = channel.makefile("rb")
         self._arena = arena
         self._flags = flags
-        self._layers = layers
+        self._layers = loaded.layers
+        self._room = loaded.room
         self._record = record
         self._announcements: queue.SimpleQueue[tuple[int, float]] = queue.SimpleQueue()
         self._unannounced = 0
@@ -232,12 +239,15 @@ class _BlockingIO:
                 if flag == self._unannounced:
                     self._channel.sendall(notice)
 
-    async def next_step(self) -> Run | None:
+    async def next_step(self) -> Run | Resize | None:
         try:
             prefix = self._incoming.read(LENGTH.size)
         except ConnectionError:
             return None
         return _RUN.decode(self._incoming.read(*LENGTH.unpack(prefix))) if prefix else None
+
+    async def hold_blocks(self, count: int) -> None:
+        time.sleep(self._room.hold(count))
 
     async def wait_for_flag(self, flag: int) -> bool:
         return self._flags.wait(flag) is Outcome.SET

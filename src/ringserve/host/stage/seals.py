@@ -10,7 +10,7 @@
 import numpy as np
 import numpy.typing as npt
 
-from ringserve.rows import BLOCK_ROWS, STAMP, Table
+from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, STAMP, Table
 
 SEAL = np.dtype(
     [
@@ -20,6 +20,7 @@ SEAL = np.dtype(
     ]
 )
 BLANK = np.zeros((), SEAL)
+PROBE_BLOCKS = PROBE_ROWS // BLOCK_ROWS
 _HEADER_BYTES = 64
 
 
@@ -35,6 +36,8 @@ class Seals:
         self._used = np.frombuffer(memory, "<u8", 1)
         self._stamps = self.records["stamp"]
         self._next_position = self.records["next_position"]
+        self.released = np.zeros(len(self.records), bool)
+        """The blocks that have no memory. This is the stage's own, and ends with its process."""
 
     @property
     def used(self) -> int:
@@ -61,6 +64,9 @@ class Seals:
         if np.logical_and(expected != position, position).any():
             return False
         blocks = slot // BLOCK_ROWS
+        # Safeguard: no row is written to a released block
+        if self.released[blocks].any():
+            return False
         if (used := int(blocks.max()) + 1) > self.used:
             self.records[self.used : used] = BLANK  # Nothing has checked what lies past the mark.
             self.used = used

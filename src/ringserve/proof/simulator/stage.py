@@ -19,6 +19,7 @@ from ringserve.host.stage.messages import (
     Held,
     NearlyDone,
     NotStarted,
+    Resize,
     Run,
     Source,
     StageMessage,
@@ -74,7 +75,7 @@ class Stage(Process):
         self._employer = employer
         self._folder = folder
         self._packed = packed
-        self._steps: deque[Run] = deque()
+        self._steps: deque[Run | Resize] = deque()
         self._unannounced = 0
         self._unreleased: list[tuple[Rows, Rows]] = []
         """Rows reach their buffer only with the release, so whoever looks early is caught."""
@@ -148,7 +149,7 @@ class Stage(Process):
         except StepError as error:
             self.world.require(False, f"an agent let through what only its stage caught: {error}")
 
-    def take(self, step: Run) -> None:
+    def take(self, step: Run | Resize) -> None:
         self._steps.append(step)
         self.after(0.0001, self._wake)
 
@@ -165,10 +166,13 @@ class Stage(Process):
             await _until_woken()
         over.append(True)
 
-    async def next_step(self) -> Run:
+    async def next_step(self) -> Run | Resize:
         while not self._steps:
             await _until_woken()
         return self._steps.popleft()
+
+    async def hold_blocks(self, count: int) -> None:
+        await self._wait(self.world.random.choice([0.001, 0.05, 0.4]))
 
     async def wait_for_flag(self, flag: int) -> bool:
         if self._employer.flags.peek(flag) is Outcome.PENDING:

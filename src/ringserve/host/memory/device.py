@@ -1,0 +1,191 @@
+"""One device's budget: which stage may start, and how large each generation's cache may be.
+
+- Memory counts from the moment that a stage is told to take it, until the stage has said that it
+  gave it up, or has ended and left nothing kept. So the device is never overfull, whatever is late.
+- A stage starts only when its weights fit. Until then their room comes off the others' quotas.
+- Stages with equal weights share one copy of them.
+- The device takes no block from a cache. It states a quota, and the head chooses what to release.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from ringserve.backends.interface import Layout, Sizes
+from ringserve.host.keeper.holdings import Copy, StageId, StageNote
+from ringserve.host.memory.quotas import split
+from ringserve.host.stage.seals import PROBE_BLOCKS
+from ringserve.protocol.control import DeviceStatus
+from ringserve.protocol.ring import Demand
+from ringserve.rows import BLOCK_ROWS
+
+Usable = Callable[[StageId], StageNote | None]
+"""`Holdings.usable`."""
+
+
+@dataclass(eq=False)
+class Allocation:
+    """What one stage holds of its device, from one process to the next."""
+
+    stage: StageId
+    device_bytes: int = 0
+    """The device's size by this stage's plan, or 0 for no limit."""
+    weight_bytes: int = 0
+    block_bytes: int = 0
+    """With no limit, these two are known only once the stage has been ready."""
+    copy: Copy | None = None
+    """Of the weights. It is None while the stage holds nothing."""
+    blocks: int | None = 0
+    """It is None for what an earlier agent left, until the stage has said."""
+    released: bytes | None = None
+    """The blocks that have no memory, if the stage is known to have all the others."""
+    resizing: bytes | None = None
+    """What `released` will be when the stage has answered."""
+    demand: Demand = ()
+    heard: dict[int, tuple[int, int]] = field(default_factory=dict)
+    """For each placement, the epoch and number of its newest `CacheSize`."""
+    leaving: bool = False
+    shares: bool = False
+    """The stage waits to start, and will use another's copy of the weights."""
+
+    @staticmethod
+    def of(stage: StageId, sizes: Sizes | None) -> "Allocation":
+        if sizes is None:
+            return Allocation(stage)
+        first, last = stage.weights.layers
+        return Allocation(stage, sizes.device_bytes, *sizes.of(range(first, last + 1)))
+
+    def blocks_without(self, released: bytes) -> int:
+        return self.stage.blocks - int.from_bytes(released).bit_count()
+
+    def ready(self, layout: Layout | None, lacks: int) -> None:
+        if layout and not self.device_bytes:
+            self.weight_bytes, self.block_bytes = layout.weight_bytes, layout.block_bytes
+        self.blocks = self.stage.blocks - lacks
+        self.released = None if lacks else b""
+
+    def resized(self) -> None:
+        assert self.resizing is not None
+        self.blocks = self.blocks_without(self.resizing)
+        self.released, self.resizing = self.resizing, None
+
+
+class Device:
+    def __init__(self, usable: Usable) -> None:
+        self._usable = usable
+        self.allocations: list[Allocation] = []
+
+    @property
+    def budget_bytes(self) -> int:
+        """The least that a plan says the device has, or 0 for no limit."""
+        return min(filter(None, (each.device_bytes for each in self.allocations)), default=0)
+
+    @property
+    def weight_bytes(self) -> int:
+        return _weight_bytes(self.allocations)
+
+    @property
+    def cache_bytes(self) -> int:
+        return sum((each.blocks or 0) * each.block_bytes for each in self.allocations)
+
+    def status(self, ring: str, index: int) -> DeviceStatus:
+        rows = {
+            each.stage.ring.generation: max(0, (each.blocks or 0) - PROBE_BLOCKS) * BLOCK_ROWS
+            for each in self.allocations
+        }
+        held = self.weight_bytes, self.cache_bytes
+        return DeviceStatus(ring, index, self.budget_bytes or None, *held, rows)
+
+    def keeps(self, allocation: Allocation) -> bool:
+        """Whether the keeper holds this stage's own memory."""
+        kept = self._usable(allocation.stage)
+        return kept is not None and kept.id == allocation.stage
+
+    def admit(self, new: Allocation, now: float) -> bool:
+        """Give a stage room to start, if there is any."""
+        kept = self._usable(new.stage)
+        if kept and self.keeps(new):
+            if new.copy is None:
+                new.copy, new.blocks = kept.copy, None
+            return True
+        blocks = new.stage.blocks
+        new.shares = kept is not None
+        if self.budget_bytes and new.device_bytes:
+            room = self._free_bytes() - (0 if kept else new.weight_bytes)
+            # Safeguard: a stage starts only when its weights fit
+            if room < PROBE_BLOCKS * new.block_bytes:
+                return False
+            others = [each for each in self._awaited() if each is not new]
+            room = (room - sum(map(_least_bytes, others))) // (1 + len(others))
+            blocks = min(blocks, max(PROBE_BLOCKS, room // new.block_bytes))
+        new.copy = kept.copy if kept else (new.stage.ring.generation, now)
+        new.blocks = blocks
+        return True
+
+    def ended(self, old: Allocation) -> None:
+        """A stage's process has gone."""
+        old.released = old.resizing = None
+        if not self.keeps(old):
+            old.copy, old.blocks = None, 0
+
+    def quota(self, asker: Allocation) -> int:
+        """How many blocks a cache should have: its share, as far as the others have left it."""
+        if not (self.budget_bytes and asker.block_bytes):
+            return asker.stage.blocks
+        sharers = [each for each in self._staying() if each.block_bytes]
+        if asker not in sharers:
+            return PROBE_BLOCKS
+        room = self._room_bytes() - sum(map(_least_bytes, self._awaited()))
+        demands = [each.demand for each in sharers]
+        shares = split(room, demands, [each.block_bytes for each in sharers])
+        return min(PROBE_BLOCKS + shares[sharers.index(asker)], self._most_blocks(asker))
+
+    def resize(self, asker: Allocation, released: bytes) -> bool:
+        """Whether a stage may be told to hold all its blocks but these."""
+        blocks = asker.blocks_without(released)
+        # Safeguard: a cache grows only into free memory
+        if blocks > self._most_blocks(asker):
+            return False
+        # Safeguard: memory counts until the stage has released it
+        asker.blocks = max(asker.blocks or 0, blocks)
+        asker.released, asker.resizing = None, released
+        return True
+
+    def _most_blocks(self, asker: Allocation) -> int:
+        if not (self.budget_bytes and asker.block_bytes):
+            return asker.stage.blocks
+        spare = self._free_bytes() - sum(map(_least_bytes, self._awaited()))
+        return (asker.blocks or 0) + max(0, spare) // asker.block_bytes
+
+    def _free_bytes(self) -> int:
+        # Safeguard: nothing grows beside memory of unknown size
+        if any(each.blocks is None for each in self.allocations):
+            return 0
+        return self.budget_bytes - self.weight_bytes - self.cache_bytes
+
+    def _staying(self) -> list[Allocation]:
+        return [each for each in self.allocations if each.copy and not each.leaving]
+
+    def _room_bytes(self) -> int:
+        """What would be free if every cache that stays were empty."""
+        staying = self._staying()
+        probes = PROBE_BLOCKS * sum(each.block_bytes for each in staying)
+        return self.budget_bytes - _weight_bytes(staying) - probes
+
+    def _awaited(self) -> list[Allocation]:
+        """The stages that wait to start, and for which the caches can make room."""
+        room = self._room_bytes()
+        awaited = []
+        for each in self.allocations:
+            if each.copy is None and not each.leaving and _least_bytes(each) <= room:
+                room -= _least_bytes(each)
+                awaited.append(each)
+        return awaited
+
+
+def _weight_bytes(allocations: list[Allocation]) -> int:
+    return sum({each.copy: each.weight_bytes for each in allocations if each.copy}.values())
+
+
+def _least_bytes(allocation: Allocation) -> int:
+    weights = 0 if allocation.shares else allocation.weight_bytes
+    return weights + PROBE_BLOCKS * allocation.block_bytes
