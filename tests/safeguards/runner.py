@@ -195,6 +195,8 @@ def _run_pytest(folder, report, tests):
     hypothesis.settings.load_profile("safeguards")
     argv = ["-qx", "--tb=no", "-p", "no:cacheprovider", "-p", "pytest_timeout"]
     argv += ["-o", "addopts=--import-mode=importlib"]  # The usual ones need more plugins.
+    # Where CI is set, pytest explains a failure with a whole diff, which can take minutes.
+    argv += ["--assert=plain"]
     argv += [f"--timeout={HANG_S}", f"--junitxml={report}", f"--basetemp={folder / 'tmp'}"]
     sys.exit(pytest.main([*argv, *(f"tests/{test}" for test in tests)]))
 
