@@ -9,6 +9,7 @@
   costs no replay where there is nowhere else to go. If the broken ring is back before the other
   has given a token, the request returns to its cache there.
 - A request that may still start over does not stall with its ring while another load is on its way.
+- A resumed stream is a resend of which nothing leaves until it has reached its client's position.
 """
 
 import math
@@ -19,6 +20,7 @@ from ringserve.backends.answer import Finish
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, check_size, prepare
 from ringserve.gateway.api.response import Heading
+from ringserve.gateway.api.streams import bad_id
 from ringserve.gateway.arrivals import key_reused, make_request
 from ringserve.gateway.backlog import Backlog
 from ringserve.gateway.births import Births
@@ -29,20 +31,22 @@ from ringserve.gateway.instructions import (
     Fail,
     Instruction,
     Passed,
+    Placed,
     Text,
     ToHead,
     Tokenize,
 )
 from ringserve.gateway.pacing import Pacing
 from ringserve.gateway.questions import Questions
-from ringserve.gateway.requests import Arrival, Draft, Origin, Request
+from ringserve.gateway.requests import Arrival, Draft, Origin, Request, opening
+from ringserve.gateway.resuming import holder, mark_of
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.tally import Tally
 from ringserve.head import closing
 from ringserve.protocol.control import Bound
 from ringserve.protocol.fence import admits
-from ringserve.protocol.sessions import Cancel, Ended, Open, Progress, Tokens
+from ringserve.protocol.sessions import Cancel, Ended, Progress, Resume, Tokens, transcribed
 from ringserve.protocol.usage import Delivery, Result
 
 INLINE_SIZE = 16_384
@@ -132,12 +136,17 @@ class Answers:
                 if index > len(draft.tokens):
                     self._replay(now, request, ring)
                 continue
-            if index:
+            position = request.arrival.position
+            is_known = position is not None and index < position.end
+            if not index:
+                request.note_first_token(now, draft, message.cached.get(session, 0))
+                self._tally.first_token(now, request, draft)
+            elif not is_known:
                 tally.token_gap_s.observe(now - request.token_at)
-            else:
-                self._count_first(now, request, draft, message.cached.get(session, 0))
-            tally.generation_tokens += 1
+            tally.generation_tokens += not is_known
             draft.tokens.append(token)
+            if draft.transcript is not None:
+                draft.transcript += transcribed(token, text)
             request.token_at = now
             released = draft.text.add(text, finish)
             if draft.flowing and not finish:
@@ -152,8 +161,24 @@ class Answers:
                 rows = len(draft.prompt.tokens) + index
                 self._router.homes.note(request.conversation.key, ring_id, rows)
                 self._detach(request)
-            if finish or request.arrival.ask.stream:
+            if is_known:
+                self._catch_up(now, request, draft)
+            elif finish or request.arrival.ask.stream:
                 self._release(now, request, draft)
+
+    def _catch_up(self, now: float, request: Request, draft: Draft) -> None:
+        """Take a token of which the client has had some or all from an earlier sending."""
+        position = request.arrival.position
+        assert position
+        if request.made <= position.start:
+            draft.text.take_notes()
+        if request.made == position.start:
+            draft.known = "".join(draft.unsent)
+            draft.unsent.clear()
+        if request.made == position.end and (position.events or not draft.finish):
+            self._release(now, request, draft)
+        elif draft.finish:
+            self.fail(request, bad_id("lies beyond the end of the answer"))
 
     def progress(self, now: float, message: Progress) -> None:
         advancing = set(message.advancing)
@@ -176,7 +201,10 @@ class Answers:
         else:
             request.attempts -= 1
             self._detach(request)
-        if message.reason == "too_large":
+        if message.reason == "not_held":
+            self._start_over(request)
+            self._place(now, request)
+        elif message.reason == "too_large":
             text = "the prompt and its answer can never fit in the ring's cache"
             self.fail(request, ApiError("context_length_exceeded", text))
         elif message.reason == "lost" or request.made:
@@ -373,7 +401,7 @@ class Answers:
         if request.tokenizing or request.looking:
             return
         try:
-            ring = self._router.choose(now, request)
+            ring = holder(self._rings, request) or self._router.choose(now, request)
             if refusal and not ring:
                 self.fail(request, refusal)
             elif ring and request.must_bind and not request.looked_up:
@@ -443,6 +471,8 @@ class Answers:
         else:
             self._start_over(request)
             draft = request.draft = Draft(ring.generation, prompt, prompt.answer_text(), ring)
+            if request.arrival.ask.event_ids and not prompt.options.logprobs:
+                draft.transcript = bytearray()
         if request.cached_on and not request.cached_on.healthy:
             request.cached_on.fled[request.arrival.client] = request.made
         request.ring = ring
@@ -457,29 +487,18 @@ class Answers:
         request.session = self._random.randrange(1, 1 << 63)
         self._sessions[request.session] = request
         ring.sessions[request.session] = request
+        if request.arrival.ask.event_ids:
+            self._out.append(Placed(request.arrival.client, mark_of(ring.id)))
+        is_holder = ring is holder(self._rings, request)
+        request.has_asked_holder = True
+        if is_holder:
+            self._out.append(ToHead(ring.head, Resume(ring.id, request.session, request.id)))
+            return
         ring.unreported_rows += request.rows
         ring.unreported_sessions += 1
         self._router.homes.note(request.conversation.key, ring.id, request.rows)
         known = self._rings.assignment
-        message = Open(
-            ring.id,
-            request.session,
-            # Safeguard: the usage key is the same for a replay
-            request.id,
-            request.arrival.tenant,
-            # Safeguard: a replay has the tokens so far
-            prompt.tokens.tobytes() + draft.tokens.tobytes(),
-            prompt.options,
-            len(draft.tokens),
-            # Safeguard: a replay has the text so far
-            draft.text.tail,
-            share=request.arrival.share,
-            conversation=request.conversation.key,
-            resumed=request.resumed,
-            waited_s=max(0, now - request.token_at),
-            began=request.began + (now - request.arrived_at),
-            in_service_at=known.sequence if known and not ring.leaving else 0,
-        )
+        message = opening(now, request, draft, known.sequence if known and not ring.leaving else 0)
         self._out.append(ToHead(ring.head, message))
         self.pacing.count(ring.head, message)
 
@@ -537,15 +556,6 @@ class Answers:
                 self.emptied = True
             request.ring = None
 
-    def _count_first(self, now: float, request: Request, draft: Draft, cached: int) -> None:
-        tally = self._tally.of_model(draft.generation.model)
-        length = len(draft.prompt.tokens)
-        draft.first_token_at = now
-        draft.cached_tokens = min(cached, length)
-        tally.first_token_s.observe(now - request.arrived_at)
-        tally.prompt_tokens += length
-        tally.cached_tokens += draft.cached_tokens
-
     def _release(self, now: float, request: Request, draft: Draft) -> None:
         # Safeguard: nothing leaves until the key is bound
         if request.must_bind:
@@ -571,7 +581,7 @@ class Answers:
             if not draft.finish:
                 delivery = request.delivery(draft, "unknown")
                 self._out.append(Passed(client, delivery, False, draft.last_ring.head))
-            self._out.append(Begin(client, heading))
+            self._out.append(Begin(client, heading, draft.known))
         made = len(draft.tokens)
         notes = draft.text.take_notes()
         if draft.finish:

@@ -2,6 +2,8 @@
 
 from random import Random
 
+from msgspec.structs import replace
+
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.ids import (
     ID_BYTES,
@@ -10,8 +12,21 @@ from ringserve.gateway.api.ids import (
     key_nonce,
     parse_completion_id,
 )
+from ringserve.gateway.api.streams import HEADER, bad_id, parse_event_id
 from ringserve.gateway.conversation import recognise
 from ringserve.gateway.requests import Arrival, Origin, Request
+
+
+def resuming(arrival: Arrival, event_id: bytes) -> Arrival:
+    """Return the arrival as a resend of the event's completion, which needs no store."""
+    position = parse_event_id(event_id)
+    completion, key = position.completion, arrival.key
+    if not arrival.ask.event_ids:
+        raise bad_id("needs a stream whose events have ids")
+    if key and key != str(completion) and key_nonce(arrival.tenant, key) != completion.nonce:
+        text = f"this {HEADER} is not from the answer to this Idempotency-Key"
+        raise ApiError("idempotency_key_reused", text, param=HEADER)
+    return replace(arrival, key=str(completion), position=position)
 
 
 def make_request(now: float, arrival: Arrival, random: Random) -> tuple[Request, ApiError | None]:
@@ -52,6 +67,9 @@ def key_reused() -> ApiError:
 def _refusal(request: Request, earlier: CompletionId) -> ApiError | None:
     # Safeguard: a completion id's input
     if not request.is_body_of(earlier.input_hash, earlier.born):
+        if request.arrival.position:
+            text = f"this {HEADER} is from the answer to a different request"
+            return ApiError("idempotency_key_reused", text, param=HEADER)
         return key_reused()
     if request.arrival.generation not in (None, earlier.generation):
         text = f"this Idempotency-Key is the id of an answer by generation {earlier.generation}"

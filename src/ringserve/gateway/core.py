@@ -22,6 +22,7 @@ from ringserve.gateway.api.prompt import Prompt
 from ringserve.gateway.balance import CONVERSATIONS
 from ringserve.gateway.instructions import Dial, Fail, Instruction, LoadTokenizer, ToHead, ToLoader
 from ringserve.gateway.requests import Arrival
+from ringserve.gateway.resuming import may_be_resumed
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.tally import Tally
@@ -46,9 +47,11 @@ from ringserve.protocol.control import (
 from ringserve.protocol.fence import Refused
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.sessions import (
+    Cancel,
     Confirm,
     Ended,
     HeadToGateway,
+    Held,
     Progress,
     RingReport,
     Tokens,
@@ -93,6 +96,8 @@ class Gateway:
         self._unreachable: dict[str, Unreachable] = {}
         self._heard_at: dict[str, float] = {}
         """For each host with a link: when it last said anything."""
+        self._abandoned: dict[str, list[Cancel]] = {}
+        """The sessions that were on each lost link. Their heads hold them until they hear more."""
         self._ringless_at: dict[int, float] = {}
         """While it stops: since when each waiting client has been seen to have no ring."""
         self._tokenizer_due: dict[int, float] = {}
@@ -154,6 +159,7 @@ class Gateway:
     def head_linked(self, now: float, host: str) -> None:
         self._heard_at[host] = now
         self._unreachable.pop(host, None)
+        self.out += (ToHead(host, cancel) for cancel in self._abandoned.pop(host, ()))
 
     def head_drained(self, now: float, host: str) -> None:
         self.answers.head_drained(now, host)
@@ -186,6 +192,8 @@ class Gateway:
                     self._send_status(now, only_news=True)
         elif isinstance(message, RingReport):
             self._hear_report(now, view, message)
+        elif isinstance(message, Held):
+            self.answers.tokens(now, message.as_tokens())
         elif isinstance(message, Ended):
             self.answers.ended(now, message)
             self.trials.ended(message)
@@ -304,6 +312,7 @@ class Gateway:
             if heads.get(host) != self._dialled.get(host):
                 self._dial(now, host, heads.get(host))
         self._dialled = heads
+        self._abandoned = {host: left for host, left in self._abandoned.items() if host in heads}
         self._review(now)
 
     def _is_silent(self, now: float, view: RingView) -> bool:
@@ -323,6 +332,7 @@ class Gateway:
         self._heard_at.pop(host, None)
         self.answers.pacing.forget(host)
         for view in self._headed_by(host):
+            self._abandoned.setdefault(host, []).extend(Cancel(view.id, s) for s in view.sessions)
             self._break(now, view, lost=True)
 
     def _refuse(self, host: str, message: HeadToGateway) -> None:
@@ -389,6 +399,8 @@ class Gateway:
                 unused = view.id.unplaced not in in_use and view.id.generation not in wanted
                 if view.id.generation in awaited and self.router.may_await(now, view):
                     continue
+            # Safeguard: a ring is kept while its streams may be resumed
+            unused = unused and not may_be_resumed(view)
             if view.leaving and unused and not self.router.may_use(now, view):
                 view.drained = True
         self._send_status(now, only_news=True)

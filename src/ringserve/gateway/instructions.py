@@ -25,9 +25,18 @@ class Announce(Struct, frozen=True):
     """None while it is open which generation will answer."""
 
 
+class Placed(Struct, frozen=True):
+    """The ids of the stream's events are to name this ring from now on."""
+
+    client: int
+    ring: int
+
+
 class Begin(Struct, frozen=True):
     client: int
     heading: Heading
+    known: str = ""
+    """Of a resumed stream: the text of the tokens before `Position.start`."""
 
 
 class Text(Struct, frozen=True, gc=False):
@@ -108,6 +117,7 @@ class Passed(Struct, frozen=True):
 
 Instruction = (
     Announce
+    | Placed
     | Begin
     | Text
     | Fail

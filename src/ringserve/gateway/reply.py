@@ -8,10 +8,12 @@ import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.events import Call, Content, Event
 from ringserve.gateway.api.ids import CompletionId
 from ringserve.gateway.api.reading import Reader
-from ringserve.gateway.api.response import ENCODERS, Encoder, Heading
+from ringserve.gateway.api.response import ENCODERS, Encoder, Heading, error_event
+from ringserve.gateway.api.streams import EventIds
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.conversation import TAIL_SIZE, answer_key
 from ringserve.gateway.cut_bodies import tokens_held
@@ -21,6 +23,8 @@ from ringserve.gateway.web.connection import Connection
 
 JSON = b"Content-Type: application/json\r\n"
 EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
+KEEP_ALIVE = b": keep-alive\n"
+"""Once OpenAI's client has seen an id, it takes a blank line after a comment for an empty event."""
 BEHIND_BYTES = 256 << 10
 """A stream that falls further behind is dropped if its tenant has no room."""
 SEPARATE_PIECES = 512
@@ -90,13 +94,16 @@ class Reply:
         self.heading: Heading | None = None
         self.streaming = False
         """Its status line has gone, and that of a stream."""
-        self.silent = False
+        self.silent_since = 0.0
+        """0 if something has been written since the site last looked."""
         self.finished = False
         """The connection has its last piece."""
         self._bills = bills
         self._hold = hold
         self._reader: Reader
         self._encoder: Encoder
+        self._ids = EventIds(arrival.position)
+        self._ring = 0
         self._waiting = _Queue()
         self._tail = self._call_id = ""
         """The end of the content so far, and the first call's id."""
@@ -114,13 +121,30 @@ class Reply:
             self.streaming = True
             self.connection.begin_response(EVENTS + (_names(name) if name else b""))
 
-    def begin(self, heading: Heading) -> None:
+    def keep_alive(self) -> None:
+        self.connection.stream(KEEP_ALIVE if self.arrival.ask.event_ids else KEEP_ALIVE + b"\n")
+
+    def placed(self, ring: int) -> None:
+        self._ring = ring
+        if heading := self.heading:
+            self._ids.name(heading.id, heading.cached_tokens, ring)
+
+    def begin(self, heading: Heading, known: str = "") -> None:
         self.heading = heading
         ask = self.arrival.ask
         self._reader = Reader(heading.style)
-        self._encoder = ENCODERS[ask.endpoint](heading, int(self.arrival.unix_time), ask)
-        if ask.stream:
-            self.announce(heading.id)
+        created = heading.id.born // 1000 or int(self.arrival.unix_time)
+        self._encoder = ENCODERS[ask.endpoint](heading, created, ask)
+        if not ask.stream:
+            return
+        self.placed(self._ring)
+        self.announce(heading.id)
+        if (position := self.arrival.position) and position.start:
+            self._encoder.chunk(self._read(known, 0), position.start, b"")
+
+    def fail(self, error: ApiError) -> None:
+        """End a stream. The error has the id of the event before it, from which to resume."""
+        self.connection.end_stream(self._ids.last + error_event(error))
 
     def add(self, text: Text) -> None:
         if self.streaming and not self._waiting.count and self.connection.writable:
@@ -167,8 +191,10 @@ class Reply:
         self._waiting.add(_Piece(body[len(ends) * BODY_PIECE_BYTES :], text.tokens, text.finish))
 
     def _write_chunk(self, text: str, tokens: int, finish: int, notes: bytes) -> None:
-        events = self._read(text, finish)
-        self._write(self._encoder.chunk(events, tokens, notes), tokens, finish)
+        data = self._encoder.chunk(self._read(text, finish), tokens, notes)
+        if self.arrival.ask.event_ids:
+            data = self._ids.label(data, tokens, finish != 0)
+        self._write(data, tokens, finish)
 
     def _read(self, text: str, finish: int) -> list[Event]:
         events = self._reader.read(text, finish)
@@ -183,11 +209,12 @@ class Reply:
         if finish:
             self.finished = True
             self._bills.finishing(self.arrival.client, self.connection)
-            self.connection.end_stream(data, tokens)
+            # A client that resumes after the last event lacks nothing.
+            self.connection.end_stream(data or KEEP_ALIVE, tokens)
             return
         if data:  # The reader may hold text back.
             self._bills.writing(self.arrival.client, tokens, self.connection)
-            self.silent = False
+            self.silent_since = 0
             self.connection.stream(data, tokens)
 
 

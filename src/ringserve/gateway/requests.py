@@ -8,12 +8,13 @@ from msgspec import Struct
 from ringserve.gateway.api.ids import NO_LOAD, CompletionId, request_id
 from ringserve.gateway.api.prompt import Prompt
 from ringserve.gateway.api.request import Ask
+from ringserve.gateway.api.streams import Position
 from ringserve.gateway.api.text import AnswerText
 from ringserve.gateway.conversation import Conversation
 from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.sessions import Share
+from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Share
 from ringserve.protocol.usage import Delivery, Result
 
 
@@ -32,6 +33,8 @@ class Arrival(Struct, frozen=True):
     share: Share = Share()
     waited_s: float = 0
     """How long its body waited to be parsed."""
+    position: Position | None = None
+    """From the `Last-Event-ID` header. `key` is then the id of its completion."""
 
 
 class Origin(Struct, frozen=True):
@@ -55,6 +58,10 @@ class Draft:
     text: AnswerText
     last_ring: RingView
     """Where its newest session is, or was."""
+    transcript: bytearray | None = None
+    """Lets the head of a replay hold the whole answer. Log probabilities are too large to keep."""
+    known: str = ""
+    """The text of the tokens that a resuming client has already."""
     tokens: "array[int]" = field(default_factory=lambda: array("I"))
     unsent: list[str] = field(default_factory=list)
     finish: int = 0
@@ -131,6 +138,8 @@ class Request:
     asked_at: float = 0
     awaits_horizon: bool = False
     """It is an old resend, and the gateway has yet to hear the ledger."""
+    has_asked_holder: bool = False
+    """It has been sent to a head, so it will not take an earlier sending's session over."""
 
     def __post_init__(self) -> None:
         self.id = request_id(self.nonce, self.input_hash, self.born or 0)
@@ -162,6 +171,13 @@ class Request:
         load_id = NO_LOAD if self.origin and not self.origin.load_id else load.load_id
         hashes = self.nonce, self.input_hash
         return CompletionId(chat, load.generation, *hashes, load_id, self.born or 0)
+
+    def note_first_token(self, now: float, draft: Draft, cached: int) -> None:
+        draft.first_token_at = now
+        draft.cached_tokens = min(cached, len(draft.prompt.tokens))
+        if position := self.arrival.position:
+            # The least count of all sendings is billed, so an edited id gains nothing.
+            draft.cached_tokens = min(draft.cached_tokens, position.cached_tokens)
 
     def delivery(self, draft: Draft, result: Result) -> Delivery:
         """Only tokens that the client has been sent are billed."""
@@ -205,3 +221,31 @@ class Request:
         if self.fixed is None and self.draft and self.draft.tokens:
             return self.draft.generation.number
         return self.fixed
+
+
+def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> Open:
+    """The message that starts the request's newest session."""
+    ring, prompt = draft.last_ring, draft.prompt
+    transcript = bytes(draft.transcript or b"")
+    is_whole = not draft.tokens or 0 < len(transcript) <= MAX_TRANSCRIPT_BYTES
+    return Open(
+        ring.id,
+        request.session,
+        # Safeguard: the usage key is the same for a replay
+        request.id,
+        request.arrival.tenant,
+        # Safeguard: a replay has the tokens so far
+        prompt.tokens.tobytes() + draft.tokens.tobytes(),
+        prompt.options,
+        len(draft.tokens),
+        # Safeguard: a replay has the text so far
+        draft.text.tail,
+        share=request.arrival.share,
+        conversation=request.conversation.key,
+        resumed=request.resumed,
+        waited_s=max(0, now - request.token_at),
+        began=request.began + (now - request.arrived_at),
+        in_service_at=in_service_at,
+        transcript=transcript if request.arrival.ask.event_ids and is_whole else None,
+        cached=draft.cached_tokens,
+    )

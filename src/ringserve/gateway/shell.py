@@ -31,6 +31,7 @@ from ringserve.gateway.instructions import (
     Instruction,
     LoadTokenizer,
     Passed,
+    Placed,
     Text,
     ToHead,
     Tokenize,
@@ -261,6 +262,8 @@ class Shell:
             case Drain(host):
                 if link := self._heads.get(host):
                     self._start(self._drain(host, link))
+            case Placed():
+                self._site.placed(instruction)
             case Begin():
                 self._site.begin(instruction)
             case Announce():

@@ -28,12 +28,12 @@ from ringserve.gateway.answers import INLINE_SIZE
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, prepare
 from ringserve.gateway.api.request import Ask, parse
-from ringserve.gateway.api.response import error_event
 from ringserve.gateway.api.tokenize import Job
 from ringserve.gateway.api.tokenize import parse as parse_job
+from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import Gateway, stopping
-from ringserve.gateway.instructions import Announce, Begin, Fail, Text, Tokenize
+from ringserve.gateway.instructions import Announce, Begin, Fail, Placed, Text, Tokenize
 from ringserve.gateway.origins import Origins, is_preflight, preflight_headers
 from ringserve.gateway.parse_pool import ParsePool
 from ringserve.gateway.reply import JSON, Reply
@@ -62,9 +62,8 @@ MOST_TOKENS = 32_768
 """Log probabilities are charged for `max_tokens` up to this, or for `USUAL_TOKENS` with none."""
 ERROR_LOG_S = 1.0
 """Each error code is logged at most this often, so that a flood cannot fill the disk."""
-KEEP_ALIVE_S = 10.0
-"""A stream is never silent for more than twice this long."""
-KEEP_ALIVE = b": keep-alive\n\n"
+KEEP_ALIVE_S = 3.7
+"""Streams are looked at about once a second, so none is silent for more than 5 s."""
 CHAT = b"/v1/chat/completions"
 COMPLETIONS = b"/v1/completions"
 TOKENIZE = b"/tokenize"
@@ -215,23 +214,26 @@ class Site:
                 self._refuse(connection, ApiError("overloaded", text), exchange.tenant)
 
     def keep_streams_alive(self, now: float) -> None:
-        if now - self._kept_alive_at < KEEP_ALIVE_S:
-            return
-        self._kept_alive_at = now
         for client in self._clients.values():
-            if client.streaming and client.silent and not client.connection.blocked:
-                client.connection.stream(KEEP_ALIVE)
-            client.silent = True
+            client.silent_since = client.silent_since or self._kept_alive_at
+            is_due = client.streaming and now - client.silent_since > KEEP_ALIVE_S
+            if is_due and not client.connection.blocked:
+                client.keep_alive()
+                client.silent_since = now
+        self._kept_alive_at = now
 
     # The core's instructions.
 
     def announce(self, instruction: Announce) -> None:
         client = self._clients[instruction.client]
         client.announce(instruction.name)
-        client.connection.stream(KEEP_ALIVE)  # A proxy may hold a head back until some body comes.
+        client.keep_alive()  # A proxy may hold a head back until some body comes.
+
+    def placed(self, instruction: Placed) -> None:
+        self._clients[instruction.client].placed(instruction.ring)
 
     def begin(self, instruction: Begin) -> None:
-        self._clients[instruction.client].begin(instruction.heading)
+        self._clients[instruction.client].begin(instruction.heading, instruction.known)
 
     def text(self, instruction: Text) -> None:
         client = self._clients[instruction.client]
@@ -252,13 +254,13 @@ class Site:
             )
             if client.streaming:
                 # Safeguard: a cut stream ends in an error event
-                client.connection.end_stream(error_event(error))
+                client.fail(error)
             else:
                 client.connection.transport.abort()  # Its length shows that the body is cut.
         elif client.streaming:
             self._core.tally.refused(clock.now(), instruction.generation, tenant, error)
             self._log(error, {"tenant": tenant})
-            client.connection.end_stream(error_event(error))
+            client.fail(error)
         else:
             self._refuse(client.connection, error, tenant, generation=instruction.generation)
 
@@ -473,7 +475,7 @@ def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
     ask = parse(body, chat=exchange.target == CHAT)
     ids = len(ask.prompt) if isinstance(ask.prompt, tuple) else 0
     exchange.decoded_bytes = VALUE_BYTES * (_values(body) - ids) + ID_BYTES * ids
-    return Arrival(
+    arrival = Arrival(
         client,
         exchange.tenant,
         ask,
@@ -482,6 +484,8 @@ def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
         _generation(exchange.headers.get(b"ringserve-generation", b"")),
         share,
     )
+    event_id = exchange.headers.get(b"last-event-id")
+    return resuming(arrival, event_id) if event_id else arrival
 
 
 def _read_job(exchange: Exchange) -> Job:

@@ -83,6 +83,14 @@ class Tally:
         """A name that only a client has used is counted nowhere."""
         return self.models.get(model) or ModelTally()
 
+    def first_token(self, now: float, request: Request, draft: Draft) -> None:
+        if request.arrival.position:
+            return  # The gateway that began the stream has counted it.
+        model = self.of_model(draft.generation.model)
+        model.first_token_s.observe(now - request.arrived_at)
+        model.prompt_tokens += len(draft.prompt.tokens)
+        model.cached_tokens += draft.cached_tokens
+
     def completed(self, now: float, request: Request, draft: Draft) -> None:
         made = len(draft.tokens)
         prompt_tokens = len(draft.prompt.tokens)

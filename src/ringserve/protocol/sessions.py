@@ -1,11 +1,13 @@
 """Messages between a gateway and the head of a ring.
 
-- A gateway keeps one link to each head's host. When that link closes, the head ends the gateway's
-  sessions, so that no row runs for a client that has gone. Their rows stay in the prefix cache, so
-  a replay on the same ring computes at most a block again.
+- A gateway keeps one link to each head's host. When that link closes, the streams that
+  have begun go on for `HOLD_S`, and any gateway may `Resume` them. The other sessions end. Their
+  rows stay in the prefix cache, so a replay on the same ring computes at most a block again.
 - A session outlives a broken link within the ring, and a full cache. The gateway sees only a pause.
 """
 
+import struct
+from collections.abc import Iterator
 from typing import Annotated, Literal
 
 from msgspec import Meta, Struct
@@ -15,6 +17,24 @@ from ringserve.protocol.fence import Refused, RingId
 
 RETURN_S = 2.0
 """After a ring's recovery, its streams are back from their gateways within this long."""
+HOLD_S = 30.0
+"""A stream can be taken up for this long after its gateway was lost, or after its last token."""
+MAX_TRANSCRIPT_BYTES = 1 << 20
+"""A longer answer is not held. That is about 80,000 tokens, or 1,500 with 20 alternatives each."""
+_TOKEN = struct.Struct("<II")
+
+
+def transcribed(token: int, text: bytes) -> bytes:
+    """One token of a transcript, which is all the tokens of an answer in this form."""
+    return _TOKEN.pack(token, len(text)) + text
+
+
+def tokens_of(transcript: bytes) -> Iterator[tuple[int, bytes]]:
+    at = 0
+    while at < len(transcript):
+        token, size = _TOKEN.unpack_from(transcript, at)
+        at += _TOKEN.size + size
+        yield token, transcript[at - size : at]
 
 
 class Share(Struct, frozen=True, array_like=True):
@@ -57,10 +77,23 @@ class Open(Struct, frozen=True, tag=True):
     """Now, on the loader's clock."""
     in_service_at: int = 0
     """The sequence of the gateway's assignment, or 0 if by that the ring drains or rests."""
+    transcript: bytes | None = None
+    """Of the `generated` tokens. None if the head need not hold the session for another gateway."""
+    cached: int = 0
+    """The cached tokens that the client has been told of, if any tokens are `generated`."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
             raise ValueError("a session needs one or more whole token ids")
+
+
+class Resume(Struct, frozen=True, tag=True):
+    """Take a request's session over, under a new id. The answer is `Held`, or else `Ended`."""
+
+    ring: RingId
+    session: Annotated[int, Meta(ge=1, le=2**63 - 1)]
+    request: bytes
+    """It is derived from the tenant and the whole body, so nobody else can name it."""
 
 
 class Cancel(Struct, frozen=True, tag=True):
@@ -96,13 +129,32 @@ class Tokens(Struct, frozen=True, tag=True):
     """For each session whose first token is here: how many of its `Open.tokens` were cached."""
 
 
+class Held(Struct, frozen=True, tag=True):
+    """All of a resumed session's answer so far. Unless that has finished, `Tokens` follow."""
+
+    ring: RingId
+    session: int
+    transcript: bytes
+    finish: int
+    cached: int
+
+    def as_tokens(self) -> Tokens:
+        made = list(tokens_of(self.transcript))
+        tokens = [
+            (self.session, index, token, text, self.finish if index == len(made) - 1 else 0)
+            for index, (token, text) in enumerate(made)
+        ]
+        return Tokens(self.ring, tokens, {self.session: self.cached})
+
+
 class Ended(Struct, frozen=True, tag=True):
     """The head has dropped a session before its last token."""
 
     ring: RingId
     session: int
-    reason: Literal["overloaded", "lost", "too_large"]
-    """`lost`: the ring lost its state or is not up, so replay. `too_large`: it can never fit."""
+    reason: Literal["overloaded", "lost", "too_large", "not_held"]
+    """`lost`: the ring lost its state or is not up, or another sending took the session over, so
+    replay. `too_large`: it can never fit. `not_held`: there is nothing to resume."""
     retry_after_s: float = 0
     why: str = ""
     """For the client, if the cause is not plain load."""
@@ -181,7 +233,9 @@ class RingReport(Struct, frozen=True, tag=True):
     """It starts no answer for a gateway that has not heard of a drain or a rest."""
     handed_over: bool = False
     """The ring has moved, and this head only finishes the sessions that it has."""
+    resumable: bool = False
+    """Some stream runs, or has ended and its gateway has not been heard from since."""
 
 
-GatewayToHead = Open | Cancel | Confirm | Wrote | Refused
-HeadToGateway = Tokens | Ended | Progress | RingReport | Wrote | Refused
+GatewayToHead = Open | Resume | Cancel | Confirm | Wrote | Refused
+HeadToGateway = Tokens | Held | Ended | Progress | RingReport | Wrote | Refused

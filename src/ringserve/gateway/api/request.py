@@ -106,6 +106,8 @@ class Ask(Struct, frozen=True):
     stream: bool = False
     include_usage: bool = False
     continuous_usage: bool = False
+    event_ids: bool = False
+    """It is a stream that can be resumed."""
     cache_salt: bytes = b""
     extras: Extras = PLAIN
     extras_hash: bytes = b""
@@ -150,6 +152,7 @@ class Ask(Struct, frozen=True):
 class _StreamOptions(Struct):
     include_usage: bool | None = None
     continuous_usage_stats: bool | None = None
+    include_event_ids: bool | None = None
 
 
 class _Body(Struct):
@@ -261,6 +264,7 @@ def _ask(body: _Body, is_chat: bool, labels: bytes) -> Ask:
         stream=bool(body.stream),
         include_usage=bool(usage.include_usage),
         continuous_usage=bool(usage.continuous_usage_stats),
+        event_ids=bool(body.stream) and usage.include_event_ids is not False,
         cache_salt=digest(msgspec.json.encode(salts)) if any(salts) else b"",
         extras=PLAIN if plain else extras,
         extras_hash=_hash_of(extras, spells_tokens),

@@ -1,0 +1,84 @@
+"""Gives a stream's events their ids, and continues a stream after any one of them.
+
+An encoder turns each piece of an answer, which is one or more tokens, into some server-sent events.
+What has been said after N tokens depends on those tokens alone (see `events`). So an id needs only
+a count of tokens, and a stream is resumed by reading and encoding that many again, unsent. An
+id in the middle of a piece names the piece, which is then encoded again just as it was.
+No encoder knows of any of this.
+"""
+
+import re
+from binascii import crc_hqx
+
+from msgspec import Struct
+
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.ids import CompletionId, parse_completion_id
+
+HEADER = "Last-Event-ID"
+_COUNT = rb"([0-9]{1,9})"
+_ID = re.compile(
+    rb"([a-z0-9-]+)\.%b\.([0-9a-f]{1,8})\.%b(?:-%b-%b)?\.([0-9a-f]{4})" % (4 * (_COUNT,))
+)
+
+
+class Position(Struct, frozen=True):
+    """How much of an answer a client has."""
+
+    completion: CompletionId
+    cached_tokens: int
+    ring: int
+    """The `RingView` that was making the answer, as `resuming.mark_of` names it."""
+    start: int
+    """The client has all that was said of this many tokens."""
+    end: int
+    events: int
+    """It also has this many events of the piece from `start` to `end`."""
+
+
+def parse_event_id(header: bytes) -> Position:
+    """An id has a checksum, since one that has lost a digit would otherwise repeat some text."""
+    match = _ID.fullmatch(header)
+    completion = parse_completion_id(match[1].decode()) if match else None
+    # Safeguard: an event id's checksum
+    if not (match and completion and int(match[7], 16) == crc_hqx(header[:-5], 0)):
+        raise bad_id("is not the id of an event")
+    start, end, events = int(match[4]), int(match[5] or match[4]), int(match[6] or 0)
+    if not (end > start if events else end == start > 0):
+        raise bad_id("is not the id of an event")
+    return Position(completion, int(match[2]), int(match[3], 16), start, end, events)
+
+
+def bad_id(why: str) -> ApiError:
+    return ApiError("invalid_value", f"{HEADER} {why}", param=HEADER)
+
+
+class EventIds:
+    """Labels the events of one response, and leaves out those that its client has."""
+
+    def __init__(self, resumed: Position | None) -> None:
+        self.last = b""
+        """The `id` line of the newest event."""
+        self._tokens = resumed.start if resumed else 0
+        self._known_events = resumed.events if resumed else 0
+        self._prefix = b""
+        self._checksum = 0
+
+    def name(self, completion: CompletionId, cached_tokens: int, ring: int) -> None:
+        self._prefix = b"%b.%d.%x." % (str(completion).encode(), cached_tokens, ring)
+        self._checksum = crc_hqx(self._prefix, 0)
+
+    def label(self, data: bytes, tokens: int, is_last: bool) -> bytes:
+        """Take all that the encoder made of the piece that ends after `tokens`."""
+        start, self._tokens = self._tokens, tokens
+        known, self._known_events = self._known_events, 0
+        events = data.split(b"\n\n")[:-1]
+        labelled = b""
+        for count, event in enumerate(events[known:], known + 1):
+            if count == len(events) and not is_last:
+                place = b"%d" % tokens
+            else:
+                place = b"%d-%d-%d" % (start, tokens, count)
+            self.last = b"id: %b%b.%04x\n" % (self._prefix, place, crc_hqx(place, self._checksum))
+            labelled += b"%b%b\n\n" % (self.last, event)
+        return labelled

@@ -1,0 +1,39 @@
+"""Finds the head that may still hold a stream which its client has resumed.
+
+That head is asked first, even if its ring takes no resends any more, since the answer runs there
+already. If it holds nothing, the request is routed as any resend is, and computed again.
+"""
+
+from xxhash import xxh32_intdigest
+
+from ringserve.gateway.requests import Request
+from ringserve.gateway.rings import Rings, RingView
+from ringserve.protocol.control import RingState
+from ringserve.protocol.fence import RingId
+
+
+def mark_of(ring: RingId) -> int:
+    """Names one placement of a ring within its generation, in an event's id."""
+    return xxh32_intdigest(ring.ring.encode(), ring.placement)
+
+
+def holder(rings: Rings, request: Request) -> RingView | None:
+    position = request.arrival.position
+    if position is None or request.has_asked_holder:
+        return None
+    generation = rings.generations.get(position.completion.generation)
+    if generation is None or generation.load.load_id != position.completion.load_id:
+        return None
+    named = (view for view in generation.rings if mark_of(view.id) == position.ring)
+    return next(filter(_can_resume, named), None)
+
+
+def may_be_resumed(view: RingView) -> bool:
+    """Whether another gateway's client could yet come here for a stream of this leaving ring."""
+    return view.report.resumable and _can_resume(view)
+
+
+def _can_resume(view: RingView) -> bool:
+    generation = view.generation
+    is_up = view.healthy and view.state >= RingState.SERVING and generation.tokenizer is not None
+    return is_up and not (view.drained or generation.rolled_back)
