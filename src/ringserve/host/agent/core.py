@@ -46,7 +46,7 @@ from ringserve.protocol.fence import Notice, Refused, RingId, admits
 from ringserve.protocol.health import Intake, Pulse
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, Returned, RingMessage
-from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open, Wrote
+from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open, Resume, Wrote
 
 TICK_S = 0.25
 
@@ -492,6 +492,9 @@ class AgentCore:
                 self.out.append(do.ToGateway(gateway, refusal))
             case Open():
                 head.open(gateway, message, now)
+            case Resume():
+                refusal = Ended(message.ring, message.session, "not_held")
+                self.out.append(do.ToGateway(gateway, refusal))
             case Cancel():
                 # Safeguard: a cancelled session stops
                 head.cancel(message)
