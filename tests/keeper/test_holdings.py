@@ -99,11 +99,11 @@ def test_slices_are_read_two_at_a_time_and_a_failure_is_reported_and_tried_later
     third = shelf.next_read(1)
     for weights in (second, third):
         shelf.read_ended(weights, (LAYOUT, "memory"), 2)
-    assert shelf.status == (Staged(7, 2, 3, "other bytes", True),)
+    assert shelf.status == (Staged(7, 2, 3, "other bytes", True, 2 * LAYOUT.weight_bytes),)
     assert shelf.next_read(2) is None
     assert shelf.next_read(1 + RETRY_S) == first
     shelf.read_ended(first, (LAYOUT, "memory"), 12)
-    assert (shelf.status, shelf.host_bytes) == ((Staged(7, 3, 3),), 3000)
+    assert (shelf.status, shelf.host_bytes) == ((Staged(7, 3, 3, ready_bytes=3000),), 3000)
     shelf.assign([])
     assert (shelf.status, shelf.host_bytes) == ((), 0)
 
@@ -138,3 +138,4 @@ def test_a_process_is_parked_for_each_device_that_may_need_one():
     assert to_park("h1", slots, [STAGING]) == 3
     assert to_park("h2", [("east", 3)], [STAGING]) == 1
     assert to_park("spare", [], [STAGING]) == 3
+    assert to_park("spare", [], [STAGING, STAGING]) == 6, "a takeover in a reload starts both"

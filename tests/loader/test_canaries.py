@@ -167,14 +167,14 @@ def test_a_canary_is_placed_on_a_ring_that_is_not_drained():
 
 def test_a_canary_waits_for_a_load_that_is_being_placed_on_its_hosts():
     world = loaded("a")
-    world["h1"].slow_models.add("b")
+    world["h1"].slow_starts.add("b")
     begin(world, plan("b", EAST))
     always(world, lambda: len(world["h1"].running()) <= 2)
     holding = world.begin(op.Save(99, plan("c", EAST), PIN, share=0.05))
     assert world.answer(holding, 5) is None
     assert world.progress[-1] == "waiting for generation 2 to settle"
     assert sorted(world["h1"].running().values()) == ["a", "b"] and max(world.states()) == 2
-    world["h1"].slow_models.clear()
+    world["h1"].slow_starts.clear()
     assert world.answer(holding) == op.Saved(3) and world.ask(op.Wait(3)).held
     assert sorted(world["h1"].running().values()) == ["b", "c"]
 

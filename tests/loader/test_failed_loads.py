@@ -32,9 +32,10 @@ SWAP = plan("b", PAIR, strategy="swap")
 @pytest.mark.parametrize(
     ("node", "fault", "words"),
     [
-        ("h4", "bad_models", "ring west stage 1 on host h4 failed: bad bytes"),
+        ("h4", "bad_models", "ring west on host h4: bad bytes"),
         ("h4", "crashing_models", "on host h4 failed: no memory"),
-        ("h4", "slow_models", "place_s plus twice the load time): generation 2 ring west: stage 1"),
+        ("h4", "slow_models", "ring west: reading the weights on host h4, 0 of 1"),
+        ("h4", "slow_starts", "place_s plus twice the load time): generation 2 ring west: stage 1"),
         ("g1", "bad_models", "gateway g1 cannot load the tokenizer: bad tokenizer"),
         ("g1", "slow_models", "the tokenizer on gateway g1"),
     ],
@@ -92,10 +93,10 @@ def break_by_turns(world, model):
 
     def flap():
         down, up = ("h2", "h4") if world.now // 10 % 2 else ("h4", "h2")
-        world[down].slow_models.add(model)
+        world[down].slow_starts.add(model)
         for name in ("h1", "h3"):
             world[name].said_at = 0
-        world[up].slow_models.discard(model)
+        world[up].slow_starts.discard(model)
 
     flap()
     world.observers.append(flap)
@@ -187,7 +188,7 @@ def test_one_rings_error_does_not_keep_a_restoration_from_the_others(drained):
 
 def failed_with_all_traffic():
     world = loaded("a")
-    world["h2"].bad_models.add("b")
+    world["h2"].crashing_models.add("b")
     why(world.load(plan("b", TWO, rings_at_a_time=1)))
     assert serving(world) == {("b", "h1")}
     return world

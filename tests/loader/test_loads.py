@@ -102,7 +102,7 @@ def test_dead_rings_are_left_behind_and_placed_when_their_hosts_return(strategy)
 
 
 def test_a_newer_load_supersedes_one_that_is_placing(world):
-    world["h1"].slow_models.add("b")
+    world["h1"].slow_starts.add("b")
     waiting = world.begin(op.Wait(world.save(plan("b")).generation))
     assert world.load(plan("c")) == op.Settled(3)
     assert world.answer(waiting) == op.Failure("generation 2 was superseded by generation 3")

@@ -45,7 +45,7 @@ def test_a_later_copy_that_is_put_back_after_a_recovery_halts_the_loader_again()
 def test_a_serving_load_whose_hosts_are_late_is_not_superseded(lose):
     world = World()
     world["h2"].slow_models.add("a")
-    world["h4"].slow_models.add("b")
+    world["h4"].slow_starts.add("b")
     world.save(plan("a", {"east": "h1 h2"}))
     world.run(1)
     copy = world.backup()

@@ -1,10 +1,13 @@
 """Which hosts are told to read weights ahead, and what waits for them, on the core alone."""
 
+import pytest
 from msgspec.structs import replace
 
-from ringserve.protocol.operator import Amend, Drain, Replace, Settled, Wait
+from ringserve.protocol.control import Staged
+from ringserve.protocol.operator import Amend, Drain, Promote, Replace, Settled, Wait
 from ringserve.protocol.plan.schema import Limits
-from tests.loader.world import PIN, World, plan
+from tests.loader.scenes import always, begin
+from tests.loader.world import PIN, World, placement, plan
 
 EAST = {"east": "h1 h1 h2 h3"}
 SLICES = ((0, 2), (3, 5), (6, 8), (9, 11))
@@ -43,21 +46,84 @@ def test_an_amendment_turns_the_mirror_off():
     assert (staged(world, "h7"), mirrors(world)) == ({1: SLICES}, {})
 
 
-def test_a_standby_stages_the_one_generation_that_takes_the_traffic():
+def test_a_standby_covers_both_generations_of_a_change_and_never_a_third():
     world = loaded()
+    always(world, lambda: len(staged(world, "h7")) <= 2)
     world["g1"].busy = True
     world.load(plan("b", EAST, "h7"), share=0.05)
-    assert (staged(world, "h7"), mirrors(world)) == ({1: SLICES}, {1: {"east": "h7"}})
-    world["h1"].slow_models.add("c")
+    assert list(staged(world, "h7").items()) == [(1, SLICES), (2, SLICES)]
+    world.ask(Promote(2))
+    world.run(5)
+    assert world.states() == {1: "draining", 2: "serving"}
+    assert list(staged(world, "h7")) == [2, 1], "what serves is read first"
+    assert mirrors(world) == {1: {"east": "h7"}, 2: {"east": "h7"}}
+    begin(world, plan("c", EAST, "h7"))
+    assert list(staged(world, "h7")) == [2, 3]
     world["g1"].busy = False
-    world.save(plan("c", EAST, "h7"))
-    world.run(5)
-    assert staged(world, "h7") == {1: SLICES}
-    world["g1"].busy = True
-    world["h1"].slow_models.clear()
-    world.run(5)
-    assert world.states()[1] == "draining"
-    assert (staged(world, "h7"), mirrors(world)) == ({3: SLICES}, {3: {"east": "h7"}})
+    assert world.ask(Wait(3)) == Settled(3)
+    assert staged(world, "h7") == {3: SLICES}
+
+
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+@pytest.mark.parametrize("host", ["h2", "h7"])
+def test_nothing_that_serves_is_disturbed_until_hosts_and_standbys_have_staged(host, strategy):
+    world = loaded()
+    world[host].slow_models.add("b")
+    waiting = world.begin(Wait(world.save(plan("b", EAST, "h7", strategy=strategy)).generation))
+    assert world.answer(waiting, 30) is None
+    assert world.routes() == {(1, "east")} and world.placed() == placement(1, plan("a", EAST))
+    assert "reading the weights on" in world.progress[-1] and host in world.progress[-1]
+    world[host].slow_models.clear()
+    assert world.answer(waiting, 2) == Settled(2)
+
+
+def reading_standby():
+    """A reload whose standby reports the one `Staged` in the list that is returned."""
+    world = loaded()
+    report = [Staged(2, 0, 4)]
+    world["h7"].staged = lambda: report
+    return (
+        world,
+        report,
+        world.begin(Wait(world.save(plan("b", EAST, "h7", place_s=10)).generation)),
+    )
+
+
+def test_a_standby_is_waited_for_as_long_as_it_makes_progress():
+    world, report, waiting = reading_standby()
+    for ready in range(1, 5):
+        assert world.answer(waiting, 8) is None
+        report[0] = Staged(2, ready, 4)
+    assert world.answer(waiting, 2) == Settled(2)
+
+
+@pytest.mark.parametrize(
+    ("fault", "within_s"), [("dead", 5), ("full", 2), ("hung", 11), ("starts over", 13)]
+)
+def test_a_hopeless_standby_holds_no_reload_up(fault, within_s):
+    world, report, waiting = reading_standby()
+    world.run(1)
+    world["h7"].up = fault != "dead"
+    if fault == "full":
+        report[0] = Staged(2, 1, 4, "no memory")
+    if fault == "starts over":
+        world["h7"].staged = lambda: [Staged(2, int(world.now) % 3, 4)]
+    assert isinstance(world.answer(waiting, within_s), Settled)
+    assert world.routes() == {(2, "east")}
+
+
+@pytest.mark.parametrize("case", ["first load", "rollback", "ring is down"])
+def test_no_standby_is_waited_for_while_clients_would_lose_by_it(case):
+    world = World("h1 h2 h3 h7 h8") if case == "first load" else loaded()
+    if case == "rollback":
+        world.load(plan("b", EAST, "h7"))
+    world["h7"].slow_models.update("ab")
+    if case == "ring is down":
+        world["h2"].crashing_models.add("a")
+        world.run(11)
+    saved = world.roll_back() if case == "rollback" else world.save(plan("b", EAST, "h7"))
+    world.run(2)
+    assert world.routes() == {(saved.generation, "east")}
 
 
 def test_the_old_ring_serves_until_a_swap_has_staged_its_weights():

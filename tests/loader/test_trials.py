@@ -119,13 +119,13 @@ def test_a_canary_stays_held_if_a_gateway_that_joined_later_cannot_use_it(world)
 def test_old_rings_stay_while_a_gateway_that_joins_a_rollout_cannot_use_the_new_ones():
     world = World("h1 h2 h3 h4 h5 h6")
     world.load(plan("a", {"east": "h1", "west": "h2", "north": "h5"}))
-    world["h4"].slow_models.add("b")
+    world["h4"].slow_starts.add("b")
     waiting = world.begin(
         op.Wait(world.save(plan("b", {"east": "h3", "west": "h4"}, rings_at_a_time=1)).generation)
     )
     assert world.answer(waiting, 5) is None
     world.nodes["g2"] = Node("gateway", "g2", unreachable={"h3"})
-    world["h4"].slow_models.clear()
+    world["h4"].slow_starts.clear()
     assert "gateway g2 cannot reach host h3" in why(world.answer(waiting))
     assert (1, "north") in world.routes()
 

@@ -15,7 +15,7 @@ from typing import TypeVar
 
 import msgspec
 
-from ringserve.cli.terminal import say
+from ringserve.cli.terminal import duration, say, size
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.control import SILENT_S
 from ringserve.protocol.handshake import Identity, LinkError
@@ -24,6 +24,7 @@ from ringserve.protocol.operator import (
     Change,
     Failure,
     LoaderToOperator,
+    LoadProgress,
     OperatorToLoader,
     Progress,
     Saved,
@@ -38,6 +39,8 @@ PATIENCE_S = 6.0
 QUIET_S = 1.0
 """A shorter wait is not worth a mention."""
 PROGRESS_GAP_S = 2.0
+REPEAT_S = 8.0
+"""A load's figures are told again this much later, even if it waits for the same thing."""
 INCURABLE = ("wire version", "another cluster", "credential", "certificate")
 """Words of the handshake's refusals that no amount of waiting will change."""
 
@@ -63,6 +66,15 @@ def whoami() -> str:
     except (KeyError, OSError):
         user = f"uid {os.getuid()}"
     return f"{user}@{socket.gethostname()}"
+
+
+def how_far(progress: LoadProgress) -> str:
+    words = [f"{progress.phase} {progress.fraction:.0%}"]
+    if progress.total_bytes:
+        words.append(f"{size(progress.done_bytes)} of {size(progress.total_bytes)}")
+    if progress.left_s is not None:
+        words.append(f"about {duration(progress.left_s)} left")
+    return f"after {duration(progress.elapsed_s)}: {', '.join(words)}"
 
 
 def _explained(cause: str) -> str:
@@ -104,7 +116,7 @@ class Client:
             try:
                 link.send(request)
                 while isinstance(reply := await link.receive(_DECODER, SILENT_S), Progress):
-                    self._report(reply.text)
+                    self._report(reply.text, reply.load)
                 break
             except LinkError as error:
                 if not self._patient and clock.now() >= give_up_at:
@@ -141,11 +153,12 @@ class Client:
         finally:
             dialling.cancel()
 
-    def _report(self, text: str) -> None:
-        if text and text != self._told and clock.now() >= self._tell_at:
+    def _report(self, text: str, load: LoadProgress | None = None) -> None:
+        is_news = text != self._told or (load and clock.now() >= self._tell_at + REPEAT_S)
+        if text and is_news and clock.now() >= self._tell_at:
             self._told = text
             self._tell_at = clock.now() + PROGRESS_GAP_S
-            say(text)
+            say(f"{how_far(load)}; {text}" if load else text)
 
     def _note(self, generation: int) -> None:
         if generation > self.highest_generation:

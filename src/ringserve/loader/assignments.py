@@ -58,7 +58,7 @@ class Assignments:
         hosts = [other for ring in rings if ring.state.has_stages for other in ring.all_hosts]
         hosts += filter(None, map(self._mirror, rings))
         hosts += (other for ring in rings if len(ring.hosts) == 1 for other in ring.ring.standby)
-        staged = (self._staging[host],) if host in self._staging else ()
+        staged = tuple(self._staging.get(host, ()))
         hosts += (other for each in staged for ring in each.rings for other in ring.hosts)
         assignment = self._assignment(rings, hosts, tombstones, host)
         assignment = replace(assignment, staging=staged)
@@ -78,9 +78,10 @@ class Assignments:
         live = self._state.live[ring.id.generation]
         if ring.state.has_stages and live.load.plan.limits.mirror_rows:
             for host in ring.ring.standby:
-                staged = self._staging.get(host)
-                ours = staged and staged.load.generation == live.generation
-                named = staged and ours and staged.rings == (ring.ring,)
+                staged = (
+                    (each.load.generation, each.rings) for each in self._staging.get(host, ())
+                )
+                named = (live.generation, (ring.ring,)) in staged
                 if named and self._state.agents.get(host) and host not in ring.hosts:
                     return host
         return None

@@ -2,8 +2,10 @@
 
 - A ring is proven once its head is healthy, a chat has passed through it from every gateway (see
   `trials`), and its standbys have the weights. So a load that cannot answer takes no traffic.
-- A swap cannot try a ring before it stops the old one. So every host stages the new weights first,
-  and all else is verified. A bad checkpoint then costs clients nothing.
+- Hosts and standbys stage the new weights before a ring that works gives up any memory or traffic.
+  So the new stages start at once, and so does a takeover at any point of the reload.
+- A swap cannot try a ring before it stops the old one. So all else is verified first, and a bad
+  checkpoint costs clients nothing.
 - A rollback or a way back has nothing to fall back on. So it needs no standby, and outlives errors.
 """
 
@@ -13,11 +15,12 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from ringserve.loader import preflight, staging, trials
+from ringserve.loader import preflight, trials
 from ringserve.loader.intent import Intent, Target
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, cannot_start, listed, place, placement_s, trouble
 from ringserve.loader.room import Seen
+from ringserve.loader.state import State
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 
@@ -58,9 +61,14 @@ class Checks:
         return ring.id in errors if ring else bool(errors)
 
     def stopped(self, target: Target) -> bool:
-        latest = {ring.name: ring for ring in self._state.live[target.generation].rings.values()}
-        rings = (latest[name] for name in target.ring_names if name in latest)
-        return any(ring.served and ring.state > RingState.SERVING for ring in rings)
+        return _stopped(self._state, target)
+
+
+def _stopped(state: State, target: Target) -> bool:
+    load = state.load(target.generation)
+    latest = {ring.name: ring for ring in load.rings.values()} if load else {}
+    rings = (latest[name] for name in target.ring_names if name in latest)
+    return any(ring.served and ring.state > RingState.SERVING for ring in rings)
 
 
 class LoadChecks:
@@ -114,8 +122,34 @@ class LoadChecks:
             why = f"waiting for {listed('host', crowded)} to stop the old stages"
             self.wait(why, "room", ring.id)
         else:
-            return True
+            # Safeguard: weights are staged before a working ring is disturbed
+            return not self._can_wait(ring) or self._staged(ring)
         return False
+
+    def _can_wait(self, ring: LiveRing) -> bool:
+        """Whether clients lose nothing by it, since what the ring replaces serves as before."""
+        broken = self._undisturbed
+        return not broken.get(ring.name, all(broken.values()))
+
+    @cached_property
+    def _undisturbed(self) -> dict[str, bool]:
+        """Whether each old ring is broken. It is empty in a rollback, or once one has stopped."""
+        good = self.state.intent(self.live).good
+        if not (self.can_fail and good) or _stopped(self.state, good):
+            return {}
+        old = (ring for ring in self._others if ring.id.generation != self.live.generation)
+        return {ring.name: self.review.see(ring).broken for ring in old}
+
+    def _staged(self, ring: LiveRing) -> bool:
+        unstaged = self._unstaged
+        if not self.can_fail:  # The others need not wait for a ring that may never start.
+            unstaged = unstaged - (self.errors.keys() - {ring.id})
+        checks = self.review.standby_checks.get(self.live.generation)
+        # Safeguard: a reload waits for its standbys
+        standbys = checks.staging if checks and self._can_wait(ring) else []
+        if standbys:
+            self.waits.append(f"reading the weights on {listed('standby', standbys)}")
+        return all([self._standbys_ready(ring), not unstaged, not standbys])
 
     def verified(self, ring: LiveRing) -> bool:
         load = self.live.load
@@ -126,11 +160,8 @@ class LoadChecks:
             self._fail(f"{ring.id} on {findings.error}", ring.id, "verify")
         elif obstacle:
             self.wait(obstacle, "verify", ring.id)
-        unstaged = self._unstaged
-        if not self.can_fail:  # The others need not wait for a ring that may never start.
-            unstaged = unstaged - (self.errors.keys() - {ring.id})
         # Safeguard: a swap stages its weights first
-        ready = [self._gateways_ready, self._standbys_ready(ring), not unstaged]
+        ready = [self._gateways_ready, self._staged(ring)]
         if findings.error or obstacle or not all(ready):
             return False
         # The first dials may be minutes old by the time that the weights have been read.
@@ -179,7 +210,7 @@ class LoadChecks:
     @cached_property
     def _unstaged(self) -> set[RingId | None]:
         """The rings with a host in contact that does not yet hold their weights."""
-        due = [ring for ring in self.live.planned() if staging.swaps_in(self.state, ring)]
+        due = self.live.within(RingState.WAITING)
         unstaged: set[RingId | None] = set()
         for ring, host in ((r, host) for r in due for host in r.hosts if host in self.fleet.agents):
             agent = self.fleet.agents[host]

@@ -10,6 +10,7 @@ from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import (
     AgentStatus,
     Assignment,
+    Fetching,
     GatewayStatus,
     Staged,
     StageStatus,
@@ -70,7 +71,8 @@ class Node:
     restarting: bool = False
     neighbours: dict[str, Neighbour] = field(default_factory=dict)
     staged: dict[int, Staged] = field(default_factory=dict)
-    """By generation."""
+    fetching: dict[int, Fetching] = field(default_factory=dict)
+    """Both are by generation."""
     device_bytes: int = 0
     host_bytes: int = 0
     drained: frozenset[RingId] = frozenset()
@@ -133,6 +135,7 @@ class Node:
             self.traffic = status.traffic
             self.trials = {trial.ring: trial for trial in status.trials}
         self.unreachable = status.unreachable
+        self.fetching = {each.generation: each for each in status.fetching}
         return self._news() != before
 
     def _news(self) -> object:

@@ -334,7 +334,7 @@ def wait(
         outlook = outlooks.get(generation, Outlook())
         if outlook.error:
             return Failure(f"generation {generation}: {outlook.error}")
-        return outlook.settled or Progress(outlook.progress)
+        return outlook.settled or Progress(outlook.progress, outlook.load)
     row = load.row() if load else past.row if past else None
     if row and row.complete and row.state != "failed" and row.outcome != UNLOADED:
         return Settled(generation)

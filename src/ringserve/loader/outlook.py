@@ -6,11 +6,12 @@ from itertools import pairwise
 from ringserve.loader import moves, records, trials
 from ringserve.loader.checks import LoadChecks
 from ringserve.loader.live import LiveLoad, LiveRing
+from ringserve.loader.progress import progress
 from ringserve.loader.retirement import unfenced_gateways, witnesses
 from ringserve.loader.review import STOP_S, Review, listed
 from ringserve.loader.state import State
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import Settled
+from ringserve.protocol.operator import LoadProgress, Settled
 
 
 @dataclass(frozen=True)
@@ -20,6 +21,7 @@ class Outlook:
     progress: str = ""
     error: str = ""
     settled: Settled | None = None
+    load: LoadProgress | None = None
 
 
 def outlook(checks: LoadChecks) -> Outlook:
@@ -41,9 +43,17 @@ def outlook(checks: LoadChecks) -> Outlook:
         (_await_stops if live.held else _complete)(checks)
     if behind := review.fleet.gateways_behind(max(live.sequence, *(r.sequence for r in rings))):
         checks.wait(f"waiting for {listed('gateway', behind)} to route to it", "routes")
+    # A ring that breaks after its rollout is a problem, and no progress.
+    moving = (
+        going or live.within(RingState.PLACING) or not (serving if live.held else serving == rings)
+    )
+    under_way = checks.waits and (moving or not (live.complete or live.held))
+    if not under_way:
+        review.phases.pop(live.generation, None)
     if checks.waits or checks.error:
         count = f"{len(serving)} of {len(rings)} rings serve"
-        return Outlook("; ".join([count, *checks.waits[:1]]), checks.error)
+        text = "; ".join([count, *checks.waits[:1]])
+        return Outlook(text, checks.error, load=progress(checks, going) if under_way else None)
     missing = tuple(ring.name for ring in dead)
     unconfirmed = tuple(sorted(_hosts_with_leftovers(state, live)))
     notes = _notes(review, live)

@@ -15,7 +15,7 @@ from ringserve.loader.live import LiveRing
 from ringserve.loader.room import Room, Seen
 from ringserve.protocol.control import Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.operator import Progress
+from ringserve.protocol.operator import Phase, Progress
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.sessions import RETURN_S
 
@@ -37,6 +37,8 @@ class StandbyChecks:
 
     idle: set[str] = field(default_factory=set)
     verifying: list[str] = field(default_factory=list)
+    staging: list[str] = field(default_factory=list)
+    """Those that do not hold the weights yet, but are getting on with it."""
     faults: dict[str, str] = field(default_factory=dict)
     """What is wrong with each that has answered."""
     failed_dials: dict[str, str] = field(default_factory=dict)
@@ -54,6 +56,8 @@ class Review:
         """For each link, what to send once this review's entries are durable."""
         self.tried_at: dict[int, float] = {}
         """When a command last asked for each generation. Its deadlines count from then."""
+        self.phases: dict[int, dict[Phase, float]] = {}
+        """When each phase of each load under way began."""
         self.left_busy: dict[str, float] = {}
         """When each gateway's link last ended while it had requests."""
         self.move_progress: dict[RingId, str] = {}
@@ -80,10 +84,18 @@ class Review:
         self.suspicions = {}
         self.standby_checks = {}
         self.tried_at = {g: at for g, at in self.tried_at.items() if g in self.state.live}
+        self.phases = {g: at for g, at in self.phases.items() if g in self.state.live}
 
     def waited(self, *key: Hashable) -> float:
         """For how long every review has asked about `key`."""
         return self.now - self.first(key, self.now)
+
+    def stalled_s(self, key: Hashable, progress: tuple[int, ...]) -> float:
+        """Since `progress` last passed its best, so that work which is done again gains no time."""
+        best, since = self.first(key, (progress, self.now))
+        if progress > best:
+            _, since = self._since[key] = progress, self.now
+        return self.now - since
 
     def first(self, key: Hashable, value: T) -> T:
         """The value that `key` came with first, for as long as every review asks about it."""

@@ -4,6 +4,7 @@
 - A standby's weights and links are checked as soon as a load names it. A spare with the wrong
   files or address is then found on a quiet day, and not when it is needed.
 - A standby stands in for one host at a time, since it has one host's memory.
+- A reload waits for a standby to stage its weights, but only while that makes progress.
 - A standby must have room for the ring: see `room`.
 """
 
@@ -14,7 +15,7 @@ from ringserve.loader import preflight
 from ringserve.loader.fleet import Node
 from ringserve.loader.intent import Target
 from ringserve.loader.live import LiveLoad, LiveRing
-from ringserve.loader.review import Review, StandbyChecks
+from ringserve.loader.review import Review, StandbyChecks, placement_s
 from ringserve.protocol.control import RingState
 
 RETRY_FAILED_S = 60.0
@@ -48,6 +49,8 @@ class Standbys:
         for host in named:
             if host in self._checks.idle and host in review.fleet.agents:
                 self._verify(review.fleet.agents[host])
+            if host in self._checks.idle and self._is_staging(host):
+                self._checks.staging.append(host)
 
     def first(self, ring: LiveRing) -> str | None:
         """The standby that the ring would use next."""
@@ -87,6 +90,21 @@ class Standbys:
             host in self._review.fleet.agents and host not in self._review.state.resting_hosts
         )
         return available and host not in self._checks.faults
+
+    def _is_staging(self, host: str) -> bool:
+        """False for a standby that is silent, has failed to read a slice, or has stalled."""
+        live = self._live
+        agent = self._review.fleet.agents.get(host)
+        fetched = sum(each.done_bytes for each in agent.fetching.values()) if agent else 0
+        read = sum(each.ready for each in agent.staged.values()) if agent else 0
+        stalled_s = self._review.stalled_s(("staging", live.generation, host), (fetched, read))
+        # Safeguard: a hopeless standby holds no load up
+        if not agent or stalled_s >= placement_s(live.load.plan, live.load.pin):
+            return False
+        if not agent.has(live.sequence):
+            return True
+        staged = agent.staged.get(live.generation)
+        return bool(staged and staged.ready < staged.total and not staged.error)
 
     def _verify(self, agent: Node) -> None:
         review = self._review

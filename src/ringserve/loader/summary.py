@@ -33,7 +33,7 @@ FAILURE_SHOWN_S = 3600
 
 
 def history(state: State) -> History:
-    return History(_loads(state, sorted(state.past)), tuple(state.events))
+    return History(_loads(state, sorted(state.past), {}), tuple(state.events))
 
 
 def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: str) -> Status:
@@ -53,7 +53,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         problems.append(Problem("ledger_down", f"the ledger cannot book usage: {ledger}"))
     return Status(
         tuple(problems),
-        _loads(state, sorted(state.past)[-PAST_LOADS_SHOWN:]),
+        _loads(state, sorted(state.past)[-PAST_LOADS_SHOWN:], outlooks),
         tuple(_ring(review, ring) for ring in _shown(rings)),
         (*_lingering(state, fleet), *stages),
         tuple(_nodes(state, fleet)),
@@ -61,7 +61,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         __version__,
         review.journal.term,
         state.highest_generation,
-        _progress(state, outlooks),
+        "; ".join(f"generation {n}: {each.progress}" for n, each in outlooks.items() if each.load),
         tuple(symptoms.traffic(fleet)),
         symptoms.traffic_s(fleet),
         symptoms.token_gap_s(fleet),
@@ -69,20 +69,10 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
     )
 
 
-def _progress(state: State, outlooks: dict[int, Outlook]) -> str:
-    """A ring that breaks after its rollout is a problem, and no progress."""
-    texts = []
-    for generation, outlook in reversed(outlooks.items()):
-        if live := state.live.get(generation):
-            moving = any(ring.state != RingState.SERVING for ring in state.rings(live.lineage))
-            if outlook.progress and (moving or not (live.complete or live.held)):
-                texts.append(f"generation {generation}: {outlook.progress}")
-    return "; ".join(texts)
-
-
-def _loads(state: State, past: list[int]) -> tuple[LoadRow, ...]:
+def _loads(state: State, past: list[int], outlooks: dict[int, Outlook]) -> tuple[LoadRow, ...]:
     rows = [state.past[generation].row for generation in past]
-    rows += [live.row() for live in state.live.values()]
+    for generation, live in state.live.items():
+        rows.append(replace(live.row(), progress=outlooks.get(generation, Outlook()).load))
     return tuple(sorted(rows, key=lambda row: row.generation))
 
 

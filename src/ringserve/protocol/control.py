@@ -189,6 +189,7 @@ class Staged(Struct, frozen=True):
     error: str = ""
     bad_model: bool = False
     """The failure was a `ModelError`."""
+    ready_bytes: int = 0
 
 
 class Fetching(Struct, frozen=True):

@@ -18,6 +18,7 @@ from ringserve.protocol.control import LinkSpeed, Load, Verified
 from ringserve.protocol.plan.schema import Plan
 
 LoadState = Literal["placing", "serving", "draining", "retired", "failed"]
+Phase = Literal["fetching", "staging", "placing", "draining"]
 
 
 class Change(Struct, frozen=True, tag=True, kw_only=True):
@@ -296,6 +297,21 @@ class Problem(Struct, frozen=True):
     """The host that causes it, if one does."""
 
 
+class LoadProgress(Struct, frozen=True):
+    phase: Phase
+    elapsed_s: float
+    """Since the change began."""
+    left_s: float | None
+    """An estimate for this phase, if there is one."""
+    fraction: float
+    """The share of this phase that is done."""
+    done_bytes: int = 0
+    total_bytes: int = 0
+    """Of the weights that all nodes are fetching or staging. Both are 0 until they are known."""
+    phases_s: dict[Phase, float] = {}
+    """How long each phase has taken under this loader."""
+
+
 class LoadRow(Struct, frozen=True):
     generation: int
     state: LoadState
@@ -309,6 +325,8 @@ class LoadRow(Struct, frozen=True):
     reason: str = ""
     outcome: str = ""
     """Why it failed or ended."""
+    progress: LoadProgress | None = None
+    """While the load is under way."""
 
 
 class Activity(Struct, frozen=True):
@@ -440,6 +458,7 @@ class History(Struct, frozen=True, tag=True):
 class Progress(Struct, frozen=True, tag=True):
     text: str
     """What the request is waiting for. It is often the same as the last, and may be empty."""
+    load: LoadProgress | None = None
 
 
 class Failure(Struct, frozen=True, tag=True):

@@ -3,7 +3,7 @@
 - The host holds exactly the slices that its assignment stages, and reads `READERS` at a time.
 - A read that fails is reported, and tried again after `RETRY_S`. Its failure counts only against
   the load that it was begun for: the files may be mended by the next, or lie in another folder.
-- A parked process has started and waits for a job. There is one for each stage that a swap or a
+- A parked process has started and waits for a job. There is one for each stage that a reload or a
   takeover would start. Against crashes there is one for each device slot, up to `CRASHES_AT_ONCE`.
 """
 
@@ -88,9 +88,11 @@ class Shelf(Inheritable[WeightsId, WeightsNote, Memory]):
     def status(self) -> tuple[Staged, ...]:
         statuses = []
         for generation, slices in self._generations.items():
-            ready = sum(each in self.kept for each in slices)
+            sizes = [self.kept[e].note.layout.weight_bytes for e in slices if e in self.kept]
             why = next((self._failed[e][0] for e in slices if e in self._failed), Failed(""))
-            statuses.append(Staged(generation, ready, len(slices), why.error, why.bad_model))
+            statuses.append(
+                Staged(generation, len(sizes), len(slices), why.error, why.bad_model, sum(sizes))
+            )
         return tuple(statuses)
 
     @property
@@ -100,10 +102,9 @@ class Shelf(Inheritable[WeightsId, WeightsNote, Memory]):
 
 def to_park(host: str, slots: Collection[tuple[str, int]], staging: Sequence[Staging]) -> int:
     """`slots` are the ring's name and the index of each stage that the host runs."""
-    swapped = lost = 0
-    for ring in (ring for each in staging for ring in each.rings):
-        stages = Counter(stage.host for stage in ring.stages)
-        swapped += stages[host]
-        if host not in stages:
-            lost = max(lost, *stages.values())
-    return max(min(len(set(slots)), CRASHES_AT_ONCE), swapped + lost)
+    starts = 0
+    for generation in staging:  # In a reload, a takeover starts the stages of both generations.
+        rings = [Counter(ring.stage_hosts) for ring in generation.rings]
+        starts += sum(stages[host] for stages in rings)
+        starts += max((max(stages.values()) for stages in rings if host not in stages), default=0)
+    return max(min(len(set(slots)), CRASHES_AT_ONCE), starts)
