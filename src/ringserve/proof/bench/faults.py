@@ -24,8 +24,11 @@ from ringserve.proof.watch import usage
 from ringserve.system.errors import RingserveError
 
 SICKNESSES = (*sickness.LOST_PACKETS, "hang-stage", "unkillable-stage", "slow-stage", "slow-link")
-KINDS = ("reset", "replace", "kill-stage", "kill-agent", "kill-host", "lose-host", *SICKNESSES)
-WITH_STANDBY = ("lose-host", *SICKNESSES)
+IN_A_RELOAD = ("lose-host-staging", "lose-host-placing", "lose-host-draining")
+"""A host is lost in that phase of a reload."""
+LOSSES = ("lose-host", *IN_A_RELOAD)
+KINDS = ("reset", "replace", "kill-stage", "kill-agent", "kill-host", *LOSSES, *SICKNESSES)
+WITH_STANDBY = (*LOSSES, *SICKNESSES)
 NEED_LINKS = ("reset", "slow-link", *sickness.LOST_PACKETS)
 SLOWDOWN = 5
 REPLACE_LIMIT_S = 900
@@ -80,8 +83,8 @@ def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack
             cluster.kill(victim)
             time.sleep(RESTART_S)
             cluster.restart(victim)
-        case "kill-host" | "lose-host":
-            if fault.kind == "lose-host" and cluster.machines:
+        case kind if kind in ("kill-host", *LOSSES):
+            if kind in LOSSES and cluster.machines:
                 cluster.machines.unplug(victim)
             cluster.kill(victim, whole_host=True)
         case "slow-stage":

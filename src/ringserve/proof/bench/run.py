@@ -31,6 +31,8 @@ IDLE_SETTLE_S = 2
 COMMAND_LIMIT_S = 3600
 AFTER_RELOAD_S = 30
 """The load stays on for this long after a reload, so that its aftermath is counted too."""
+INTO_PHASE_S = 10
+"""A fault in a reload comes this long before the staging ends, or after it."""
 READ_AT_ONCE = 2
 """How many stages' weights the stand-in reads at a time when it stages them."""
 
@@ -121,12 +123,43 @@ class Run:
             place = ["--ring", shape.rings[0].name, "--stage", str(shape.middle)]
             self._target.cluster.run("slow", *place, "--factor", slowdown)
             self._cluster["slowdown"] = slowdown
-        if self._settings.fault:
+        if fault := self._settings.fault:
             # Staging that outlasts the warm-up gets a head start.
             reads = math.ceil(len(shape.rings[0].stages) / READ_AT_ONCE)
             staging_s = reads * shape.delays.get("load_s", math.inf)
             warm_s = self._settings.traffic.warm_s + self._settings.event_s
-            self._wait_for_staging(now() + min(staging_s - warm_s, COMMAND_LIMIT_S))
+            if fault.kind in faults.IN_A_RELOAD:
+                early_s = min(staging_s / 2, INTO_PHASE_S) * (fault.kind == "lose-host-staging")
+                self._reload_ahead(staging_s - warm_s - early_s)
+            else:
+                self._wait_for_staging(now() + min(staging_s - warm_s, COMMAND_LIMIT_S))
+
+    def _reload_ahead(self, ahead_s: float) -> None:
+        """Begin a reload this long before the traffic, or after it if that is negative."""
+        plan = self._target.reload_plan
+        if math.isinf(ahead_s) or not isinstance(plan, PlanFile):
+            raise RingserveError("a fault in a reload needs the stand-in, and its --load-s")
+        if not self._wait_for_staging(now() + COMMAND_LIMIT_S):
+            raise RingserveError("the standby was never staged")
+
+        def reload() -> None:
+            if not self._abandoned.wait(-ahead_s):
+                say("reloading")
+                self._target.cluster.load(plan, within_s=COMMAND_LIMIT_S)
+
+        self._reloading = ThreadPoolExecutor(1).submit(reload)
+        time.sleep(max(0, ahead_s))
+
+    def _wait_for_phase(self, kind: str) -> None:
+        """Staged weights are placed within seconds, so this watches processes, and not `status`."""
+        cluster, old = self._target.cluster, self._target.weights
+        while kind != "lose-host-staging" and all(s.generation in old for s in cluster.stages()):
+            if self._abandoned.wait(0.2):
+                raise RingserveError("the run was abandoned")
+        self._abandoned.wait(INTO_PHASE_S * (kind == "lose-host-draining"))
+        if self._reloading.done():
+            self._reloading.result()
+            raise RingserveError("the reload ended before the fault")
 
     def _wait_for_staging(self, until: float) -> bool:
         while now() < until:
@@ -188,6 +221,8 @@ class Run:
             events.append(self._reload)
         if settings.fault:
             events.append(partial(self._strike, settings.fault))
+        if settings.fault and settings.fault.kind in faults.IN_A_RELOAD:
+            events.append(self._reloading.result)
         if settings.setup and settings.setup.links:
             events += [partial(self._reshape, *change) for change in settings.setup.links.changes]
         return events
@@ -248,7 +283,9 @@ class Run:
         settings = self._settings
         assert settings.setup
         self._wait_for(settings.event_s - PERIOD_S)
-        if not self._wait_for_staging(self._start_at + settings.traffic.end_s):
+        if fault.kind in faults.IN_A_RELOAD:
+            self._wait_for_phase(fault.kind)
+        elif not self._wait_for_staging(self._start_at + settings.traffic.end_s):
             raise RingserveError("the window ended before the standby was staged")
         at = self._wait_for(settings.event_s)
         say(f"{fault.kind}: {' and '.join(fault.victims)}")
