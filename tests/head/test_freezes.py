@@ -14,7 +14,7 @@ def test_a_draining_head_does_not_walk_a_shared_prefix_or_its_spare_blocks_at_ea
     old.run(1)
     old.head.hand_over()
     new = Pipeline(4, taken=lambda: old.head.keeps()[1])
-    assert lines_run(lambda: new.head.work.avoid(old.head.keeps()[1])) < 100 * 50
+    assert lines_run(lambda: new.head.work.handover.avoid(old.head.keeps()[1])) < 100 * 50
 
 
 def test_a_request_that_was_repeated_often_is_evicted_as_quickly_as_any():

@@ -193,7 +193,7 @@ def test_refusals_and_rests_end_with_the_crowd_that_caused_them():
     steady = [ring.offer(rate, 120, 50, 30, tenant=name) for name, rate in (("a", 3), ("b", 1))]
     crowd = ring.offer(200, 5, 3, 60, tenant="a")
     ring.run(6)
-    assert ring.head.work.has_rests
+    assert ring.head.work.shares.has_rests
     while not all(request.finished or request.ended for request in crowd):
         ring.run(0.25)
     ended_at = ring.now
@@ -201,7 +201,7 @@ def test_refusals_and_rests_end_with_the_crowd_that_caused_them():
     later = [each for requests in steady for each in requests if each.arrived > ended_at]
     assert len(later) > 60
     assert not refused(later)
-    assert not ring.head.work.has_rests
+    assert not ring.head.work.shares.has_rests
 
 
 def test_warming_takes_only_idle_time_and_a_trial_is_never_refused():
@@ -315,7 +315,7 @@ def test_a_replay_that_waits_for_room_in_the_cache_leaves_the_rounds_alone():
     replay = ring.replay(13_000, 5, tenant="big", waited_s=40)
     for _ in range(10):
         ring.run(2)
-        assert not ring.head.epoch.work.replays_lead
+        assert not ring.head.epoch.work.shares.replays_lead
     ring.run_dry()
     assert replay.finished
 

@@ -9,7 +9,7 @@ from tests.safeguards.rig import RETIRED, RING, Leader
 
 def test_a_retired_head_keeps_no_later_one_alive():
     agent = Leader()
-    remembered, later = agent.head.work, Work(8)
+    remembered, later = agent.head.work.shares, Work(8).shares
     remembered.meet([later], agent.now)
     agent.assign(sequence=2, tombstones=RETIRED)
     later = weakref.ref(later)

@@ -235,8 +235,8 @@ def test_a_sessions_rows_are_never_in_both_lanes(agent):
     work = agent.head.work
     agent.now += LAPSE_S  # With no lease the agent takes no rows itself.
     agent.open(1, range(100))
-    assert work.take_prefill(10, Lane.PREFILL, agent.now)
-    assert not work.take_prefill(10, Lane.DECODE, agent.now)
+    assert work.batcher.take_prefill(10, Lane.PREFILL, agent.now)
+    assert not work.batcher.take_prefill(10, Lane.DECODE, agent.now)
 
 
 def test_no_session_is_given_the_blocks_that_probes_write(agent):
@@ -400,9 +400,9 @@ def test_a_preempted_prompt_counts_as_cached_what_another_ran_meanwhile(agent, m
     request = Open(RING, 2, bytes(16), "t", np.array(prompt, "<u4").tobytes(), Options(1))
     second = work.prepare(GATEWAY, request, 0)
     work.add(second)
-    assert work._start(second) and second.cached == 0
-    work._preempt(second)
+    assert work.allocator.start(second) and second.cached == 0
+    work.allocator.preempt(second)
     with monkeypatch.context() as patch:
         patch.setattr(work.cache, "has_room", lambda session, prefix: False)
         agent.finish()
-    assert work._start(second) and second.cached == 3 * BLOCK_ROWS
+    assert work.allocator.start(second) and second.cached == 3 * BLOCK_ROWS

@@ -201,7 +201,7 @@ class Admission:
         self._served_s += served_s
         work = self._work
         self._watch_backlogs(limits)
-        work.flooded = any(backlog.overloaded for backlog in self._backlogs.values())
+        work.shares.flooded = any(backlog.overloaded for backlog in self._backlogs.values())
         long_ago = self._served_s - LONG_SILENCE * limits.stall_s
         for tenant in work.tenants:
             tenant.is_behind = work.waiting.silent_since(tenant) < long_ago
@@ -209,7 +209,7 @@ class Admission:
             tenant.flooded = bool(backlog and backlog.overloaded and work.waiting.rows_of(tenant))
         work.spend_turns(served_s)
         self._press(limits)
-        if work.has_replays:
+        if work.shares.has_replays:
             # All that a recovery holds up is one burst, which starts to wait when that is over.
             for backlog in self._backlogs.values():
                 backlog.since = self._served_s
@@ -262,16 +262,16 @@ class Admission:
             if own_rows[session.tenant] > rows_per_s * left_s:
                 own_count[session.tenant] = place
         share = needed_speed / (LEADING_SPEED * top_speed)
-        self._work.pressed_share = min(share, MOST_PRESSED_SHARE)
+        self._work.shares.pressed_share = min(share, MOST_PRESSED_SHARE)
         for place, session in enumerate(begun):
             session.pressed |= place < (
                 count if session.ending.count else own_count[session.tenant]
             )
             session.has_turn = session.pressed and session.silent_since < long_ago
-        self._work.prompts_block = not self._work.turns and any(
+        self._work.shares.prompts_block = not self._work.allocator.turns and any(
             each.ending.count and each.has_turn and each.lacks_room for each in begun
         )
-        waiting.press((session for session in begun if session.pressed), self._work.leads)
+        waiting.press((session for session in begun if session.pressed), self._work.shares.leads)
 
     def _watch_backlogs(self, limits: Limits) -> None:
         backlogged = {

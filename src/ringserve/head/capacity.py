@@ -1,6 +1,6 @@
 """What the planner's last round means for admission, and for the order of sessions."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ringserve.head.schedule.planner import RoundPlan
 from ringserve.protocol.ring import Lane
@@ -10,28 +10,29 @@ LEAST_ROOM = 0.1
 """The share of the bottleneck's rate at which waiting prompts are taken to move, at least."""
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class Capacity:
     """What a ring can do now."""
 
-    prefill_rows_per_s: float
+    prefill_rows_per_s: float = 1
     """With the present streams. It is never 0."""
-    transit_s: dict[Lane, float]
+    transit_s: dict[Lane, float] = field(default_factory=lambda: dict.fromkeys(Lane, 0))
     """How long a prompt's last row takes to go round."""
-    inter_token_s: float
+    inter_token_s: float = 1
     """How far a stream's deadline moves with each token."""
     plan: RoundPlan | None = None
     rival_rows: int = 0
     """Those that wait in the other generations on the same devices."""
 
-    @classmethod
-    def of(cls, plan: RoundPlan, waiting_rows: int, own_rows: int = 0) -> "Capacity":
-        rows_per_s = max(plan.fullest.prefill_rows_per_s, _least_room(plan))
-        transit_s = {
+    def follow(self, plan: RoundPlan, waiting_rows: int, own_rows: int = 0) -> None:
+        self.prefill_rows_per_s = max(plan.fullest.prefill_rows_per_s, _least_room(plan))
+        self.transit_s = {
             Lane.DECODE: plan.layout.period_s,
             Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
         }
-        return cls(rows_per_s, transit_s, plan.gap_s, plan, waiting_rows - own_rows)
+        self.inter_token_s = plan.gap_s
+        self.plan = plan
+        self.rival_rows = waiting_rows - own_rows
 
     @property
     def round_rows(self) -> float:

@@ -105,7 +105,7 @@ class Epoch:
             self._send(step.lane, spans, table_of(spans), step.hint, len(pieces) - sent, now)
             for sent, spans in enumerate(pieces, 1)
         ]
-        self.work.attachment_room = MAX_ATTACHMENT_BYTES
+        self.work.batcher.attachment_room = MAX_ATTACHMENT_BYTES
         self.flights[step.lane][-1].ends = step
         if step.lane == Lane.DECODE:
             self.decode_steps += 1
@@ -121,7 +121,7 @@ class Epoch:
         self.moved = True
         self.flights[lane].append(Flight(number, now, spans, table))
         rows = len(table) // ENTRY.itemsize
-        has_samplers = self.work.attachment_room < MAX_ATTACHMENT_BYTES
+        has_samplers = self.work.batcher.attachment_room < MAX_ATTACHMENT_BYTES
         attached = attachment_of(spans) if has_samplers else b""
         batch = Batch(
             self.ring,

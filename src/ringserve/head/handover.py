@@ -9,10 +9,68 @@ up that much, and its gateways take the sessions that it sends back to the new o
 Both heads do this with every heartbeat, so neither walks more than what has changed.
 """
 
+from collections.abc import Collection, Iterable
+
 import numpy as np
 from numpy.typing import ArrayLike
 
-from ringserve.rows import MAX_SESSIONS
+from ringserve.head.allocator import Allocator
+from ringserve.head.cache import KvCache
+from ringserve.head.session import Session
+from ringserve.rows import MAX_SESSIONS, PROBE_ROWS, blocks_for
+
+
+class Handover:
+    """One head's side of that: what it leaves to older heads, and what it keeps from newer ones."""
+
+    def __init__(self, cache: KvCache, allocator: Allocator, sessions: Collection[Session]) -> None:
+        """`sessions` is a live view of those that are open."""
+        self._cache = cache
+        self._allocator = allocator
+        self._sessions = sessions
+        self._kept: bytes | None = None
+        self._taken: bytes | None = None
+        """Bitmaps: this head's blocks once it drains, and all that older ones keep."""
+
+    @property
+    def predecessor_sessions(self) -> int:
+        """Those of the placement before, which drains on the same stages."""
+        return len(self._allocator.seats.withheld)
+
+    def avoid(self, taken: bytes) -> None:
+        if self._taken is None:
+            seats, blocks = seats_and_blocks(taken)
+            self._allocator.seats.avoid(seats)
+            self._cache.pool.avoid(blocks)
+        elif released := difference(self._taken, taken):
+            seats, blocks = seats_and_blocks(released)
+            self._allocator.seats.inherit(seats)
+            self._cache.pool.inherit(blocks)
+        self._taken = taken
+
+    def ask_predecessor(self) -> int | None:
+        """The most blocks that it should keep, if a session here has asked since the last call."""
+        asked, self._allocator.asked_blocks = self._allocator.asked_blocks, 0
+        withheld = len(self._cache.pool.withheld)
+        return max(0, withheld - asked) if asked and withheld else None
+
+    def give_way(self, blocks: int) -> None:
+        """Keep at most this many for good, since the newer head's sessions are owed the rest."""
+        self._allocator.most_held = min(self._allocator.most_held, blocks)
+
+    def keep_least(self, in_flight: Iterable[Session]) -> bytes:
+        """Give away what the sessions do not need, and return the bitmap of the rest.
+
+        They keep room to grow, but at most half of what the whole cache has left.
+        """
+        if self._kept is None:
+            self._kept = bitmap_of([], blocks_for(PROBE_ROWS) + np.arange(self._cache.whole_size))
+        holders = {*self._sessions, *in_flight}
+        growth = sum(blocks_for(s.most_rows) - len(s.blocks) for s in self._sessions)
+        spare = min(growth, (self._cache.whole_size - self._cache.held) // 2)
+        spare = max(0, min(spare, self._allocator.most_held - self._cache.held))
+        self._kept = difference(self._kept, bitmap_of([], self._cache.shrink(spare)))
+        return union(self._kept, bitmap_of([each.seat for each in holders if each.started], []))
 
 
 def bitmap_of(seats: ArrayLike, blocks: ArrayLike) -> bytes:

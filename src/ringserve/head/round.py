@@ -57,11 +57,13 @@ class Round:
         self.began_at = now
         self.order = order
         """The generations, in the order of their microbatches."""
-        self.to_go = deque(epoch for epoch in order if epoch.work.decoding)
+        self.to_go = deque(epoch for epoch in order if epoch.work.queues.streams)
         """Those that have microbatches still to send."""
         if self.to_go and (plan.crowded or plan.layout.mixed):
             # Prompts must ride, so a generation that has no stream yet needs a microbatch too.
-            self.to_go += (each for each in order if each.work.waiting and not each.work.decoding)
+            self.to_go += (
+                each for each in order if each.work.waiting and not each.work.queues.streams
+            )
         self.sent: list[Microbatch] = []
         self.leads_s: list[float] = []
         """How long before its deadline each stream's token is due back."""
@@ -97,7 +99,7 @@ class Round:
         """Whether the next microbatch should wait for its counterpart of the last round."""
         before = _of(epoch, self._before)
         back = sum(each.is_back for each in before)
-        ready = len(epoch.work.ready)
+        ready = len(epoch.work.queues.ready)
         if back == len(before) or ready >= self._microbatch_rows(epoch):
             return False
         return not ready or back <= len(_of(epoch, self.sent))
@@ -109,12 +111,14 @@ class Round:
         plan, work = self.plan, epoch.work
         most = self._microbatch_rows(epoch)
         prompts = []
-        if plan.crowded or work.has_rests:
-            only = work.is_owed if plan.crowded else work.rides
-            prompts = work.take_prefill(math.ceil(most / OWED_SHARE), Lane.DECODE, now, only)
-        streams = work.take_decodes(max(1, most - rows_of(prompts)))
+        if plan.crowded or work.shares.has_rests:
+            only = work.shares.is_owed if plan.crowded else work.shares.rides
+            prompts = work.batcher.take_prefill(
+                math.ceil(most / OWED_SHARE), Lane.DECODE, now, only
+            )
+        streams = work.batcher.take_decodes(max(1, most - rows_of(prompts)))
         if plan.layout.mixed and not (plan.crowded or prompts):
-            prompts = work.take_prefill(most - len(streams), Lane.DECODE, now)
+            prompts = work.batcher.take_prefill(most - len(streams), Lane.DECODE, now)
         if not (streams or prompts):
             return None, 0
         step = Step(epoch, Lane.DECODE, streams + prompts, self.hint(0))
@@ -131,10 +135,10 @@ class Round:
         """
         most = self.plan.layout.microbatch_rows
         sent = [each.rows for each in _of(epoch, self.sent)]
-        to_come = math.ceil(epoch.work.decoding / most) - len(sent)
+        to_come = math.ceil(epoch.work.queues.streams / most) - len(sent)
         if not sent or to_come <= 1 or self.plan.layout.mixed or self.plan.crowded:
             return most
-        streams = epoch.work.decoding - sum(sent)
+        streams = epoch.work.queues.streams - sum(sent)
         # If each is smaller by this much, those to come hold exactly the streams that are left.
         shrink = (to_come * sent[-1] - streams) / (to_come * (to_come + 1) / 2)
         shrink = min(shrink, TAPER * most)
@@ -161,11 +165,11 @@ class Round:
         self._closed_up_s += costs.spacing_s(rows)
 
     def _needs_another(self, epoch: Epoch) -> bool:
-        deadlines = [session.token_due for session in epoch.work.ready]
+        deadlines = [session.token_due for session in epoch.work.queues.ready]
         deadlines += (each.next_due for each in _of(epoch, self._before) if not each.is_back)
         rows = self.plan.layout.microbatch_rows
         sent = len(_of(epoch, self.sent))
-        needed = epoch.work.decoding / rows
+        needed = epoch.work.queues.streams / rows
         planned = sum(self.plan.conditions.streams) / rows
         # A round must end, even if streams are back within it, as on a very short ring, or if its
         # microbatches were sized for far fewer streams than have come since.

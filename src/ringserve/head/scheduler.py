@@ -71,8 +71,8 @@ class Scheduler:
                 return self._bypass(step, now)
             if step := _replay_step(epoch, now):
                 for each in epochs:  # They may share no round for long.
-                    each.work.meet((other.work for other in epochs), now)
-                share = 1 if epoch.work.prompts_lead else BESIDE_SHARE
+                    each.work.shares.meet((other.work.shares for other in epochs), now)
+                share = 1 if epoch.work.shares.prompts_lead else BESIDE_SHARE
                 rows = math.ceil(share * rows_of(step.spans))
                 self._passed_over = {each.ring: rows for each in epochs if each is not epoch}
                 return self._bypass(step, now)
@@ -100,7 +100,7 @@ def _carrying_sessions(heads: Sequence[Head]) -> list[Epoch]:
 
 
 def _drains_slowly(epoch: Epoch, epochs: Sequence[Epoch]) -> bool:
-    if not (epoch.work.draining and epoch.costs):
+    if not (epoch.work.shares.draining and epoch.costs):
         return False
     fastest = max(each.costs.most_rows_per_s for each in epochs if each.costs)
     return SLOW_DRAIN * epoch.costs.most_rows_per_s < fastest
@@ -108,10 +108,10 @@ def _drains_slowly(epoch: Epoch, epochs: Sequence[Epoch]) -> bool:
 
 def _catch_up_step(epoch: Epoch) -> Step | None:
     work = epoch.work
-    if not work.catching_up or epoch.in_flight >= MAX_BATCHES_IN_FLIGHT:
+    if not work.queues.catching_up or epoch.in_flight >= MAX_BATCHES_IN_FLIGHT:
         return None
-    spans = work.take_catch_up(MAX_BATCH_ROWS)
-    spans += work.take_decodes(MAX_BATCH_ROWS - rows_of(spans))
+    spans = work.batcher.take_catch_up(MAX_BATCH_ROWS)
+    spans += work.batcher.take_decodes(MAX_BATCH_ROWS - rows_of(spans))
     hint = Hint(target_s=work.capacity.inter_token_s)
     return Step(epoch, Lane.DECODE, spans, hint) if spans else None
 
@@ -120,8 +120,10 @@ def _step_beside(epoch: Epoch, rows: int, now: float) -> Step | None:
     work = epoch.work
     if not epoch.costs or not _has_buffers(epoch) or _is_busy(epoch, len(epoch.costs.stages)):
         return None
-    spans = work.take_prefill(max(rows // 2, rows - len(work.ready)), Lane.DECODE, now)
-    spans += work.take_decodes(rows - rows_of(spans))
+    spans = work.batcher.take_prefill(
+        max(rows // 2, rows - len(work.queues.ready)), Lane.DECODE, now
+    )
+    spans += work.batcher.take_decodes(rows - rows_of(spans))
     hint = Hint(target_s=work.capacity.inter_token_s)
     return Step(epoch, Lane.DECODE, spans, hint) if spans else None
 
@@ -145,14 +147,16 @@ def _is_full_of_shared_steps(epoch: Epoch) -> bool:
     work, costs = epoch.work, epoch.costs
     if not costs or epoch.decode_steps < len(costs.stages):
         return False
-    return work.replays_lead and not (work.all_replaying or work.takes_the_ring)
+    return work.shares.replays_lead and not (
+        work.shares.all_replaying or work.shares.takes_the_ring
+    )
 
 
 def _replay_step(epoch: Epoch, now: float) -> Step | None:
     work, costs = epoch.work, epoch.costs
     if not costs or not _has_buffers(epoch):
         return None
-    if not work.replays_lead or _is_busy(epoch, len(costs.stages)):
+    if not work.shares.replays_lead or _is_busy(epoch, len(costs.stages)):
         return None
     if _is_full_of_shared_steps(epoch):
         return None
@@ -162,15 +166,17 @@ def _replay_step(epoch: Epoch, now: float) -> Step | None:
     best = math.sqrt(lacking * costs.slowest_stage.step(0) / costs.row_s)
     rows = min(max(math.ceil(best), CATCH_UP_ROWS), MAX_STEP_ROWS)
     most_resumed = rows
-    if work.takes_the_ring:
+    if work.shares.takes_the_ring:
         most_resumed = int(RESUMED_SHARE * rows)
-    elif not work.all_replaying:
+    elif not work.shares.all_replaying:
         stage = costs.slowest_stage
         rows = min(rows, max(int(stage.rows_within(SHARED_STEP * stage.step(0))), CATCH_UP_ROWS))
         most_resumed = int(RESUMED_SHARE * rows)
-    decodes = work.line_up(rows // 2, most_resumed)
-    spans = work.take_prefill(rows - decodes, Lane.DECODE, now, work.goes_with_replays())
+    decodes = work.batcher.line_up(rows // 2, most_resumed)
+    spans = work.batcher.take_prefill(
+        rows - len(decodes), Lane.DECODE, now, work.shares.goes_with_replays()
+    )
     if not spans:
         return None
     hint = Hint(target_s=work.capacity.inter_token_s)
-    return Step(epoch, Lane.DECODE, spans + work.take_lined_up(decodes), hint)
+    return Step(epoch, Lane.DECODE, spans + work.batcher.take_streams(decodes), hint)

@@ -7,7 +7,6 @@ positions are run again: usage records count each attempt's positions once, in r
 import math
 import struct
 from array import array
-from collections import deque
 from dataclasses import dataclass, field
 from enum import IntEnum
 from hashlib import blake2b
@@ -19,6 +18,7 @@ from xxhash import xxh3_64_intdigest
 
 from ringserve.backends.answer import Ending
 from ringserve.backends.attachments import attachment
+from ringserve.head.states import State
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
 from ringserve.rows import BLOCK_ROWS, HAS_SAMPLER, PROBE, SAMPLE, tenant_id
@@ -56,13 +56,13 @@ class Tenant:
     blocks: int = 0
     """What those hold. A shared block counts for each."""
     streams: int = 0
-    """Its sessions that are `streaming`."""
-    resting: deque["Session"] = field(default_factory=deque)
-    """Streams that sit out for a time, and so are not `streaming`."""
+    """Its sessions that are `STREAMING`."""
+    throttled: dict["Session", None] = field(default_factory=dict)
+    """Its sessions that are `THROTTLED`, longest first."""
+    to_throttle: int = 0
+    """How many should be."""
     stuck_s: float = 0
     """For how long it has had prompts waiting, and none has started."""
-    to_rest: int = 0
-    """How many should (see `tenants`)."""
     is_behind: bool = False
     """Its next replay is of an answer that has been silent for too long."""
     flooded: bool = False
@@ -76,7 +76,7 @@ class Tenant:
 
     @property
     def answers(self) -> int:
-        return self.streams + len(self.resting)
+        return self.streams + len(self.throttled)
 
 
 class Session:
@@ -99,7 +99,7 @@ class Session:
         self.ending = Ending(request.options, request.generated, request.text)
         self.tokens = array("I", request.tokens)
         """The prompt, and each token as it is generated."""
-        self.closed = False
+        self.state = State.NEW
 
         # Its rows in the KV cache.
         self.cached = 0
@@ -119,8 +119,6 @@ class Session:
         """Rows of its prefix that another session was using already."""
         self.expected_rows: npt.NDArray[np.float64] | None = None
         """Its part of the forecast of the cache's use."""
-        self.preempted = False
-        """It gives up its blocks as soon as none of its rows is in flight."""
 
         # Its attempt.
         self.attempt = 0
@@ -168,8 +166,6 @@ class Session:
         """`opened_at`, plus any time that does not count as waiting."""
 
         # Its tokens' deadlines.
-        self.streaming = False
-        """It has had a token, and needs no prefill for the next."""
         self.token_due = 0.0
         """When the next token must be back, for the answer to meet the plan's targets so far."""
         self.first_token_at = 0.0
@@ -249,7 +245,6 @@ class Session:
 
     def end_attempt(self) -> None:
         self.seat = NO_SEAT
-        self.preempted = False
         self.attachment = _attachment(self)
 
 

@@ -15,7 +15,6 @@ import math
 from collections import deque
 from collections.abc import Callable, Sequence
 
-from ringserve.head.capacity import Capacity
 from ringserve.head.epoch import Epoch, Step
 from ringserve.head.generations import Generations
 from ringserve.head.round import Round, has_prefill
@@ -85,7 +84,7 @@ class Timetable:
             return False
         if not this.sent:  # With no streams, it lasts for a period or until one comes.
             stale = now >= this.began_at + this.plan.layout.period_s
-            return stale or any(e.work.ready or e not in this.order for e in epochs)
+            return stale or any(e.work.queues.ready or e not in this.order for e in epochs)
         ends_at = this.next_at
         stated_s = this.plan.conditions.limits.token_gap_s
         if not this.sent[0].is_back:
@@ -124,7 +123,10 @@ class Timetable:
         known_at = first.starts_at + last.plan.conditions.costs.trip_s(first.rows)
         hops_s = returned_at - known_at
         overhead_s = max(now, self._free_at) - known_at - last.planned_hold_s
-        if any(epoch.work.predecessor_sessions and not epoch.work.draining for epoch in last.order):
+        if any(
+            epoch.work.handover.predecessor_sessions and not epoch.work.shares.draining
+            for epoch in last.order
+        ):
             overhead_s = min(overhead_s, MOST_SHARED_OVERHEAD * last.plan.target_s)
         # A round in which a generation could not run at all says nothing about the next.
         if overhead_s - hops_s < last.plan.target_s:
@@ -155,8 +157,8 @@ class Timetable:
         assert busiest.costs
         plan = self._planner.plan(busiest.costs, busiest.limits, workload, now)
         for work in (epoch.work for epoch in epochs):
-            work.capacity = Capacity.of(plan, workload.waiting_rows, work.rows_to_plan)
-            work.meet((epoch.work for epoch in epochs), now)
+            work.capacity.follow(plan, workload.waiting_rows, work.rows_to_plan)
+            work.shares.meet((epoch.work.shares for epoch in epochs), now)
         return Round(plan, _order(epochs, last, plan), self._planner.hops_s, last, now)
 
     # Steps
@@ -169,7 +171,7 @@ class Timetable:
                 if now < give_up_at and this.awaits_streams(epoch):
                     self.wake_at = give_up_at
                     return None
-                has_rows = epoch.work.ready or not epoch.work.decoding
+                has_rows = epoch.work.queues.ready or not epoch.work.queues.streams
                 if has_rows and _has_buffers(epoch, this.plan.layout.microbatch_rows):
                     step, prefill_rows = this.take_microbatch(epoch, now, max(now, self._free_at))
                     self._planner.prefilled.add(prefill_rows, now)
@@ -200,10 +202,12 @@ class Timetable:
             worthwhile = min(plan.batch_rows / 2, epoch.work.waiting.rows)
             if room < worthwhile or not _has_buffers(epoch, room, plan.batch_rows):
                 continue
-            if spans := epoch.work.take_prefill(room, Lane.PREFILL, now, _not_riding(epoch.work)):
+            if spans := epoch.work.batcher.take_prefill(
+                room, Lane.PREFILL, now, _not_riding(epoch.work)
+            ):
                 self._planner.prefilled.add(rows_of(spans), now)
                 self._generations.served(epoch, rows_of(spans))
-                hint = this.hint(0 if epoch.work.decoding else math.inf)
+                hint = this.hint(0 if epoch.work.queues.streams else math.inf)
                 step = Step(epoch, Lane.PREFILL, spans, hint, plan.batch_rows)
                 self._prefills.append((step, now + transit_s))
                 return step
@@ -212,17 +216,17 @@ class Timetable:
 
 def _workload(epochs: Sequence[Epoch], last: Round | None) -> Workload:
     works = [epoch.work for epoch in epochs]
-    streams = [work.decoding for work in works]
+    streams = [work.queues.streams for work in works]
     # When the head's host is replaced, the old head drains from there on the same later stages.
-    if not any(work.draining for work in works):
-        streams += filter(None, (work.predecessor_sessions for work in works))
+    if not any(work.shares.draining for work in works):
+        streams += filter(None, (work.handover.predecessor_sessions for work in works))
     return Workload(
         streams,
         waiting_rows=sum(work.rows_to_plan for work in works),
         flying_rows=sum(epoch.prefill_rows for epoch in epochs),
         leads_s=last.leads_s if last else [],
-        yields=all(work.draining for work in works),
-        contested=any(work.contested for work in works),
+        yields=all(work.shares.draining for work in works),
+        contested=any(work.shares.contested for work in works),
         retiring=all(epoch.retiring for epoch in epochs),
     )
 
@@ -232,19 +236,21 @@ def _order(epochs: Sequence[Epoch], last: Round | None, plan: RoundPlan) -> list
     order = [epoch for epoch in (last.order if last else ()) if epoch in epochs]
     order += [epoch for epoch in epochs if epoch not in order]
     # But a small microbatch in front would run away from the others, and cut the gap in two.
-    if 2 * order[0].work.decoding < min(max(plan.conditions.streams), plan.layout.microbatch_rows):
+    if 2 * order[0].work.queues.streams < min(
+        max(plan.conditions.streams), plan.layout.microbatch_rows
+    ):
         busiest = _busiest(epochs)
         order.sort(key=lambda epoch: epoch is not busiest)
     return order
 
 
 def _not_riding(work: Work) -> Callable[[Session], bool] | None:
-    return (lambda session: not work.rides(session)) if work.has_rests else None
+    return (lambda session: not work.shares.rides(session)) if work.shares.has_rests else None
 
 
 def _busiest(epochs: Sequence[Epoch]) -> Epoch:
     """Generations that share device slots cost much the same, and this one is measured best."""
-    return max(epochs, key=lambda epoch: epoch.work.decoding)
+    return max(epochs, key=lambda epoch: epoch.work.queues.streams)
 
 
 def _is_outdated(plan: RoundPlan, epochs: Sequence[Epoch]) -> bool:

@@ -156,10 +156,7 @@ class Waiting:
         queue.virtual_time += rows / session.tenant.queue_weight
         self._virtual_time += rows / self.weights
         bisect.insort(self._turns, queue, key=_VIRTUAL_TIME)
-        if session.unsent_rows:
-            self.recount(session)
-        else:
-            self.remove(session)
+        self.recount(session)
 
     def recount(self, session: Session) -> None:
         """Take note that a waiting session has started, or that its unsent rows have changed."""

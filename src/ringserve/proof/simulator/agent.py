@@ -106,7 +106,7 @@ class Agent(Process):
             return f"{self.name} still keeps the memory of a stage that it does not run"
         for member in self.core.members:
             work = member.head.work if member.head else None
-            if work and (work.sessions or work.cache.held or work.decoding):
+            if work and (work.sessions or work.cache.held or work.queues.streams):
                 return f"the head of {member.id} still holds sessions or their cache"
         return ""
 

@@ -1,0 +1,55 @@
+"""Keeps each session in the queue that belongs to its state, and counts the streams."""
+
+from ringserve.head.session import Session
+from ringserve.head.states import AWAITS_PREFILL, LIFE, STREAMING, State
+from ringserve.head.waiting import Waiting
+
+
+class Queues:
+    """The queues of one ring. Each dictionary is a set, in the order of arrival."""
+
+    def __init__(self) -> None:
+        self.waiting = Waiting()
+        """The sessions that are `WAITING` or in `PREFILL`."""
+        self._in_state: dict[State, dict[Session, None]] = {state: {} for state in State}
+        self.ready = self._in_state[State.READY]
+        self.catching_up = self._in_state[State.CATCHING_UP]
+        self.needs_block = self._in_state[State.NEEDS_BLOCK]
+        self.throttled = self._in_state[State.THROTTLED]
+        self.streams = 0
+        """How many sessions are `STREAMING`."""
+
+    def move(self, session: Session, state: State) -> None:
+        before, tenant = session.state, session.tenant
+        assert state in LIFE[before], f"a session went from {before.name} to {state.name}"
+        session.state = state
+        self._in_state[before].pop(session, None)
+        if state is not State.CLOSED:
+            self._in_state[state][session] = None
+        if before in STREAMING and state in STREAMING:
+            return
+        more = (state in STREAMING) - (before in STREAMING)
+        self.streams += more
+        tenant.streams += more
+        if before is State.THROTTLED:
+            del tenant.throttled[session]
+        elif state is State.THROTTLED:
+            tenant.throttled[session] = None
+        if before in AWAITS_PREFILL and state in AWAITS_PREFILL:
+            self.waiting.recount(session)
+        elif before in AWAITS_PREFILL:
+            self.waiting.remove(session)
+        elif state in AWAITS_PREFILL:
+            self.waiting.add(session)
+
+    def check_invariants(self) -> None:
+        sessions = [session for each in self._in_state.values() for session in each]
+        sent_all = {State.PREFILLED, State.DECODING}
+        for session in sessions:
+            state = session.state
+            assert session in self._in_state[state]
+            assert (session in self.waiting) == (state in AWAITS_PREFILL)
+            assert session.started == (state is not State.WAITING)
+            assert state is State.PREEMPTED or (state in sent_all) == (not session.unsent_rows)
+        assert self.streams == sum(session.state in STREAMING for session in sessions)
+        self.waiting.check_invariants()

@@ -1,0 +1,179 @@
+"""Divides a ring's time between its tenants, counting every generation on its devices."""
+
+from collections import Counter
+from collections.abc import Callable, Iterable
+
+from ringserve.head.capacity import Capacity
+from ringserve.head.queues import Queues
+from ringserve.head.rests import resting_shares
+from ringserve.head.session import Session, Tenant
+from ringserve.head.states import State
+from ringserve.head.tenants import Tenants, merged
+from ringserve.protocol.ring import Claim, Lane
+from ringserve.rows import MAX_BATCH_ROWS
+
+OWN_STREAMS = 0.75
+"""A pressed prompt leads if its tenant has this share of all streams. The rest fit beside it."""
+FLOOD_ROWS = 2**31
+MET_S = 5.0
+"""Another head shares the devices for this long after their last round together."""
+
+
+class Shares:
+    """Knows what each tenant has under every head, and throttles those beyond their shares."""
+
+    def __init__(self, queues: Queues, tenants: Tenants, capacity: Capacity) -> None:
+        self._queues = queues
+        self._tenants = tenants
+        self._capacity = capacity
+        self.draining = False
+        """A newer placement's head takes the new requests."""
+        self.pressed_share = 1.0
+        """What admission finds that the pressed sessions need, of each step's prefill."""
+        self.prompts_block = False
+        """A begun answer's turn waits for the room of pressed prompts, so they go as it would."""
+        self.flooded = False
+        """Admission finds some tenant overloaded."""
+        self.predecessor_claims: tuple[Claim, ...] = ()
+        self._neighbours: dict[Shares, float] = {}
+        """Those of other heads on the same devices, and when each was last met."""
+
+    @property
+    def has_replays(self) -> bool:
+        return bool(self._queues.waiting.replaying)
+
+    @property
+    def all_replaying(self) -> bool:
+        return 0 < len(self._queues.waiting.replaying) == len(self._tenants)
+
+    @property
+    def is_pressed(self) -> bool:
+        """Whether some session that is pressed, and leads, can run."""
+        leading = self._queues.waiting.leading
+        first = next(iter(leading), None)
+        if first is None:
+            return False
+        return not first.lacks_room or any(each in leading for each in self._queues.waiting.started)
+
+    @property
+    def prompts_lead(self) -> bool:
+        """Whether none of those is a begun answer."""
+        return self.is_pressed and not any(
+            each.ending.count for each in self._queues.waiting.leading
+        )
+
+    @property
+    def takes_the_ring(self) -> bool:
+        """Whether it may also slow every stream, which no prompt does to another tenant's."""
+        if not self.prompts_lead:
+            return self.is_pressed
+        return self._tenants.is_alone(next(iter(self._tenants)), self._tenants.on_devices)
+
+    def leads(self, session: Session) -> bool:
+        """Leading takes time from streams, so a prompt does it only among its own tenant's."""
+        tenant, others = session.tenant, self._tenants.on_devices
+        own = tenant.answers + others.of(tenant).answers
+        streams = self._queues.streams + len(self._queues.throttled) + others.answers
+        return bool(session.ending.count) or self.prompts_block or own > OWN_STREAMS * streams
+
+    @property
+    def replays_lead(self) -> bool:
+        """Whether replays go ahead of the rounds: if all tenants have some, or one is behind.
+
+        Rounds leave replays only the time that streams do not need, and each replay adds a stream.
+        So on a full ring the last would wait until most other answers had ended. One that waits for
+        room in the cache gains nothing by leading.
+        """
+        behind = (
+            self._queues.waiting.next_of(each)
+            for each in self._queues.waiting.replaying
+            if each.is_behind
+        )
+        return self.all_replaying or self.is_pressed or any(not s.lacks_room for s in behind)
+
+    @property
+    def has_rests(self) -> bool:
+        return bool(self._queues.throttled)
+
+    @property
+    def contested(self) -> bool:
+        """Whether one tenant would take all the room that others leave."""
+        return len(self._tenants) > 1 and (self.flooded or self.has_rests or self.has_replays)
+
+    def is_owed(self, session: Session) -> bool:
+        """Whether a prompt must advance even though streams could fill the ring."""
+        if not session.refusable:
+            return True
+        tenant, others = session.tenant, self._tenants.on_devices
+        share = self._tenants.share_of(tenant, others) * (self._queues.streams + others.answers)
+        has_few_streams = tenant.streams + others.of(tenant).answers < share
+        return has_few_streams and not self._tenants.is_alone(tenant, others)
+
+    def leading_tenants(self) -> set[Tenant]:
+        return self._queues.waiting.replaying.keys() | self._queues.waiting.leading_tenants
+
+    def goes_with_replays(self) -> Callable[[Session], bool]:
+        """Replay steps leave no time for other prefill, so every tenant has its share in them.
+
+        This is decided for a whole step, or a tenant's own prompts would swell its last one.
+        """
+        plan = self._capacity.plan
+        # A tenant's pressed prompt shuts out its new ones only if their streams would not fit.
+        held = (
+            self.leading_tenants() if plan and plan.crowded else set(self._queues.waiting.replaying)
+        )
+        return lambda session: session.tenant not in held or self.is_owed(session)
+
+    def rides(self, session: Session) -> bool:
+        """While some tenant rests, prefill steps are rare. Others' short prompts avoid them."""
+        in_prefill_lane = session.started and session.lane is Lane.PREFILL
+        is_short = self._queues.waiting.rows_of(session.tenant) <= MAX_BATCH_ROWS
+        return is_short and not (session.tenant.throttled or in_prefill_lane)
+
+    def meet(self, others: Iterable["Shares"], now: float) -> None:
+        """These share a round with this one."""
+        self._neighbours |= ((other, now) for other in others if other is not self)
+
+    def part(self) -> None:
+        """It has ended. Whatever still refers to it must not keep all its successors alive too."""
+        self._neighbours.clear()
+
+    def claims(self) -> list[Claim]:
+        return [
+            Claim(
+                tenant.name,
+                tenant.share.weight,
+                tenant.answers,
+                tenant.blocks,
+                FLOOD_ROWS if tenant.flooded else self._queues.waiting.rows_of(tenant),
+            )
+            for tenant in self._tenants
+        ]
+
+    def _note_others(self, now: float) -> None:
+        self._neighbours = {w: at for w, at in self._neighbours.items() if now < at + MET_S}
+        on_devices = [claim for other in self._neighbours for claim in other.claims()]
+        queues = Counter(claim.tenant for claim in on_devices if claim.waiting_rows)
+        for tenant in self._tenants:
+            tenant.queues = 1 + queues[tenant.name]
+        if not any(other.draining for other in self._neighbours):  # Its head is on another host.
+            on_devices += self.predecessor_claims
+        self._tenants.note_others(on_devices, self.predecessor_claims)
+
+    def tick(self, now: float) -> None:
+        self._note_others(now)
+        claims = merged([*self._tenants.on_devices.claims.values(), *self.claims()])
+        resting = resting_shares(claims.values(), self._capacity)
+        replays_lead = self.replays_lead
+        for tenant in self._tenants:
+            tenant.to_throttle = int(resting.get(tenant.name, 0) * tenant.answers)
+            # Then it is the replays that slow the streams, and other tenants are not to blame.
+            if replays_lead and not self._queues.waiting.has_replays(tenant):
+                tenant.to_throttle = 0
+            self.wake(tenant, now)
+
+    def wake(self, tenant: Tenant, now: float) -> None:
+        while len(tenant.throttled) > tenant.to_throttle:
+            session = next(iter(tenant.throttled))
+            session.token_due = now + self._capacity.inter_token_s  # Rest is not made up for.
+            self._queues.move(session, State.READY)

@@ -1,0 +1,59 @@
+"""The states of a session at the head, and the moves between them.
+
+    NEW -> WAITING -> PREFILL -> PREFILLED -> READY <-> DECODING -> CLOSED
+
+That is the usual life. The other states come with a loss, a full cache or a tenant beyond its
+share. Only `queues.Queues.move` changes a session's state, and it checks `LIFE`.
+"""
+
+from enum import IntEnum, auto
+
+
+class State(IntEnum):
+    NEW = auto()
+    """Admission has not accepted the session yet."""
+    WAITING = auto()
+    """The session is queued for prefill, and holds no seat and no block."""
+    PREFILL = auto()
+    """The session is queued for prefill, and holds blocks for all its tokens."""
+    PREFILLED = auto()
+    """The session's prefill has all been sent, and its last row will bring a token."""
+    READY = auto()
+    """The session's newest token waits for a decode step."""
+    DECODING = auto()
+    """The session's newest token is on its way round."""
+    CATCHING_UP = auto()
+    """After a loss, the session lacks so few rows that they go ahead of everything."""
+    NEEDS_BLOCK = auto()
+    """The session has filled its last block, and none is free yet."""
+    THROTTLED = auto()
+    """The session sits out a few rounds, because its tenant is beyond its share."""
+    PREEMPTED = auto()
+    """The session gives up its blocks as soon as none of its rows is in flight."""
+    CLOSED = auto()
+    """The session has ended. It holds its blocks until none of its rows is in flight."""
+
+
+_S = State
+_STOPPED = {_S.PREEMPTED, _S.CLOSED}
+_REWOUND = {_S.PREFILL, _S.CATCHING_UP, _S.NEEDS_BLOCK}
+_HAS_TOKEN = {_S.READY, _S.NEEDS_BLOCK, _S.THROTTLED}
+
+LIFE: dict[State, set[State]] = {
+    _S.NEW: {_S.WAITING},
+    _S.WAITING: {_S.PREFILL, _S.CLOSED},
+    _S.PREFILL: {_S.PREFILLED, _S.CATCHING_UP} | _STOPPED,
+    _S.PREFILLED: _HAS_TOKEN | _REWOUND | _STOPPED,
+    _S.READY: {_S.DECODING, _S.CATCHING_UP} | _STOPPED,
+    _S.DECODING: _HAS_TOKEN | _REWOUND | _STOPPED,
+    _S.CATCHING_UP: {_S.DECODING} | _REWOUND | _STOPPED,
+    _S.NEEDS_BLOCK: {_S.READY} | _REWOUND | _STOPPED,
+    _S.THROTTLED: {_S.READY, _S.CATCHING_UP} | _STOPPED,
+    _S.PREEMPTED: {_S.WAITING, _S.CLOSED},
+    _S.CLOSED: set(),
+}
+"""The states that may follow each one."""
+
+AWAITS_PREFILL = frozenset({_S.WAITING, _S.PREFILL})
+STREAMING = frozenset({_S.READY, _S.DECODING, _S.CATCHING_UP, _S.NEEDS_BLOCK})
+"""The planner makes room in every round for the sessions in these states."""
