@@ -34,7 +34,7 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
         replay_rows=sum(session.unsent_rows for session in replays),
         tokens_left=max((each.tokens_left for each in work.sessions.values()), default=0),
         wait_s=work.waiting.rows / work.capacity.prefill_rows_per_s,
-        lap_s=service.trip_s,
+        lap_s=totals.trip_s,
         rows_per_s=work.capacity.prefill_rows_per_s,
         cache_used=cache_used,
         tokens_per_s=tokens_per_s,

@@ -32,7 +32,7 @@ first, so a wider range would leave some streams silent for long."""
 
 @dataclass(slots=True)
 class Totals:
-    """What a head has done since it started."""
+    """What a head has counted and timed since it started."""
 
     refused: int = 0
     finished: int = 0
@@ -41,6 +41,8 @@ class Totals:
     """In caches that have since been lost."""
     decode_tokens: int = 0
     rows_done: int = 0
+    trip_s: float = 0
+    """How long a decode step has lately taken to go round."""
     tokens: Rate = field(default_factory=Rate)
     prompt_rows: Rate = field(default_factory=Rate)
 
@@ -70,7 +72,6 @@ class Service:
         """Those of them that the gateways have not heard of."""
         self.served_s = 0.0
         """A clock that stops while the ring does, so that a pause makes no prompt overdue."""
-        self.trip_s = 0.0
         self._admission = Admission(work, 0)
         self._progress_at = 0.0
         self._progress_rows = totals.rows_done
@@ -87,7 +88,7 @@ class Service:
         if blocks_for(len(session.tokens)) > work.cache.whole_size:
             self._out.append((gateway, Ended(self._ring, session.id, "too_large")))
             return
-        if retry_after_s := self._admission.judge(session, self.limits, self.trip_s, now):
+        if retry_after_s := self._admission.judge(session, self.limits, self.totals.trip_s, now):
             self._refuse(session, retry_after_s)
         else:
             work.add(session)
@@ -200,10 +201,10 @@ class Service:
     def _time_trip(self, flight: Flight, now: float) -> None:
         trip_s = now - flight.sent_at
         # A pause says nothing about the next trip, and an idle ring has few to correct it with.
-        if trip_s < self.trip_s / 2 or not self.trip_s:
-            self.trip_s = (self.trip_s + trip_s) / 2 if flight.spans else trip_s
+        if trip_s < self.totals.trip_s / 2 or not self.totals.trip_s:
+            self.totals.trip_s = (self.totals.trip_s + trip_s) / 2 if flight.spans else trip_s
         else:
-            self.trip_s += (min(trip_s, 2 * self.trip_s) - self.trip_s) * 0.1
+            self.totals.trip_s += (min(trip_s, 2 * self.totals.trip_s) - self.totals.trip_s) * 0.1
 
     def _settle(
         self,
