@@ -7,6 +7,7 @@ words below, and its loads: output tokens a second for `chat`, and how many for 
 
     steady     no reload
     unlimited  requests have no `max_tokens`, so nobody knows how long an answer will be
+    borrow     devices of 73 GB, so that the generations share one cache's room
     quick      hops of 0.1 ms in place of 0.4
     slow       hops of 0.8 ms, with more jitter
 
@@ -25,7 +26,6 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
-from ringserve.backends.interface import Pin
 from ringserve.gateway import instructions as do
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import Ask
@@ -44,7 +44,7 @@ from ringserve.protocol.control import (
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.plan.schema import Limits, Plan
 from ringserve.protocol.sessions import Open, Tokens
-from tests.schedule.model_ring import ROW_BYTES, ModelRing, Shape
+from tests.schedule.model_ring import ModelRing, Shape
 
 WARM_UP_S = 120
 LOAD_S = 19
@@ -119,7 +119,7 @@ class World(ModelRing):
 
     def load(self, generation):
         plan = Plan("model", "/model", (self.ring,), limits=self.shape.limits)
-        self.loads[generation] = Load(generation, generation, plan, Pin("", "", 1, ROW_BYTES, {}))
+        self.loads[generation] = Load(generation, generation, plan, self.shape.pin(generation))
         self.states[generation] = RingState.PLACING if self.states else RingState.SERVING
         self._assign()
 
@@ -263,7 +263,9 @@ def run(case, level, seed, make_world=World):
     workload, *options = case.split("+")
     hops = HOPS[next((word for word in options if word in HOPS), "usual")]
     limits = Limits(context_tokens=131_072)
-    shape = Shape(wire_us=13.7, check_order=False, limits=limits, **hops)
+    shape = Shape(
+        wire_us=13.7, check_order=False, limits=limits, device_gb=73 * ("borrow" in options), **hops
+    )
     world = make_world(shape, seed, "unlimited" in options)
     {"chat": chat, "agents": agents}[workload](world, seed, level)
     world.run(WARM_UP_S if workload == "chat" else 0)

@@ -16,12 +16,12 @@ import msgspec
 import numpy as np
 
 from ringserve.backends.answer import Options
-from ringserve.backends.interface import Pin
+from ringserve.backends.interface import Pin, Sizes
 from ringserve.host.agent import instructions as do
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.core import TICK_S, AgentCore
 from ringserve.host.agent.link import Transmit
-from ringserve.host.stage.messages import Done, NearlyDone, Ready
+from ringserve.host.stage.messages import Done, NearlyDone, Ready, Resized
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.health import Pulse
@@ -31,6 +31,7 @@ from ringserve.protocol.sessions import Ended, Open, Tokens
 from ringserve.rows import ENTRY, PROBE, SAMPLE
 
 ROW_BYTES = 16384
+RESIZE_S = 0.001
 PIECE_ROWS = 8
 """Of prefill, which a decode batch may find on the wire."""
 
@@ -56,6 +57,19 @@ class Shape:
     jitter_ms: float = 0.1
     limits: Limits = field(default_factory=Limits)
     check_order: bool = True
+    device_gb: float = 0
+
+    def pin(self, generation):
+        layers = sum(self.layers)
+        sizes = Sizes(int(self.device_gb * 1e9), (2_900_000_000,) * layers, (65536,) * layers)
+        return Pin(
+            "",
+            "",
+            1,
+            ROW_BYTES,
+            {"": str(generation)},
+            sizes=sizes if self.device_gb else msgspec.UNSET,
+        )
 
 
 @dataclass(eq=False)
@@ -133,7 +147,7 @@ class ModelRing:
 
     def load(self, generation):
         plan = Plan("model", "/model", (self.ring,), limits=self.shape.limits)
-        self.loads[generation] = Load(generation, generation, plan, Pin("", "", 1, ROW_BYTES, {}))
+        self.loads[generation] = Load(generation, generation, plan, self.shape.pin(generation))
         loads = tuple(AssignedLoad(x, {"ring": RingState.SERVING}) for x in self.loads.values())
         for host in self.cores:
             self._call(
@@ -276,7 +290,16 @@ class ModelRing:
                     self._call_at(at, (host, to), to, "from_peer", host, message)
                 case do.StartStage():
                     ring = order.load.ring_id("ring").unplaced
-                    self.after(0, self._call, host, "stage_said", ring, order.index, Ready())
+                    ready = Ready(lacks=order.lacks)
+                    self.after(0, self._call, host, "stage_said", ring, order.index, ready)
+                case do.KillStage(ring, index):
+                    self._call_at(self.now, (ring, index), host, "stage_exited", ring, index)
+                case do.ResizeCache(ring, index):
+                    done_at = max(self.now, self._stage_free[ring, index]) + RESIZE_S
+                    self._stage_free[ring, index] = done_at
+                    self._call_at(
+                        done_at, (ring, index), host, "stage_said", ring, index, Resized()
+                    )
 
     def _run_step(self, host, order):
         shape, index, tokens = self.shape, order.index, []

@@ -15,7 +15,9 @@ from ringserve.cli.terminal import count, listed, show_result, table
 from ringserve.protocol.cluster import SETTINGS_FILE
 from ringserve.protocol.operator import CheckHosts, HostsChecked
 from ringserve.protocol.plan import diff
+from ringserve.protocol.plan.fit import Placed, check_fit
 from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.plan.values import PlanError
 from ringserve.system.errors import RingserveError
 
 MAX_ROWS = 24
@@ -34,6 +36,8 @@ class Comparison(Struct):
     outage_s: float | None = None
     """For a swap: how long no ring will answer."""
     advice: list[str] = []
+    misfit: str = ""
+    """Why its devices cannot hold it beside the running generation."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -77,15 +81,18 @@ def run(args: argparse.Namespace) -> None:
         *(f"  {line}" for line in _cut(comparison.differences, args.all)),
     ]
     needs = _needs(plan, pin, checked, has_weights=not args.manifest)
-    error = _obstacles(checked, _shortfall(needs, plan, comparison)) if checked else ""
+    error = _obstacles(checked, _shortfall(needs, plan, pin, comparison)) if checked else ""
+    error = error or comparison.misfit
     if comparison.differences and (comparison.outage_cause or not error):
         cause = comparison.outage_cause
         lines.append(f"Loading it means an OUTAGE: {cause}." if cause else "No outage is expected.")
     lines += comparison.advice
     forecasts, basis = predictions.goodput(args, plan, pin, checked)
-    result |= {"memory": needs, "goodput": forecasts}
+    loans = memory.loans(plan, pin)
+    result |= {"memory": needs, "borrowing": loans, "goodput": forecasts}
     sections = [
-        _cut(memory.lines(needs, plan), args.all),
+        _cut(memory.lines(needs, plan, pin), args.all),
+        _cut(list(memory.loan_lines(loans, plan)), args.all),
         [OVERLAP_FITS] if comparison.outage_s and memory.overlap_fits(needs) else [],
         [basis, *_cut(predictions.goodput_table(forecasts), args.all)],
     ]
@@ -128,8 +135,8 @@ def _needs(
     return memory.needs(plan, lambda _, stage: here(stage.layers, stage.device), {})
 
 
-def _shortfall(needs: dict[str, memory.Need], plan: Plan, comparison: Comparison) -> str:
-    overlaps = plan.reload.strategy == "overlap" and bool(comparison.differences)
+def _shortfall(needs: dict[str, memory.Need], plan: Plan, pin: Pin, comparison: Comparison) -> str:
+    overlaps = plan.reload.strategy == "overlap" and bool(comparison.differences) and not pin.sizes
     running = comparison.running_generation is not None
     short = list(memory.shortfalls(needs, lambda need: running and (need.standby or not overlaps)))
     cures = "lower cache_rows or mirror_rows" + (', or use strategy = "swap"' if overlaps else "")
@@ -161,6 +168,11 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
     cause = diff.outage(load.plan, plan)
     summary = f"Compared with generation {load.generation}:"
     comparison = Comparison(summary, load.generation, differences, bool(cause), cause)
+    if plan.reload.strategy == "overlap":
+        try:
+            check_fit(plan, pin, [Placed(r, load.pin, load.plan.limits) for r in load.plan.rings])
+        except PlanError as error:
+            comparison.misfit = str(error)
     if diff.swap_stops_all(load.plan, plan):
         comparison.outage_s = SWITCH_S
         limit = "" if plan.reload.drain_s is None else f", at most {plan.reload.drain_s:g} s"

@@ -1,6 +1,7 @@
 """What `check` says that a plan needs of each host's memory and devices, and whether that fits.
 
 - Caches count as full. An overlap holds two generations, and a swap stages the next weights.
+  With `device_gb`, two generations share what that leaves of their caches.
 - A standby stages every slice of its rings, mirrors their caches, and must run one host's stages.
 - A need is compared with what is free now if all that runs there stays. If a running generation
   would give way, it is compared with all the memory there is.
@@ -10,10 +11,13 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ringserve.backends.footprint import Footprint
+from ringserve.backends.interface import Pin
 from ringserve.cli.terminal import table
 from ringserve.protocol.operator import HostMemory
+from ringserve.protocol.plan.fit import SWAP, Placed, fits_beside
 from ringserve.protocol.plan.schema import Plan, Stage
 from ringserve.rows import cache_blocks
 
@@ -41,6 +45,41 @@ class Need(Struct):
     @property
     def host_bytes(self) -> int:
         return self.needs_bytes + self.staged_bytes + self.mirror_bytes
+
+
+class Loan(Struct):
+    """What an overlap reload to other weights of the same shape takes from one ring's cache."""
+
+    borrowed_bytes: int
+    """For the new weights, on the ring's fullest device."""
+    shared_cache_rows: int
+    """What the two generations then hold together."""
+    fits: bool
+
+
+def loans(plan: Plan, pin: Pin) -> dict[str, Loan]:
+    """For each ring whose devices are too small for two whole generations."""
+    found = {}
+    for ring in plan.rings if plan.reload.strategy == "overlap" else ():
+        old, new = (Placed(ring, each, plan.limits) for each in (pin, replace(pin, digests={})))
+        if short := [each for each in fits_beside(new, [old]).values() if each.borrowed]:
+            # The new generation's cache starts empty, so only the old one's gives anything up.
+            borrowed = max(max(0, each.borrowed - each.whole_caches // 2) for each in short)
+            rows = min(each.shared_rows for each in short)
+            found[ring.name] = Loan(borrowed, rows, all(each.is_possible for each in short))
+    return found
+
+
+def loan_lines(found: Mapping[str, Loan], plan: Plan) -> Iterator[str]:
+    for ring, loan in found.items():
+        if loan.fits:
+            yield (
+                f"A reload of ring {ring} borrows {loan.borrowed_bytes / 1e9:.3g} GB a device from "
+                f"the cache. Both generations then share {loan.shared_cache_rows:,} rows, where "
+                f"one has {plan.limits.cache_rows:,}."
+            )
+        else:
+            yield f"The devices of ring {ring} cannot hold two sets of weights: {SWAP}."
 
 
 def reported(hosts: Mapping[str, HostMemory]) -> Footprints:
@@ -124,14 +163,15 @@ def overlap_fits(found: Mapping[str, Need]) -> bool:
     return bool(found) and known and not any(shortfalls(found, lambda need: need.standby))
 
 
-def lines(found: Mapping[str, Need], plan: Plan) -> list[str]:
+def lines(found: Mapping[str, Need], plan: Plan, pin: Pin) -> list[str]:
     generations = 1 if plan.reload.strategy == "swap" else 2
     rows = []
     for host, need in found.items():
         device = max(need.devices.values(), default=0)
         copies = 1 if need.standby else generations
         sizes = device, need.needs_bytes, need.staged_bytes, need.mirror_bytes
-        peaks = copies * device, need.host_bytes + (copies - 1) * need.needs_bytes
+        peak = min(copies * device, pin.sizes.device_bytes) if pin.sizes else copies * device
+        peaks = peak, need.host_bytes + (copies - 1) * need.needs_bytes
         rows.append((host, *map(_size, (*sizes, *peaks, need.available_bytes))))
     header = ("HOST", "A DEVICE", "STAGES IN RAM", "STAGED", "MIRROR", "DEVICE PEAK", "RAM PEAK")
     found_lines = table((*header, "RAM FREE NOW"), rows)

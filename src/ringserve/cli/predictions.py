@@ -1,6 +1,7 @@
 """What `check` says that a plan will carry. It only advises."""
 
 import argparse
+import math
 import statistics
 from collections import Counter
 from collections.abc import Callable
@@ -8,6 +9,7 @@ from itertools import pairwise
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_named
+from ringserve.cli.memory import loans
 from ringserve.cli.options import speeds
 from ringserve.cli.terminal import listed, table
 from ringserve.head.schedule.forecast import Demand, Forecast, forecast
@@ -68,8 +70,18 @@ def goodput(
         return [], (
             "To predict goodput, give --batch-ms and --row-us, or --hosts while the model runs."
         )
+    shared = {name: loan.shared_cache_rows for name, loan in loans(plan, pin).items()}
     forecasts = [
-        forecast(ring, plan.limits, pin.row_bytes, wanted, layer_cost, link) for ring in plan.rings
+        forecast(
+            ring,
+            plan.limits,
+            pin.row_bytes,
+            wanted,
+            layer_cost,
+            link,
+            shared.get(ring.name, math.inf),
+        )
+        for ring in plan.rings
     ]
     return forecasts, f"Goodput for the {args.mix} mix, with {costs_source} and {links_source}:"
 

@@ -10,9 +10,11 @@
   block is therefore always a leaf, and no block outlives its parent.
 """
 
+from bisect import bisect_left
 from collections import Counter, OrderedDict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from itertools import accumulate
 
 import numpy as np
 
@@ -39,19 +41,36 @@ class KvCache:
         # Safeguard: probes have blocks of their own
         self.pool = Pool(blocks_for(PROBE_ROWS), blocks)
         self.whole_size = self.pool.size
+        self.quota = self.most_quota = self.whole_size
+        """See `CacheSize`. These leave out the probes' blocks."""
+        self.second = 0
+        """The time, by which idle blocks age."""
         self.held = 0
         """Blocks that some session uses. All others are free, or can be evicted."""
         self._shared: dict[int, _Shared] = {}
         self._oldest: dict[bytes, int] = {}
         """Of the blocks that have each key, which is nearly always one."""
-        self._idle: OrderedDict[int, None] = OrderedDict()
-        """Shared blocks with no user, least recently used first."""
+        self._idle: OrderedDict[int, int] = OrderedDict()
+        """Shared blocks with no user and the `second` of their last, least recently used first."""
+        self._idle_since: Counter[int] = Counter()
         self._serial = 0
 
     @property
     def size(self) -> int:
-        """It is less than `whole_size` only while two heads share the stages."""
-        return self.pool.size
+        """The blocks that prompts may fill now. Under a falling quota it may be below `held`."""
+        return max(0, min(self.pool.size, self.quota - len(self.pool.withheld)))
+
+    @property
+    def reach(self) -> int:
+        """The `size` that waiting prompts would bring about within a second or so."""
+        return max(self.size, self.most_quota - len(self.pool.withheld))
+
+    def idle_within(self, ages_s: Sequence[float]) -> Iterable[int]:
+        """How many blocks have been idle for at most each of these times, and then for any."""
+        counts = [0] * (len(ages_s) + 1)
+        for since, count in self._idle_since.items():
+            counts[bisect_left(ages_s, self.second - since)] += count
+        return accumulate(counts)
 
     def find(self, session: Session) -> list[int]:
         """The session's cached blocks, short of its last row, which must run to give a token."""
@@ -88,7 +107,7 @@ class KvCache:
             shared = self._shared[block]
             if not shared.users:
                 # Safeguard: a block in use is not evicted
-                del self._idle[block]
+                self._no_longer_idle(self._idle.pop(block))
                 self.held += 1
             shared.users += 1
         new = blocks_for(len(session.tokens)) - len(prefix)
@@ -99,7 +118,7 @@ class KvCache:
         session.tenant.blocks += len(session.blocks)
 
     def grow(self, session: Session) -> bool:
-        if self.held == self.size:
+        if self.held == self.pool.size:
             return False
         session.blocks.append(self._take())
         session.tenant.blocks += 1
@@ -132,7 +151,8 @@ class KvCache:
             shared = self._shared[block]
             shared.users -= 1
             if not shared.users:
-                self._idle[block] = None
+                self._idle[block] = self.second
+                self._idle_since[self.second] += 1
                 self.held -= 1
         session.tenant.blocks -= len(session.blocks)
         session.blocks = []
@@ -155,7 +175,8 @@ class KvCache:
         # Safeguard: a new head restores nothing that the old one keeps
         blocks = survey.whole_prefixes(stamps, self.pool.withheld)
         found = stamps[blocks]
-        self._idle = OrderedDict.fromkeys(blocks.tolist())
+        self._idle = OrderedDict.fromkeys(blocks.tolist(), self.second)
+        self._idle_since = Counter(self._idle.values())
         self.pool.take_these(set(self._idle))
         self._serial = int(found["serial"].max(initial=0))
         keys, parents = found["digest"].tolist(), found["parent"].tolist()
@@ -172,8 +193,18 @@ class KvCache:
         self.pool.give_back([self._evict() for _ in range(len(self._idle))])
         return self.pool.keep_only(spare)
 
+    def give_up(self, count: int) -> None:
+        """Release so many blocks that no session holds: free ones, and then the longest idle."""
+        self.pool.give_back([self._evict() for _ in range(count - self.pool.free)])
+        self.pool.release(count)
+
+    def _no_longer_idle(self, since: int) -> None:
+        if left := self._idle_since.pop(since) - 1:
+            self._idle_since[since] = left
+
     def _evict(self) -> int:
-        block, _ = self._idle.popitem(last=False)
+        block, since = self._idle.popitem(last=False)
+        self._no_longer_idle(since)
         shared = self._shared.pop(block)
         if shared.newer == block:
             # Safeguard: an evicted block is forgotten
@@ -197,5 +228,6 @@ class KvCache:
         assert all(self._shared[block].users == count for block, count in users.items())
         assert len(self._shared) == len(users) + len(self._idle)
         assert len(self._oldest) <= len(self._shared), "a key has outlived its block"
-        assert self.held == len(private) + len(users) <= self.size
-        assert self.held + self.pool.free + len(self._idle) == self.size, "a block is lost"
+        assert self.held == len(private) + len(users)
+        assert self.held + self.pool.free + len(self._idle) == self.pool.size, "a block is lost"
+        assert self._idle_since.total() == len(self._idle)

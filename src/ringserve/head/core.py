@@ -31,6 +31,7 @@ from ringserve.protocol.ring import (
     MAX_CLAIMS,
     Alarm,
     Batch,
+    CacheSize,
     Claim,
     Heartbeat,
     HeartbeatId,
@@ -127,7 +128,7 @@ class Head:
         """Once the probes are back, no batch of an earlier epoch can still change a cache."""
         epoch = self.epoch
         # Safeguard: no session's rows go before the probes are back
-        return epoch is not None and not epoch.costs and not (epoch.probes or epoch.in_flight)
+        return epoch is not None and not epoch.is_surveyed and not (epoch.probes or epoch.in_flight)
 
     def heartbeat_returned(
         self, heartbeat: Heartbeat, now: float, stamps: survey.Stamps = survey.NO_STAMPS
@@ -156,14 +157,18 @@ class Head:
         else:
             if heartbeat.busy:
                 self._quiet_s = 0
-            if epoch.costs:
+            if epoch.is_surveyed:
                 self._serve(epoch, heartbeat)
             # Safeguard: a new head waits to hear what the old one keeps
             elif heartbeat.survey is not None and heartbeat.taken is not None:
-                self._take_survey(epoch, heartbeat, survey.agreed(heartbeat.survey, stamps))
+                self._take_survey(epoch, heartbeat, survey.agreed(heartbeat.survey, stamps), now)
+                epoch.is_surveyed = True
+                epoch.work.quota.surveyed(heartbeat.size)
                 self._serve(epoch, heartbeat)
 
-    def _take_survey(self, epoch: Epoch, heartbeat: Heartbeat, stamps: survey.Stamps) -> None:
+    def _take_survey(
+        self, epoch: Epoch, heartbeat: Heartbeat, stamps: survey.Stamps, now: float
+    ) -> None:
         assert self._service and heartbeat.taken is not None
         cache = epoch.work.cache
         fits = blocks_for(PROBE_ROWS) + cache.whole_size <= heartbeat.blocks
@@ -174,6 +179,7 @@ class Head:
         self._end_service()
         epoch.work = self._begin_service(heartbeat)
         epoch.work.handover.avoid(heartbeat.taken)
+        epoch.work.cache.second = int(now)
         rows = epoch.work.cache.restore(stamps) * BLOCK_ROWS
         self.notes.append(f"starting from the {rows:,} cached rows that every stage holds")
 
@@ -187,6 +193,13 @@ class Head:
         if self._handed_over and heartbeat.may_keep is not None:
             service.work.handover.give_way(heartbeat.may_keep)
             service.make_room()
+        quota = service.work.quota
+        if heartbeat.size and not self._handed_over:
+            self.wants_heartbeat |= quota.answered(heartbeat.size, serving=bool(epoch.costs))
+            service.make_room()
+        # Safeguard: no session's rows go before their blocks have memory
+        if not (epoch.costs or quota.is_followed):
+            return
         self._take_costs(service, heartbeat)
         epoch.costs = service.costs
         epoch.limits = self.limits
@@ -251,6 +264,15 @@ class Head:
     def _await_heartbeat(self) -> None:
         self._stale_heartbeats = self._heartbeats
         self.wants_heartbeat = not self._handed_over
+
+    def cache_size(self, now: float) -> CacheSize | None:
+        """What the next heartbeat asks of the devices. After `hand_over`, the next head asks."""
+        if (epoch := self.epoch) is None or self._handed_over:
+            return None
+        quota = epoch.work.quota
+        return (
+            quota.ask(epoch.number, now) if epoch.is_surveyed else quota.ask_for_all(epoch.number)
+        )
 
     def copy_order(self, now: float) -> Copy | None:
         """What the next heartbeat should have the hosts copy to the standby."""

@@ -66,6 +66,7 @@ class Epoch:
         self.fingerprint = fingerprint
         self.work = work
         self.probes = deque(QUICK_PROBES if timed else TIMING_PROBES)
+        self.is_surveyed = False
         self.costs: RingCosts | None = None
         """Set once the epoch may carry sessions."""
         self.limits = Limits()

@@ -89,6 +89,11 @@ class CacheForecast:
         curve: Curve = self._curves([session])[0]
         return curve
 
+    @property
+    def running_peak_rows(self) -> float:
+        """The most that the sessions which have started will use."""
+        return self._peak(self._started, self._started[0] > 0)
+
     def peak_rows(self, curve: Curve) -> float:
         """The most that will be in use while a session with this curve runs, if it starts now."""
         return self._peak(self._started + curve, curve[0] > 0)

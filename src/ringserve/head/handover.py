@@ -28,6 +28,8 @@ class Handover:
         self._cache = cache
         self._allocator = allocator
         self._sessions = sessions
+        self._had = 0
+        """How many blocks had memory when this head began to drain."""
         self._kept: bytes | None = None
         self._taken: bytes | None = None
         """Bitmaps: this head's blocks once it drains, and all that older ones keep."""
@@ -65,9 +67,10 @@ class Handover:
         """
         if self._kept is None:
             self._kept = bitmap_of([], blocks_for(PROBE_ROWS) + np.arange(self._cache.whole_size))
+            self._had = self._cache.whole_size - len(self._cache.pool.released)
         holders = {*self._sessions, *in_flight}
         growth = sum(blocks_for(s.most_rows) - len(s.blocks) for s in self._sessions)
-        spare = min(growth, (self._cache.whole_size - self._cache.held) // 2)
+        spare = min(growth, (self._had - self._cache.held) // 2)
         spare = max(0, min(spare, self._allocator.most_held - self._cache.held))
         self._kept = difference(self._kept, bitmap_of([], self._cache.shrink(spare)))
         return union(self._kept, bitmap_of([each.seat for each in holders if each.started], []))

@@ -1,7 +1,7 @@
 """Hands out the numbers of blocks, or of seats.
 
 Low numbers go first, since stages touch their memory only as far as it is used. Some numbers may
-belong to another head for a time (see `handover`).
+belong to another head for a time (see `handover`), or have no memory (see `quota`).
 """
 
 import numpy as np
@@ -20,6 +20,8 @@ class Pool:
         self._free: list[int] = []
         self.withheld: set[int] = set()
         """Those that an older head may still use."""
+        self.released: Numbers = np.zeros(0, np.intp)
+        """Those whose memory has been given up, the lowest first."""
 
     @property
     def free(self) -> int:
@@ -56,12 +58,25 @@ class Pool:
         self.size += len(released)
 
     def keep_only(self, count: int) -> Numbers:
-        """Give away for good all free numbers but `count`. Return them, and any still withheld."""
-        excess = max(0, self.free - count)
+        """Give away for good all free numbers but `count`. Return them, and any that it lacked."""
+        lacked = np.array(list(self.withheld), np.intp), self.released
+        self.withheld, self.released = set(), self.released[:0]
+        return np.concatenate((self._remove(max(0, self.free - count)), *lacked))
+
+    def release(self, count: int) -> None:
+        """Set aside so many free numbers."""
+        self.released = np.sort(np.append(self.released, self._remove(count)), kind="stable")
+
+    def regain(self, count: int) -> None:
+        """Take back the lowest of those."""
+        self._free[:0] = self.released[:count][::-1].tolist()
+        self.released = self.released[count:].copy()
+        self.size += count
+
+    def _remove(self, excess: int) -> Numbers:
         unused = min(excess, self._end - self._never_used)
-        listed = [*self._free[: excess - unused], *self.withheld]
+        listed = self._free[: excess - unused]
         del self._free[: excess - unused]
-        self.withheld = set()
         self._end -= unused
         self.size -= excess
         return np.concatenate((np.array(listed, np.intp), np.arange(unused) + self._end))

@@ -21,7 +21,7 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
     conditions = dataclasses.replace(work.capacity.plan.conditions, costs=costs)
     tokens_per_s = totals.tokens.per_s(now)
     used = use(conditions, tokens_per_s, totals.prompt_rows.per_s(now))
-    cache_used = work.cache.held / work.cache.whole_size
+    cache_used = work.cache.held / max(1, work.cache.most_quota, work.cache.held)
     sessions_used = len(work.sessions) / service.limits.sessions
     uses = used, Use(cache_used, ("cache", 0)), Use(sessions_used, ("sessions", 0))
     most_used = max(uses, key=attrgetter("share"))

@@ -46,7 +46,8 @@ class Room:
         is_first = not (self._sessions or self._cache.pool.withheld)
         if is_first or not self._may_fill(new) or self.is_within_share(new, new=True):
             return True
-        return self.forecast.peak_rows_after(self.forecast.curve(new), steps) <= self._cache_rows
+        peak_rows = self.forecast.peak_rows_after(self.forecast.curve(new), steps)
+        return peak_rows <= self._cache.reach * BLOCK_ROWS
 
     def would_overflow(self, session: Session) -> bool:
         """Whether the answers are expected to outgrow the cache, if this one starts now."""

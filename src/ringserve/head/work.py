@@ -18,6 +18,7 @@ from ringserve.head.cache import KvCache
 from ringserve.head.capacity import Capacity
 from ringserve.head.handover import Handover
 from ringserve.head.queues import Queues
+from ringserve.head.quota import Quota
 from ringserve.head.room import Room
 from ringserve.head.session import Priority, Session
 from ringserve.head.shares import Shares
@@ -45,6 +46,7 @@ class Work:
         self.allocator = Allocator(cache, room, queues, tenants, capacity)
         self.shares = Shares(queues, tenants, capacity)
         self.batcher = Batcher(queues, self.allocator, room, self.shares, tenants, capacity)
+        self.quota = Quota(cache, room.forecast, self.sessions.values())
         self.handover = Handover(cache, self.allocator, self.sessions.values())
         self.refused_rows = 0
         """Of the prompts that were refused since the timetable last looked."""

@@ -19,6 +19,7 @@ from ringserve.loader.state import State
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Failure, Progress, Saved, Settled, Unloaded
+from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.parse import check_depth
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.plan.values import PlanError
@@ -97,6 +98,10 @@ def examine(
             "no load is serving that a canary could be held beside; see `ringserve status`"
         )
     generations.check_limits(state, lineage, plan, request.pin)
+    if plan.reload.strategy == "overlap" and lineage:
+        check_fit(plan, request.pin, list(map(review.placed, state.answering(lineage))))
+    others = [review.placed(ring) for ring in state.answering() if ring.lineage != lineage]
+    check_fit(plan, request.pin, others, "another model has that device, so rename the ring")
     return lineage, plan, notes, None
 
 

@@ -16,6 +16,7 @@ from ringserve.loader.room import Room, Seen
 from ringserve.protocol.control import Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Phase, Progress
+from ringserve.protocol.plan.fit import Placed
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.sessions import RETURN_S
 
@@ -128,7 +129,12 @@ class Review:
             healthy=healthy,
             dead=silent and self.waited("silent", ring.id) >= DEAD_S,
             broken=not healthy and self.waited("unhealthy", ring.id) >= BROKEN_S,
+            placed=self.placed(ring),
         )  # fmt: skip
+
+    def placed(self, ring: LiveRing) -> Placed:
+        load = self.state.live[ring.id.generation].load
+        return Placed(ring.ring, load.pin, load.plan.limits)
 
     def fits_moved(self, ring: LiveRing, old: str, new: str, *, with_all: bool = False) -> bool:
         """Whether the new host has room for the ring's stages on the old one."""

@@ -3,15 +3,18 @@
 The plan's strategy says it: one generation under `swap`, and two under `overlap`. The rings of one
 plan count once, since the operator has put them together. A ring that an amendment has removed
 counts apart from its generation. Other models are not counted: `--beside` says that they fit.
+
+Where a device's size is known, the bytes must fit too (see `plan.fit`).
 """
 
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from ringserve.loader.intent import Intent
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId, written_name
+from ringserve.protocol.plan.fit import Placed, fit, hosts_at
 
 
 @dataclass(frozen=True, slots=True)
@@ -31,6 +34,7 @@ class Seen:
     """One of its hosts has been silent for some time."""
     broken: bool = False
     """It has not been healthy for longer than a pause or a restart takes."""
+    placed: Placed | None = field(default=None, compare=False)
 
     @property
     def generation(self) -> int:
@@ -80,8 +84,10 @@ class Room:
         draining = (each for each in self.namesakes(ring) if each.state == RingState.DRAINING)
         if any(each.generation == ring.generation for each in draining):
             return False
-        staying = ([each for each in self._on(host) if each not in without] for host in ring.hosts)
-        return all(self._fits(ring, others) for others in staying)
+        return all(
+            self._fits(ring, {host}, [each for each in self._on(host) if each not in without])
+            for host in ring.hosts
+        )
 
     def fits_moved(self, ring: Seen, old: str, new: str, *, with_all: bool = False) -> bool:
         """Whether it can go from one host to another, alone or `with_all` that the old one has."""
@@ -89,7 +95,7 @@ class Room:
         if not ring.state.has_stages or all(old in each.hosts for each in self._on(new)):
             return True
         others = [*self._on(new), *(self._on(old) if with_all else ())]
-        return self._fits(ring, [each for each in others if each.id != ring.id])
+        return self._fits(ring, {old, new}, [each for each in others if each.id != ring.id])
 
     def blockers(self, ring: Seen) -> list[Seen]:
         """The rings that must go before it fits. Those that matter least go first."""
@@ -99,10 +105,10 @@ class Room:
             unwanted = [each for each in staying if not self.is_wanted(each)]
             generations = {each.generation for each in unwanted}
             for generation in sorted(generations, key=partial(self._worth, unwanted)):
-                if not self._fits(ring, [each for each in staying if each.id not in going]):
+                if not self._fits(ring, {host}, [each for each in staying if each.id not in going]):
                     going |= {each.id: each for each in unwanted if each.generation == generation}
             # A drain would make room in the end, but a ring that cannot answer need not be kept.
-            if not self._fits(ring, self._on(host)):
+            if not self._fits(ring, {host}, self._on(host)):
                 going |= {each.id: each for each in unwanted if each.broken}
         return list(going.values())
 
@@ -114,11 +120,13 @@ class Room:
     def _on(self, host: str) -> Collection[Seen]:
         return self._by_host.get(host, ())
 
-    def _fits(self, ring: Seen, others: Iterable[Seen]) -> bool:
+    def _fits(self, ring: Seen, hosts: set[str], others: Collection[Seen]) -> bool:
         tenants = {(each.generation, self.is_wanted(each)) for each in others}
         # No plan says that a ring which is on its way out fits beside any other.
         has_a_place = self.is_wanted(ring) and (ring.generation, True) in tenants
-        return len(tenants) + (not has_a_place) <= self._limit(ring)
+        return len(tenants) + (not has_a_place) <= self._limit(ring) and _has_bytes(
+            ring, hosts, others
+        )
 
     def _limit(self, ring: Seen) -> int:
         intent = self._intent
@@ -127,3 +135,15 @@ class Room:
             return 1
         # A rollback cannot wait for a drain to end, so it may be the third.
         return 3 if intent.rollback == ring.generation > intent.floor else 2
+
+
+def _has_bytes(ring: Seen, hosts: set[str], others: Collection[Seen]) -> bool:
+    """Whether each of the ring's devices on these hosts can hold its stage beside the others'."""
+    namesakes = (each for each in others if each.name == ring.name and each.id != ring.id)
+    rings = {each.id: each.placed for each in (ring, *namesakes) if each.placed}
+    for index in range(len(ring.placed.ring.stages) if ring.placed else 0):
+        there = {key: each for key, each in rings.items() if hosts_at(each.ring, index) & hosts}
+        found = fit(index, list(there.values())) if ring.id in there and len(there) > 1 else None
+        if found and not found.is_possible:
+            return False
+    return True

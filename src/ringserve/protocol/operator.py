@@ -14,7 +14,7 @@ from msgspec import Struct
 
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Pin
-from ringserve.protocol.control import LinkSpeed, Load, Verified
+from ringserve.protocol.control import DeviceStatus, LinkSpeed, Load, Verified
 from ringserve.protocol.plan.schema import Plan
 
 LoadState = Literal["placing", "serving", "draining", "retired", "failed"]
@@ -409,6 +409,7 @@ class NodeRow(Struct, frozen=True):
     """What an agent's fullest device holds, as the back end counts it."""
     host_bytes: int = 0
     """Staged weights and mirrors in an agent's host memory, likewise."""
+    devices: tuple[DeviceStatus, ...] = ()
 
 
 class Status(Struct, frozen=True, tag=True):

@@ -37,7 +37,10 @@ HeartbeatId = tuple[int, int]
 """The head's incarnation and a counter. It is never reused."""
 
 Demand = tuple[int, ...]
-"""The blocks that a cache would hold at each level of need, rising. See `head.quota`."""
+"""The blocks that a cache would hold at each level of need, rising.
+
+First comes each `Need`, then headroom, and then idle blocks from the newest to the oldest.
+"""
 
 _COST = struct.Struct("<I5f")
 
@@ -45,6 +48,15 @@ _COST = struct.Struct("<I5f")
 class Lane(IntEnum):
     DECODE = 0
     PREFILL = 1
+
+
+class Need(IntEnum):
+    """The levels of a `Demand` that are for open sessions."""
+
+    HELD = 0
+    GROWTH = 1
+    NEXT_PROMPT = 2
+    ALL_PROMPTS = 3
 
 
 class Hint(Struct, frozen=True, array_like=True):
@@ -131,6 +143,8 @@ class CacheSize(Struct, frozen=True, array_like=True):
     """Every stage so far has memory for all other blocks."""
     quota: int = 2**32
     """The least that a device so far grants, the probes' blocks included."""
+    most_quota: int = 2**32
+    """What it would be if the other generations' idle blocks all gave way."""
 
 
 class Heartbeat(Struct, frozen=True, tag=True):

@@ -3,6 +3,7 @@
 It uses the planner's own arithmetic, and adds only what a running head would have measured.
 """
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
@@ -20,6 +21,8 @@ HOP_JITTER_S = 0.0006
 HANDOVER_S = 0.0002
 RELOAD_SHARE = 0.93
 """What is left while two generations share the device slots."""
+RUNNING_SHARE = 0.85
+"""Of a cache that two generations share. The rest keeps conversations between their turns."""
 _FIRST_GUESS = 1000.0
 
 
@@ -51,8 +54,12 @@ def forecast(
     demand: Demand,
     layer_cost: Callable[[str], tuple[float, float]],
     link: Callable[[str, str], LinkSpeed],
+    reload_cache_rows: float = math.inf,
 ) -> Forecast:
-    """`layer_cost` gives a host's seconds a step and a row, and `link` that from host to host."""
+    """`layer_cost` gives a host's seconds a step and a row, and `link` that from host to host.
+
+    `reload_cache_rows` is what two generations can hold together.
+    """
     hosts = ring.stage_hosts
     costs = []
     overhead_s = 0.0
@@ -81,9 +88,9 @@ def forecast(
     }
     bottleneck = min(rates, key=rates.__getitem__)
     rate = rates[bottleneck]
-    return Forecast(
-        ring.name, round(rate), round(rate * RELOAD_SHARE), round(period_s * 1000), bottleneck
-    )
+    borrowing = RUNNING_SHARE * reload_cache_rows / demand.context_rows / period_s
+    reloading = min(rate * RELOAD_SHARE, borrowing)
+    return Forecast(ring.name, round(rate), round(reloading), round(period_s * 1000), bottleneck)
 
 
 def _knee(conditions: Conditions, prefill_ratio: float) -> tuple[float, str, int]:

@@ -118,6 +118,12 @@ class HostedRing:
             if hang := stage.tick(elapsed_s, self._leased(index, now)):
                 self.stage_said(index, Failed(hang), now)
             stage.start_if_due(now)
+            stage.memory.tick(elapsed_s)
+            hung_s = stage.load.plan.limits.hung_s
+            # Safeguard: a ring that is down gives up its cache
+            if stage.loaded and self._slot(index).device.must_forfeit(stage.memory, hung_s):
+                self._lose_stage(index, "gave its cache to another generation", now)
+                stage.empty_cache()
         self._aim_mirror()
         for placement, pipeline in self.pipelines.items():
             # Its head may be gone, and would then keep its blocks from the new one for ever.
@@ -243,6 +249,9 @@ class HostedRing:
         # Safeguard: a hung stage withholds heartbeats
         if any(stage.overdue_s for stage in stages):
             return None
+        if pipeline.epoch_open and (heartbeat.keeps or (heartbeat.size and heartbeat.size.number)):
+            for stage in stages:
+                stage.memory.down_s = 0
         linked = pipeline.member.connections <= self._host.connections_up
         steps = (step for stage in stages for step in stage.steps)
         busy = any(step.owner is pipeline for step in steps) or any(each.waiting for each in queues)
@@ -267,7 +276,7 @@ class HostedRing:
     def _sized(self, size: CacheSize | None, pipeline: Pipeline) -> CacheSize | None:
         # Safeguard: only the head of the open epoch resizes a cache
         if size is None or not (pipeline.epoch_open and pipeline.epoch == size.epoch):
-            return None
+            return size and replace(size, followed=False)
         for queue in pipeline.queues.values():
             size = queue.stage.follow(pipeline.member.id.placement, size)
         return size

@@ -170,6 +170,7 @@ Instruction = (
     | CloseRing
     | SetLease
     | StartStage
+    | ResizeCache
     | KillStage
     | Fill
     | Free

@@ -144,6 +144,7 @@ class Membership:
             # Safeguard: the head vouches only for returned heartbeats
             heartbeat = Heartbeat(self.id, self.head.next_heartbeat(), self._returned, keeps=keeps)
             heartbeat = replace(heartbeat, claims=self.head.claims(), leaves=self.head.leaves())
+            heartbeat = replace(heartbeat, size=self.head.cache_size(now))
             if self._hosted.standby:
                 heartbeat = replace(heartbeat, copy=self.head.copy_order(now))
             if self.head.wants_survey:

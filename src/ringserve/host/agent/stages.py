@@ -21,7 +21,7 @@ from ringserve.host.stage.flags import ReadyFlags
 from ringserve.host.stage.loading import map_blocks, map_read_only
 from ringserve.host.stage.messages import Failed, Launch, Ready, Source, StageMessage
 from ringserve.host.stage.seals import Seals, seals_bytes
-from ringserve.protocol.control import Assignment
+from ringserve.protocol.control import Assignment, Staging
 from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.handshake import Identity
 from ringserve.system import clock
@@ -83,6 +83,8 @@ class Stages:
         self._flags = flags
         self._data_plane = data_plane
         self._started: dict[tuple[RingId, int], _Started] = {}
+        self._staging: dict[int, Staging] = {}
+        """By generation."""
 
     def blocks(self, ring: RingId, index: int) -> Blocks | None:
         """A read-only view of the KV cache of a stage that is ready."""
@@ -96,13 +98,19 @@ class Stages:
         """The core has taken an assignment, and has asked for the stages that are new in it."""
         if not self.stopping:
             loads = [each.load for each in known.loads]
-            stages = wanted(s for ring in self._core.rings.values() for s in ring.stages.values())
-            self._keeping.assign(stages, loads, known.staging)
+            stages = [s for ring in self._core.rings.values() for s in ring.stages.values()]
+            # Staged weights and parked processes stay for the stages that still wait for room.
+            waiting = {each.load.generation for each in stages if each.memory.lacks_room}
+            staging = {each.load.generation: each for each in known.staging}
+            self._staging = {n: each for n, each in self._staging.items() if n in waiting} | staging
+            self._keeping.assign(wanted(stages), loads, list(self._staging.values()))
 
     def tick(self) -> None:
         for stage, kept in self._keeping.holdings.kept.items():
             if self.blocks(stage.ring, stage.index):
                 kept.note.remember(self._core.rings[stage.ring].stages[stage.index].cost)
+        if (known := self._core.known) and len(self._staging) > len(known.staging):
+            self.assigned(known)
         self._keeping.tick()
 
     def close_ring(self, ring: RingId) -> None:

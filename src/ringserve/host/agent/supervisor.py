@@ -30,7 +30,7 @@ from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.ring import CALIBRATING_BATCHES, CacheSize, Lane
-from ringserve.rows import PROBE_ROWS, cache_blocks
+from ringserve.rows import PROBE_ROWS, blocks_for, cache_blocks
 
 FIRST_BACKOFF_S = 0.1
 LAST_BACKOFF_S = 10.0
@@ -228,7 +228,9 @@ class Supervisor:
 
     def start_if_due(self, now: float) -> None:
         memory = self.memory
-        if self.state is State.DOWN and now >= self._start_at and self._device.admit(memory, now):
+        saved = blocks_for(self.load.plan.limits.mirrored_rows)
+        is_due = self.state is State.DOWN and now >= self._start_at
+        if is_due and self._device.admit(memory, saved, now):
             self.happen(Event.START)
             self._age_s = 0
             assert memory.copy
@@ -244,12 +246,22 @@ class Supervisor:
             return replace(size, followed=False)
         memory.heard[placement] = size.epoch, size.number
         memory.demand = size.demand or memory.demand
-        is_new = released != memory.released and memory.resizing is None
-        if released is not None and is_new and self._device.resize(memory, released):
-            self._out.append(ResizeCache(self.ring_id.unplaced, self.index, Resize(released)))  # type: ignore[arg-type]
-        quota = min(size.quota, self._device.quota(memory))
+        if released is not None:
+            self._resize(released)
+        quota, most = map(min, self._device.quota(memory), (size.quota, size.most_quota))
         # Safeguard: a heartbeat says whether every stage has the blocks
-        return replace(size, quota=quota, followed=size.followed and released == memory.released)
+        followed = size.followed and released is not None and released == memory.released
+        return replace(size, quota=quota, most_quota=most, followed=followed)
+
+    def empty_cache(self) -> None:
+        """Release every block but the probes'. The caller has closed the stage's epochs."""
+        bits = (1 << self.blocks) - (1 << blocks_for(PROBE_ROWS))
+        self._resize(bits.to_bytes(-(-self.blocks // 8), "little"))
+
+    def _resize(self, released: bytes) -> None:
+        is_new = released != self.memory.released and self.memory.resizing is None
+        if is_new and self._device.resize(self.memory, released):
+            self._out.append(ResizeCache(self.ring_id.unplaced, self.index, Resize(released)))
 
     def has_loaded(self, ready: Ready) -> None:
         self.happen(Event.LOADED)

@@ -43,7 +43,7 @@ class WeightsId(Struct, frozen=True, array_like=True):
 
     @staticmethod
     def of(pin: Pin, layers: tuple[int, int]) -> "WeightsId":
-        encoded = msgspec.msgpack.encode(pin, order="sorted")
+        encoded = msgspec.msgpack.encode((pin.backend, pin.arithmetic, pin.digests), order="sorted")
         return WeightsId(hashlib.sha256(encoded).digest(), layers)
 
 

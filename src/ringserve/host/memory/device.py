@@ -4,7 +4,8 @@
   gave it up, or has ended and left nothing kept. So the device is never overfull, whatever is late.
 - A stage starts only when its weights fit. Until then their room comes off the others' quotas.
 - Stages with equal weights share one copy of them.
-- The device takes no block from a cache. It states a quota, and the head chooses what to release.
+- The device only states a quota, and the head chooses what to release. A ring that has long been
+  down has no head to ask, so it loses its whole cache to a generation that lacks room.
 """
 
 from collections.abc import Callable
@@ -12,7 +13,7 @@ from dataclasses import dataclass, field
 
 from ringserve.backends.interface import Layout, Sizes
 from ringserve.host.keeper.holdings import Copy, StageId, StageNote
-from ringserve.host.memory.quotas import split
+from ringserve.host.memory.quotas import Cache, most, split
 from ringserve.host.stage.seals import PROBE_BLOCKS
 from ringserve.protocol.control import DeviceStatus
 from ringserve.protocol.ring import Demand
@@ -20,6 +21,8 @@ from ringserve.rows import BLOCK_ROWS
 
 Usable = Callable[[StageId], StageNote | None]
 """`Holdings.usable`."""
+UP_S = 2.0
+"""Rings on the same hosts come back within this time of each other."""
 
 
 @dataclass(eq=False)
@@ -44,6 +47,10 @@ class Allocation:
     heard: dict[int, tuple[int, int]] = field(default_factory=dict)
     """For each placement, the epoch and number of its newest `CacheSize`."""
     leaving: bool = False
+    down_s: float = 0
+    """Since a head last had a surveyed epoch on the stage."""
+    up_s: float = 0
+    lacks_room: bool = False
     shares: bool = False
     """The stage waits to start, and will use another's copy of the weights."""
 
@@ -62,6 +69,10 @@ class Allocation:
             self.weight_bytes, self.block_bytes = layout.weight_bytes, layout.block_bytes
         self.blocks = self.stage.blocks - lacks
         self.released = None if lacks else b""
+
+    def tick(self, elapsed_s: float) -> None:
+        self.down_s += elapsed_s
+        self.up_s = self.up_s + elapsed_s if self.down_s < UP_S / 2 else 0
 
     def resized(self) -> None:
         assert self.resizing is not None
@@ -100,8 +111,12 @@ class Device:
         kept = self._usable(allocation.stage)
         return kept is not None and kept.id == allocation.stage
 
-    def admit(self, new: Allocation, now: float) -> bool:
-        """Give a stage room to start, if there is any."""
+    def admit(self, new: Allocation, saved_blocks: int, now: float) -> bool:
+        """Give a stage room to start, if there is any.
+
+        On a device with a limit, a new cache gets room only for the blocks that a mirror may have
+        saved. Its head asks for the rest, since a cache that has no head could give nothing back.
+        """
         kept = self._usable(new.stage)
         if kept and self.keeps(new):
             if new.copy is None:
@@ -112,11 +127,14 @@ class Device:
         if self.budget_bytes and new.device_bytes:
             room = self._free_bytes() - (0 if kept else new.weight_bytes)
             # Safeguard: a stage starts only when its weights fit
-            if room < PROBE_BLOCKS * new.block_bytes:
+            new.lacks_room = room < PROBE_BLOCKS * new.block_bytes
+            if new.lacks_room:
                 return False
             others = [each for each in self._awaited() if each is not new]
             room = (room - sum(map(_least_bytes, others))) // (1 + len(others))
-            blocks = min(blocks, max(PROBE_BLOCKS, room // new.block_bytes))
+            blocks = min(
+                blocks, PROBE_BLOCKS + saved_blocks, max(PROBE_BLOCKS, room // new.block_bytes)
+            )
         new.copy = kept.copy if kept else (new.stage.ring.generation, now)
         new.blocks = blocks
         return True
@@ -127,17 +145,16 @@ class Device:
         if not self.keeps(old):
             old.copy, old.blocks = None, 0
 
-    def quota(self, asker: Allocation) -> int:
-        """How many blocks a cache should have: its share, as far as the others have left it."""
-        if not (self.budget_bytes and asker.block_bytes):
-            return asker.stage.blocks
+    def quota(self, asker: Allocation) -> tuple[int, int]:
+        """A cache's share, as far as the others have left it, and `CacheSize.most_quota`."""
         sharers = [each for each in self._staying() if each.block_bytes]
-        if asker not in sharers:
-            return PROBE_BLOCKS
+        if not self.budget_bytes or asker not in sharers:
+            return asker.stage.blocks, asker.stage.blocks
         room = self._room_bytes() - sum(map(_least_bytes, self._awaited()))
-        demands = [each.demand for each in sharers]
-        shares = split(room, demands, [each.block_bytes for each in sharers])
-        return min(PROBE_BLOCKS + shares[sharers.index(asker)], self._most_blocks(asker))
+        caches = [Cache(e.demand, e.block_bytes, e.stage.blocks - PROBE_BLOCKS) for e in sharers]
+        index = sharers.index(asker)
+        share = PROBE_BLOCKS + split(room, caches)[index]
+        return min(share, self._most_blocks(asker)), PROBE_BLOCKS + most(room, caches, index)
 
     def resize(self, asker: Allocation, released: bytes) -> bool:
         """Whether a stage may be told to hold all its blocks but these."""
@@ -149,6 +166,17 @@ class Device:
         asker.blocks = max(asker.blocks or 0, blocks)
         asker.released, asker.resizing = None, released
         return True
+
+    def must_forfeit(self, holder: Allocation, longest_down_s: float) -> bool:
+        """Whether a cache is to be emptied, since its ring is down and another needs the room."""
+        if holder.down_s < longest_down_s or (holder.blocks == PROBE_BLOCKS and not holder.demand):
+            return False
+        is_wanted = bool(self.budget_bytes and self._awaited()) or any(
+            each.up_s > UP_S and each.blocks != each.stage.blocks for each in self._staying()
+        )
+        if is_wanted:
+            holder.demand = ()
+        return is_wanted
 
     def _most_blocks(self, asker: Allocation) -> int:
         if not (self.budget_bytes and asker.block_bytes):

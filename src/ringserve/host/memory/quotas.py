@@ -7,18 +7,41 @@ before it begins the next. So two caches keep about what one cache of their join
 
 from collections.abc import Sequence
 from itertools import zip_longest
+from typing import NamedTuple
 
-from ringserve.protocol.ring import Demand
+from ringserve.protocol.ring import Demand, Need
 
 
-def split(room_bytes: int, demands: Sequence[Demand], block_bytes: Sequence[int]) -> list[int]:
-    """Return each generation's quota, in blocks."""
-    quotas = [0] * len(demands)
-    # Within a level, the generation whose answers hold least goes first, so that none starves.
-    order = sorted(range(len(demands)), key=lambda index: demands[index][:1])
-    for level in zip_longest(*demands, fillvalue=0):
+class Cache(NamedTuple):
+    demand: Demand
+    block_bytes: int
+    whole_blocks: int
+
+
+def split(room_bytes: int, caches: Sequence[Cache]) -> list[int]:
+    """Return each cache's quota, in blocks. What nobody asks for is split evenly."""
+    room_bytes = max(0, room_bytes)
+    even = [room_bytes // len(caches) // each.block_bytes for each in caches]
+    whole = [each.whole_blocks for each in caches]
+    levels = *zip_longest(*(each.demand for each in caches), fillvalue=0), even, whole
+    order = sorted(range(len(caches)), key=lambda index: caches[index].demand[:1])
+    quotas = [0] * len(caches)
+    for need, level in enumerate(levels):
+        asked = [max(0, min(level[at], whole[at]) - quotas[at]) for at in range(len(caches))]
+        asked_bytes = sum(n * each.block_bytes for n, each in zip(asked, caches, strict=True))
+        # Half of one prompt's room helps nobody, so there the cache that holds least goes first.
+        if need > Need.NEXT_PROMPT and asked_bytes > room_bytes:
+            asked = [blocks * room_bytes // asked_bytes for blocks in asked]
         for index in order:
-            more = max(0, min(level[index] - quotas[index], room_bytes // block_bytes[index]))
+            more = min(asked[index], room_bytes // caches[index].block_bytes)
             quotas[index] += more
-            room_bytes -= more * block_bytes[index]
+            room_bytes -= more * caches[index].block_bytes
     return quotas
+
+
+def most(room_bytes: int, caches: Sequence[Cache], index: int) -> int:
+    """The quota that one cache would get, if it took all that the others' sessions do not need."""
+    cut = [each._replace(demand=each.demand[: len(Need)]) for each in caches]
+    own = cut[index]
+    cut[index] = own._replace(demand=(*(own.demand or [0] * len(Need)), own.whole_blocks))
+    return split(room_bytes, cut)[index]

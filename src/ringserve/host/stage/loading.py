@@ -95,13 +95,15 @@ def load(
     threads = ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), MAX_CHECKING_THREADS))
     check_weights = weights.checker(packed, threads.map)
     room = DeviceRoom(job, layout, weights_file, cache_file, claim)
-    taking_s = room.hold(room.blocks or job.blocks - job.lacks)
     size = cache_bytes(layout, job.blocks)
     untouched_memory(size).close()  # The kernel refuses no size of shared memory, so ask this way.
     os.ftruncate(cache_file, size)
     cache = memoryview(mmap.mmap(cache_file, size))
     memory = partial(backend.cache_memory, device=job.device)
     blocks = Blocks(cache, layout, job.blocks, owner_of(job.ring, job.index), memory)
+    records = 0 if saved is None else os.fstat(saved).st_size // blocks.record.itemsize
+    records = min(records, job.blocks - job.lacks - PROBE_BLOCKS)
+    taking_s = room.hold(room.blocks or (PROBE_BLOCKS + records if job.pin.sizes else job.blocks))
     layers = backend.open_slice(
         Path(job.folder),
         job.pin,
@@ -120,10 +122,8 @@ def load(
     else:
         in_place_at = running_at + charges.attach_s + charges.check_s(layout.weight_bytes)
     _sleep_until(in_place_at)
-    if saved is not None and os.fstat(saved).st_size:
-        blocks.restore(
-            map_read_only(saved)[: (room.blocks - PROBE_BLOCKS) * blocks.record.itemsize]
-        )
+    if saved is not None and records:
+        blocks.restore(map_read_only(saved)[: records * blocks.record.itemsize])
     # Safeguard: a new process verifies the blocks that it finds
     checked_bytes = blocks.verify() * layout.block_bytes
     copy_s = 0 if saved is None else charges.copy_s(checked_bytes)

@@ -267,6 +267,9 @@ class Agent(Process):
             case do.RunStep():
                 if stage := self.stages.get((order.ring, order.index)):
                     stage.take(order.for_stage(self._flags.new))
+            case do.ResizeCache():
+                if stage := self.stages.get((order.ring, order.index)):
+                    stage.take(order.order)
             case Transmit():
                 self._data_plane.carry_out(order)
             case do.Fill(ring, buffer, table):

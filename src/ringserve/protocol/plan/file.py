@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_for, backend_named, renewed, resolve_model
 from ringserve.protocol.plan import manifest
+from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.manifest import Manifest
 from ringserve.protocol.plan.parse import check_depth, own_settings, parse_plan, parse_toml
 from ringserve.protocol.plan.schema import Plan
@@ -85,4 +86,6 @@ def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]
         longest = min(plan.limits.context_tokens, pin.context_tokens or plan.limits.context_tokens)
         rows = max(longest, min(plan.limits.cache_rows, pin.cache_rows))
         plan = replace(plan, limits=replace(plan.limits, cache_rows=rows))
+    with naming(path):
+        check_fit(plan, pin)
     return plan, pin

@@ -1,0 +1,127 @@
+"""Keeps a head's cache within what its devices grant, while generations share them.
+
+- Each heartbeat states the cache's demand, and returns with the least quota that a device grants.
+- A cache shrinks at once, by evicting idle blocks. It uses new blocks only after a heartbeat has
+  found that every stage has memory for them. No epoch carries a session's rows before that is so.
+- Running answers keep their blocks and their room to grow, whatever the quota. New prompts wait.
+"""
+
+from collections.abc import Collection
+from itertools import accumulate
+
+import numpy as np
+
+from ringserve.head.cache import KvCache
+from ringserve.head.forecast import CacheForecast
+from ringserve.head.session import Session
+from ringserve.protocol.ring import CacheSize, Demand, Need
+from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for
+
+HEADROOM = 1 / 32
+"""Of the whole cache, for the prompts that arrive while more blocks are on their way."""
+IDLE_AGES_S = tuple(2 ** (step / 2) for step in range(20))
+"""Generations compare their idle blocks in these classes of age."""
+STEP_BITS = 6
+"""A quota is rounded down to so many binary digits, so that a cache is not resized for a trifle."""
+MOST_EVICTED = 8192
+"""For one heartbeat of a ring that serves, so that no stream notices the time that it takes."""
+_PROBE_BLOCKS = blocks_for(PROBE_ROWS)
+
+
+class Quota:
+    def __init__(
+        self, cache: KvCache, forecast: CacheForecast, sessions: Collection[Session]
+    ) -> None:
+        """`sessions` is a live view of those that are open."""
+        self._cache = cache
+        self._forecast = forecast
+        self._sessions = sessions
+        self._is_shared = False
+        self._number = 1
+        self._released = b""
+        self._asked = 0
+        """How many of the pool's released blocks the stages have been asked to take back."""
+        self.is_followed = False
+        """In this epoch, every stage has memory for exactly the blocks that were asked for."""
+
+    @staticmethod
+    def ask_for_all(epoch: int) -> CacheSize:
+        """Goes with a survey. It releases nothing, so the survey stays true."""
+        return CacheSize(epoch, 0, (), b"")
+
+    def surveyed(self, answer: CacheSize | None) -> None:
+        has_all = answer is None or answer.followed
+        # Safeguard: each epoch learns which blocks have memory
+        self.is_followed = has_all and not len(self._cache.pool.released)
+        self._is_shared |= not self.is_followed
+
+    def ask(self, epoch: int, now: float) -> CacheSize:
+        self._cache.second = int(now)
+        demand = self._demand() if self._is_shared else ()
+        return CacheSize(epoch, self._number, demand, None if self.is_followed else self._released)
+
+    def answered(self, answer: CacheSize, *, serving: bool) -> bool:
+        """Return whether there is news for the stages."""
+        cache, pool = self._cache, self._cache.pool
+        # Safeguard: new blocks are used only once every stage has them
+        if answer.followed and answer.number == self._number and not self.is_followed:
+            pool.regain(self._asked)
+            self._asked, self.is_followed = 0, True
+        quota = min(cache.whole_size, answer.quota - _PROBE_BLOCKS)
+        self._is_shared = quota < cache.whole_size or bool(len(pool.released))
+        if self._is_shared and not answer.demand:
+            return True  # The devices have judged without knowing the demand.
+        cache.quota = quota
+        cache.most_quota = min(cache.whole_size, answer.most_quota - _PROBE_BLOCKS)
+        if not self._is_shared:
+            return False
+        owned = cache.whole_size - len(pool.released)
+        target = self._target(quota, owned, serving=serving)
+        # A cache that kept asking for more would never hear that it has any of it.
+        if target == owned + self._asked or (target > owned + self._asked and not self.is_followed):
+            return False
+        cache.give_up(max(0, owned - target))
+        self._asked = max(0, target - owned)
+        released = np.zeros(_PROBE_BLOCKS + cache.whole_size, bool)
+        released[pool.released[self._asked :]] = True
+        self._released = np.packbits(released, bitorder="little").tobytes().rstrip(b"\0")
+        self._number += 1
+        self.is_followed = False
+        return True
+
+    @property
+    def free_rows(self) -> int:
+        """What the cache could hold beyond its sessions' needs, if idle blocks gave way."""
+        return max(0, self._cache.reach - self._cache.held - sum(self._waiting())) * BLOCK_ROWS
+
+    def _target(self, quota: int, owned: int, *, serving: bool) -> int:
+        if quota == self._cache.whole_size:
+            return quota
+        needs = self._needs()
+        rounded = quota - quota % (1 << max(0, quota.bit_length() - STEP_BITS))
+        soonest = owned - self._cache.pool.free - MOST_EVICTED if serving else 0
+        # Safeguard: running answers keep their room whatever the quota
+        running = min(owned, needs[Need.GROWTH])
+        return max(rounded, soonest, running, min(quota, needs[Need.NEXT_PROMPT]))
+
+    def _demand(self) -> Demand:
+        cache = self._cache
+        needs = self._needs()
+        headroom = needs[-1] + int(cache.whole_size * HEADROOM)
+        idle = (needs[Need.HELD] + count for count in cache.idle_within(IDLE_AGES_S))
+        return tuple(min(n, cache.whole_size) for n in accumulate((*needs, headroom, *idle), max))
+
+    def _needs(self) -> Demand:
+        """One for each `Need`. They count what a draining placement keeps on the same stages."""
+        cache = self._cache
+        if self._forecast.stale:
+            self._forecast.refresh(self._sessions, cache.held * BLOCK_ROWS)
+        grown = max(cache.held, blocks_for(int(self._forecast.running_peak_rows)))
+        waiting = self._waiting()
+        needs = cache.held, grown, grown + max(waiting, default=0), grown + sum(waiting)
+        return tuple(len(cache.pool.withheld) + each for each in needs)
+
+    def _waiting(self) -> list[int]:
+        """The blocks that each session without any needs, to start and for its next tokens."""
+        waiting = (each for each in self._sessions if not each.blocks)
+        return [blocks_for(len(each.tokens) - each.borrowed_rows) + 1 for each in waiting]

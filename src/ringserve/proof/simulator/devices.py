@@ -1,0 +1,50 @@
+"""Small devices, on which two generations must share one cache's room, and a count of their use.
+
+The count is of what stages really take and keepers really keep. It never asks an agent's budget.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import numpy as np
+import numpy.typing as npt
+
+from ringserve.backends.interface import Sizes
+from ringserve.backends.memory import HostCache
+from ringserve.rows import cache_blocks
+
+WIDEST_STAGE = 2
+CACHE_ROWS = 400
+CONTEXT_TOKENS = 160
+LAYER_WEIGHTS = (2, 6, 10)
+"""In blocks of the layer's cache. The largest leaves two generations room for just one request."""
+
+
+def sizes(layers: int, weights: int) -> Sizes:
+    """A device holds exactly one stage of the widest kind. A layer's block counts as one byte."""
+    device = WIDEST_STAGE * (weights + cache_blocks(CACHE_ROWS))
+    return Sizes(device, (weights,) * layers, (1,) * layers)
+
+
+@dataclass(eq=False)
+class Taken:
+    """What one stage's memory has of its device."""
+
+    weights: bytearray
+    layers: range
+    blocks: int = 0
+    """It is 0 until a process has begun to load."""
+
+
+def held_bytes(device: Iterable[Taken], each: Sizes) -> int:
+    taken = [memory for memory in device if memory.blocks]
+    copies = {id(memory.weights): each.of(memory.layers)[0] for memory in taken}
+    return sum(copies.values()) + sum(m.blocks * each.of(m.layers)[1] for m in taken)
+
+
+class ScribbledCache(HostCache):
+    """Released memory is another generation's at once, which writes all over it."""
+
+    def resize(self, released: npt.NDArray[np.bool_]) -> None:
+        for plane in self.planes:
+            plane[released] = 0xA5

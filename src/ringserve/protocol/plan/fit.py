@@ -1,0 +1,123 @@
+"""Whether stages fit their devices, where a plan says how large those are (`device_gb`).
+
+A device is a host, a ring's name and a stage's index. Alone, a stage must fit with its whole cache.
+Beside others, it borrows from their caches, which must then still hold one request.
+"""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from ringserve.backends.interface import Pin
+from ringserve.protocol.fence import written_name
+from ringserve.protocol.plan.schema import Limits, Plan, Ring
+from ringserve.protocol.plan.values import PlanError
+from ringserve.rows import BLOCK_ROWS, cache_blocks
+
+SWAP = 'use strategy = "swap"'
+
+
+class Placed(NamedTuple):
+    """One ring of one generation."""
+
+    ring: Ring
+    pin: Pin
+    limits: Limits
+
+
+class Fit(NamedTuple):
+    """What some stages need of their one device, in bytes."""
+
+    device: int
+    weight_sets: int
+    weights: int
+    whole_caches: int
+    least_caches: int
+    block: int
+    """Of the first of those stages."""
+
+    @property
+    def borrowed(self) -> int:
+        return max(0, self.weights + self.whole_caches - self.device)
+
+    @property
+    def shared_rows(self) -> int:
+        """What the caches can hold together."""
+        return max(0, self.whole_caches - self.borrowed) // self.block * BLOCK_ROWS
+
+    @property
+    def is_possible(self) -> bool:
+        """A third set of weights would leave the caches next to nothing, so it borrows none."""
+        # Safeguard: a third set of weights waits for room
+        can_borrow = self.weight_sets <= 2 and self.weights + self.least_caches <= self.device
+        return can_borrow or not self.borrowed
+
+
+def fit(index: int, rings: Sequence[Placed]) -> Fit | None:
+    """For the stages at this index of the rings. None if no plan gives the device a size."""
+    sized = [each.pin.sizes for each in rings if each.pin.sizes]
+    if not sized:
+        return None
+    weights: list[tuple[object, int]] = []
+    whole = probes = request = first_block = 0
+    for ring, pin, limits in rings:
+        layers = ring.stages[index].layers
+        # A plan with no `device_gb` has no sizes either, and is taken to be like the others.
+        weight_bytes, block = (pin.sizes or sized[0]).of(layers)
+        if (copy := ((pin.digests, pin.arithmetic, layers), weight_bytes)) not in weights:
+            weights.append(copy)
+        longest = min(limits.cache_rows, limits.context_tokens, pin.context_tokens or 2**32)
+        whole += cache_blocks(limits.cache_rows) * block
+        probes += cache_blocks(0) * block
+        request = max(request, (cache_blocks(longest) - cache_blocks(0)) * block)
+        first_block = first_block or block
+    device = min(each.device_bytes for each in sized)
+    held = sum(size for _, size in weights)
+    return Fit(device, len(weights), held, whole, probes + request, first_block)
+
+
+def fits_beside(new: Placed, others: Iterable[Placed]) -> dict[int, Fit]:
+    """For each stage whose device has a size: how it fits with those others that share it."""
+    name = written_name(new.ring.name)
+    namesakes = [each for each in others if written_name(each.ring.name) == name]
+    found = {}
+    for index, stage in enumerate(new.ring.stages):
+        there = (e for e in namesakes if stage.host in hosts_at(e.ring, index))
+        if together := fit(index, [new, *there]):
+            found[index] = together
+    return found
+
+
+def hosts_at(ring: Ring, index: int) -> set[str]:
+    """The host of the ring's stage at this index, if it has one."""
+    return {stage.host for stage in ring.stages[index : index + 1]}
+
+
+def check_fit(plan: Plan, pin: Pin, running: Sequence[Placed] = (), cure: str = SWAP) -> None:
+    """Refuse a plan that cannot fit its devices alone, or beside any one of the `running` rings."""
+    for ring in plan.rings:
+        new = Placed(ring, pin, plan.limits)
+        for index, alone in fits_beside(new, ()).items():
+            if alone.borrowed:
+                rows = alone.shared_rows - cache_blocks(0) * BLOCK_ROWS
+                less = f"lower cache_rows to {rows}, or " if rows > 0 else ""
+                needs = (
+                    f"its weights take {_gb(alone.weights)} and its cache {_gb(alone.whole_caches)}"
+                )
+                raise _refusal(ring, index, alone, f"{needs}; {less}use more stages")
+        for other in running:
+            for index, both in fits_beside(new, [other]).items():
+                if not both.is_possible:
+                    needs = (
+                        f"its weights and the running ones take {_gb(both.weights)}, and the "
+                        f"cache of one request of context_tokens {_gb(both.least_caches)}"
+                    )
+                    raise _refusal(ring, index, both, f"{needs}; {cure}")
+
+
+def _refusal(ring: Ring, index: int, found: Fit, why: str) -> PlanError:
+    where = f"ring {written_name(ring.name)}, stage {index} on {ring.stages[index].host}"
+    return PlanError(f"{where} does not fit in device_gb = {found.device / 1e9:g}: {why}")
+
+
+def _gb(size: int) -> str:
+    return f"{size / 1e9:.4g} GB"
