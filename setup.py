@@ -17,7 +17,7 @@ def native(path, libraries=(), options=()):
     return Extension(
         "ringserve." + path.replace("/", "."),
         [f"{SOURCE / path}.c"],
-        include_dirs=[str(SOURCE)],
+        include_dirs=[str(SOURCE / "system")],
         depends=sorted(map(str, SOURCE.rglob("*.h"))),
         libraries=list(libraries),
         extra_compile_args=[*OPTIONS, *options],
@@ -41,5 +41,9 @@ setup(
     ext_modules=[
         native("backends/llama/_kernel", libraries=["m"], options=EXACT_FLOATS),
         native("backends/stand_in/_kernel"),
+        native("backends/_memory"),
+        native("host/stage/_blocks"),
+        native("host/stage/_sums"),
+        native("usage/_record"),
     ],
 )

@@ -1,6 +1,6 @@
 """The table that describes a batch: one entry for each of its rows.
 
-The head writes the table, and only its checksum changes afterwards. It says all that a stage needs,
+The head writes the table, and only its checksums change afterwards. It says all that a stage needs,
 so stages keep no list of sessions and are never told that one has ended.
 
 A stage's cache is an array of blocks of `BLOCK_ROWS` slots. Position `p` of a sequence always
@@ -9,6 +9,7 @@ Sequences that share a prefix share its full blocks, so the links form a tree.
 """
 
 import hashlib
+from collections.abc import Iterable
 
 import numpy as np
 import numpy.typing as npt
@@ -50,10 +51,13 @@ ENTRY = np.dtype(
         ("token", "<u4"),
         ("slot", "<u4"),  # Block * BLOCK_ROWS + offset: where this row's cache entry goes.
         ("previous", "<u4"),  # The slot of the position before. Unused at position 0.
-        ("flags", "<u4"),  # In the low byte. See `stage.sums` for the others.
+        ("flags", "<u4"),
         ("stamp", f"V{STAMP.itemsize}"),  # Zeros, but in the row that fills a block.
+        ("table_sum", "<u4"),  # In the first entry. See `stage.sums`.
+        ("row_sum", "<u4"),
     ]
 )
+"""`Entry` in system/native.h must match it."""
 MAX_SESSIONS = 16_384
 
 Table = npt.NDArray[np.void]
@@ -61,6 +65,11 @@ Table = npt.NDArray[np.void]
 Rows = npt.NDArray[np.uint8]
 """Activations, of shape (rows, bytes a row)."""
 TokenIds = npt.NDArray[np.uint32]
+
+
+def joined(tables: Iterable[Table]) -> Table:
+    """Like `np.concatenate`, which takes many times as long to go through the fields."""
+    return np.frombuffer(b"".join(map(np.ndarray.tobytes, tables)), ENTRY)
 
 
 def tenant_id(name: str) -> int:

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from ringserve.backends.answer import Options
+from ringserve.backends.interface import DamagedError
 from ringserve.backends.reference import sequence_table
 from ringserve.backends.registry import backend_named
 from ringserve.backends.stand_in.weights import write_model
@@ -16,7 +17,6 @@ from ringserve.host.stage import weights
 from ringserve.host.stage.blocks import Blocks, cache_bytes
 from ringserve.host.stage.core import StageCore
 from ringserve.host.stage.messages import Done, Run
-from ringserve.host.stage.weights import DamagedError
 from ringserve.protocol.fence import RingId
 from tests.safeguards import rig
 
@@ -88,16 +88,7 @@ def test_no_row_follows_a_damaged_block(tmp_path, backend, done, block):
         stage.take(done, done + 1)
 
 
-@pytest.mark.parametrize("plane", [1, 2], ids=["tokens", "keys"])
-def test_a_real_model_checks_every_earlier_block_even_for_damage_in_mid_step(tmp_path, plane):
-    stage, _ = stages(tmp_path, "llama")
-    assert isinstance(stage.take(0, 50), Done)
-    stage.in_mid_step = partial(flip, stage.blocks.planes[plane][4])
-    with pytest.raises(DamagedError, match="cache"):
-        stage.take(50, 51)
-
-
-@pytest.fixture(params=["native", "torch"])
+@pytest.fixture(params=[pytest.param("native", marks=pytest.mark.native), "torch"])
 def llama(request, tmp_path, monkeypatch):
     if request.param == "torch":
         pytest.importorskip("torch")
@@ -105,19 +96,57 @@ def llama(request, tmp_path, monkeypatch):
     return stages(tmp_path, "llama")[0]
 
 
+def before_attention(stage, action):
+    """Act once a step's rows are stored. PyTorch's are checked after the step, so it acts later."""
+    layers = stage.core._layers
+    engine = layers._engine
+
+    def in_two_parts(steps, x, sequences):
+        type(engine)._run(engine, steps[:3], x, sequences)
+        action()
+        type(engine)._run(engine, steps[3:], x, sequences)
+
+    if layers.checks_memory:
+        engine._run = in_two_parts
+    else:
+        engine.forward = lambda *rows: (type(engine).forward(engine, *rows), action())[0]
+
+
+@pytest.mark.parametrize("plane", range(4), ids=["parent", "tokens", "keys", "sums"])
+def test_a_real_model_checks_every_earlier_block_even_for_damage_in_mid_step(llama, plane):
+    assert isinstance(llama.take(0, 50), Done)
+    before_attention(llama, partial(flip, llama.blocks.planes[plane][4]))
+    with pytest.raises(DamagedError, match="cache"):
+        llama.take(50, 51)
+
+
 def test_the_rows_that_a_step_has_just_stored_are_checked(llama):
-    layers, run = llama.core._layers, llama.core._layers.run
-
-    def damaged(memory, at, batches):
-        tokens = run(batches)
-        flip(memory, at)
-        return tokens
-
-    for plane in reversed(llama.blocks.planes):
+    before_attention(llama, lambda: None)
+    assert isinstance(llama.take(0, 32), Done)
+    for plane in reversed(llama.blocks.planes[:-1]):
         for at in range(0, plane.shape[1], 1 + plane.shape[1] // 10):
-            layers.run = partial(damaged, plane[2], at)
+            before_attention(llama, partial(flip, plane[2], at))
             with pytest.raises(DamagedError, match="cache"):
                 llama.take(0, 32)
+
+
+def test_a_real_model_checks_its_weights_and_seals_nothing_on_damaged_ones(llama):
+    assert isinstance(llama.take(0, 16), Done)
+    flip(weights.unpack(llama.packed)[1]["0/down"].ravel().view(np.uint8))
+    with pytest.raises(DamagedError, match="weights"):
+        llama.take(16, 32)
+    assert llama.blocks.verify() == 1
+    assert np.flatnonzero(llama.blocks.seals.records["checksum"]).tolist() == [4]
+
+
+@pytest.mark.parametrize("backend", ["stand-in", "llama"])
+@pytest.mark.parametrize("done", [20, 32], ids=["part", "whole"])
+def test_no_row_follows_a_damaged_seal(tmp_path, backend, done):
+    stage, _ = stages(tmp_path, backend)
+    assert isinstance(stage.take(0, done), Done)
+    flip(stage.blocks.seals.records[2:3].view(np.uint8))
+    with pytest.raises(DamagedError, match="cache"):
+        stage.take(done, done + 1)
 
 
 def test_rows_that_write_over_each_other_are_not_taken_for_damage(llama):
@@ -128,7 +157,7 @@ def test_rows_that_write_over_each_other_are_not_taken_for_damage(llama):
 
 def test_the_earlier_rows_of_the_block_that_a_step_continues_are_checked(llama):
     stage = llama
-    layers, plane = stage.core._layers, stage.blocks.planes[-1][2]
+    layers, plane = stage.core._layers, stage.blocks.planes[2][2]
     run = layers.run
     assert isinstance(stage.take(0, 18), Done)
     before = plane.copy()
@@ -164,9 +193,10 @@ def test_weights_that_change_in_mid_step_release_and_seal_nothing(
     assert np.flatnonzero(stage.blocks.seals.records["checksum"]).tolist() == [4]
 
 
+@pytest.mark.parametrize("backend", ["stand-in", "llama"])
 @pytest.mark.parametrize("at", [40, 1000, -1], ids=["table", "rows", "attachment"])
-def test_a_batch_that_changes_between_two_stages_is_not_run(tmp_path, at):
-    first, second = stages(tmp_path)
+def test_a_batch_that_changes_between_two_stages_is_not_run(tmp_path, at, backend):
+    first, second = stages(tmp_path, backend)
     first.take(0, 3, b"options")
     assert isinstance(second.run(3, 7), Done)
     first.take(3, 6, b"options")
@@ -211,9 +241,9 @@ def test_a_value_that_changes_before_its_checksum_is_taken_passes_as_sound(tmp_p
     """No right value is known for what a step is computing, short of computing it twice."""
 
     def output(damaged):
-        stage, _ = stages(tmp_path)
-        rows = stage.pool.arena.rows(0, 3)
-        stage.in_mid_step = lambda: damaged and flip(rows[0])
+        stage, _ = stages(tmp_path, "llama")
+        rows, run = stage.pool.arena.rows(0, 3), stage.core._layers.run
+        stage.core._layers.run = lambda batches: (run(batches), damaged and flip(rows[0]))[0]
         stage.take(0, 3)
         assert stage.pool.is_sound(0, 3, 0)
         return rows.tobytes()

@@ -9,7 +9,7 @@ from ringserve.backends.interface import Layout
 from ringserve.host.stage.blocks import Blocks, cache_bytes
 from ringserve.host.stage.core import StageCore, StepError
 from ringserve.host.stage.messages import Done, NotStarted, Run
-from ringserve.host.stage.sums import Summed
+from ringserve.host.stage.sums import stamp_table
 from ringserve.protocol.fence import RingId
 from ringserve.rows import BLOCK_ROWS, ENTRY
 
@@ -46,10 +46,10 @@ class Stage:
         table["position"] = positions
         table["slot"] = [slot(position) for position in positions]
         table["previous"] = [slot(max(0, position - 1)) for position in positions]
-        Summed(table.view(np.uint8).data, b"").goes_with(None)
+        stamp_table(table, b"")
         self.now = lambda: now
-        self.batch = lambda buffer, rows: (table, None)
-        return asyncio.run(self.core.run(Run(ring, epoch, [(0, len(table), 0)], 1)))
+        self.batch = lambda buffer, rows: (table, bytes(rows))
+        return asyncio.run(self.core.run(Run(ring, epoch, [(0, len(table), 0)], 1, is_first=True)))
 
 
 @pytest.mark.parametrize(

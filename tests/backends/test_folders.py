@@ -252,6 +252,7 @@ def test_the_memory_that_a_slice_takes_is_known_beforehand(tmp_path):
     )
     links = 10 * (4 + 16 * 4)  # Each block has its parent and its tokens.
     layout = backend.layout(tmp_path, pin, range(3))
+    links += 160 * 4 * (1 + 3 * 3)  # A checksum for each token, and each key head of each layer.
     assert (layout.weight_bytes, 10 * layout.block_bytes) == (weights, 160 * 3 * 8 * 48 + links)
 
 

@@ -52,7 +52,8 @@ TEXTS = [
 
 @pytest.fixture(params=["native", "torch"])
 def engine(request, monkeypatch):
-    pytest.importorskip({"native": f"{llama.__name__}._kernel", "torch": "torch"}[request.param])
+    if request.param == "torch":
+        pytest.importorskip("torch")
     monkeypatch.setenv(CHOICE, request.param)
     return request.param
 
@@ -100,7 +101,6 @@ def test_threads_change_no_bit(engine):
 def test_the_native_kernel_gives_the_same_bits_with_other_instructions(
     tmp_path, monkeypatch, flags
 ):
-    pytest.importorskip(f"{llama.__name__}._kernel")
     if flags and (
         platform.machine() != "x86_64" or " avx2" not in Path("/proc/cpuinfo").read_text()
     ):
@@ -110,8 +110,8 @@ def test_the_native_kernel_gives_the_same_bits_with_other_instructions(
     [installed] = logits_of(folder, prompts)
     source, built = Path(llama.__file__).with_name("_kernel.c"), tmp_path / "_kernel.so"
     options = ["-shared", "-fPIC", "-O1", "-ffp-contract=off", "-fopenmp-simd", "-DONE_PROCESSOR"]
-    include = sysconfig.get_path("include")
-    subprocess.run(["cc", *options, *flags, "-I", include, source, "-lm", "-o", built], check=True)
+    options += ["-I", sysconfig.get_path("include"), "-I", source.parents[2] / "system"]
+    subprocess.run(["cc", *options, *flags, source, "-lm", "-o", built], check=True)
     spec = util.spec_from_file_location("_kernel", built)
     other = util.module_from_spec(spec)
     spec.loader.exec_module(other)

@@ -17,6 +17,7 @@ from ringserve.backends.registry import backend_for, backend_named
 from ringserve.backends.stand_in import backend, layers, write_model
 from ringserve.backends.stand_in.weights import LANES, ROW_BYTES
 from ringserve.system import clock
+from tests.backends.oracles import checksums, run_in_numpy
 
 VECTORS = json.loads(Path(__file__).with_name("stand-in-vectors.json").read_bytes())
 REASONS = {Finish.END_TOKEN: "stop", Finish.LENGTH: "length"}
@@ -40,7 +41,7 @@ def batch(rows, blocks=range(16)):
     return table, np.zeros((rows, ROW_BYTES), np.uint8)
 
 
-@pytest.mark.parametrize("kernel", [layers.run_layers, layers.run_in_numpy])
+@pytest.mark.parametrize("kernel", [layers.run_layers, run_in_numpy])
 @pytest.mark.parametrize("vector", VECTORS)
 def test_the_reference_gives_the_published_vectors(vector, kernel, tmp_path, monkeypatch):
     monkeypatch.setattr(backend, "run_layers", kernel)
@@ -56,9 +57,7 @@ def test_the_reference_gives_the_published_vectors(vector, kernel, tmp_path, mon
     assert REASONS[finishes[-1]] == vector["finish_reason"]
 
 
-@pytest.mark.parametrize(
-    ("kernel", "examples"), [(layers.run_layers, 100), (layers.run_in_numpy, 8)]
-)
+@pytest.mark.parametrize(("kernel", "examples"), [(layers.run_layers, 100), (run_in_numpy, 8)])
 def test_any_split_batching_and_shared_prefix_gives_the_reference(model, kernel, examples):
     conformance = Conformance(model)
 
@@ -72,6 +71,7 @@ def test_any_split_batching_and_shared_prefix_gives_the_reference(model, kernel,
     trial()
 
 
+@pytest.mark.native
 @settings(deadline=None, max_examples=50)
 @given(
     depth=st.integers(1, 50),
@@ -80,7 +80,6 @@ def test_any_split_batching_and_shared_prefix_gives_the_reference(model, kernel,
     seed=st.integers(0, 2**32),
 )
 def test_the_native_kernel_equals_numpy(depth, first, lengths, seed):
-    pytest.importorskip("ringserve.backends.stand_in._kernel")
     random = np.random.default_rng(seed)
 
     def lanes(*shape):
@@ -93,8 +92,10 @@ def test_the_native_kernel_equals_numpy(depth, first, lengths, seed):
     embed, weights = lanes(LANES) if first else None, lanes(depth, LANES)
     rows, memory = lanes(len(table), LANES).view(np.uint8), lanes(13, depth)
     numpy_rows, numpy_memory = rows.copy(), memory.copy()
-    layers.run_layers(table, rows, embed, weights, memory)
-    layers.run_in_numpy(table, numpy_rows, embed, weights, numpy_memory)
+    read, written = layers.run_layers(table, rows, embed, weights, memory)
+    assert read == (b"" if first else checksums(numpy_rows))
+    assert written == checksums(rows)
+    run_in_numpy(table, numpy_rows, embed, weights, numpy_memory)
     assert np.array_equal(rows, numpy_rows)
     assert np.array_equal(memory, numpy_memory)
 

@@ -33,7 +33,7 @@ def cache(real_bytes, counted_bytes, fill=None):
         blocks.seals.advance(table)
         blocks.planes[0][:] = np.random.default_rng(fill).integers(256, size=(8, real_bytes))
         blocks.note(Touched.by(table).written)
-        blocks.seal(table)
+        blocks.seal(Touched.by(table).filled)
     return blocks
 
 

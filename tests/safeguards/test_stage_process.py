@@ -19,7 +19,7 @@ from ringserve.backends.reference import sequence_table
 from ringserve.backends.stand_in.backend import StandIn
 from ringserve.backends.stand_in.weights import write_model
 from ringserve.host.agent.children import Child
-from ringserve.host.stage import messages
+from ringserve.host.stage import messages, sums
 from ringserve.host.stage.arena import Arena
 from ringserve.host.stage.blocks import Blocks
 from ringserve.host.stage.flags import Outcome, ReadyFlags
@@ -34,7 +34,6 @@ from ringserve.host.stage.messages import (
     Run,
     Source,
 )
-from ringserve.host.stage.sums import Summed
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.rows import STAMP
@@ -121,7 +120,8 @@ class Slot:
         self.channel.sendall(frame(Run(RING, 1, [(0, 3, 0)], 1, **fields)))
 
     def add_checksum(self, rows):
-        Summed(self.arena.table(0, rows).view("u1").data, b"").goes_with(self.arena.rows(0, rows))
+        sums.stamp_table(self.arena.table(0, rows), b"")
+        sums.carry(self.arena.table(0, rows), sums.of_rows(self.arena.rows(0, rows), rows))
 
     def has_recorded(self):
         mapping = record.Mapping(self.record)

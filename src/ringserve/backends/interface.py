@@ -37,6 +37,14 @@ class ModelError(RingserveError):
     """A model folder is missing, unreadable or not the pinned one. Trying again will not help."""
 
 
+class DamagedError(RingserveError):
+    """Memory has changed, so it and all that was computed with it must go."""
+
+
+DAMAGED_WEIGHTS = "the weights were damaged in memory, and will be read again"
+DAMAGED_CACHE = "the cache was damaged in memory, and will be computed again"
+
+
 class PromptError(RingserveError):
     """The model cannot take this prompt."""
 
@@ -176,6 +184,11 @@ class Slice(Protocol):
     array that says which row of a block writes each of its 4-byte words. The stage then also checks
     that a step has left the earlier rows of its own blocks as they were. If later work of a `run`
     reads what it has stored, `holds_last_run()` should say whether that is still in the cache.
+
+    Those checks read the memory a second time. A slice that sets `checks_memory` needs none of
+    them: its `run` raises `DamagedError` unless all the weights and cache that it read were sound.
+    Likewise `row_sums` saves two passes over the rows. For each batch of the last `run`, it has the
+    checksums (see checksum.h) of the rows that were read, if any, and of those that were written.
     """
 
     def attach(self, data: bytes) -> None:

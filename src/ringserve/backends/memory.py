@@ -12,6 +12,7 @@ import numpy.typing as npt
 from msgspec import Meta
 from xxhash import xxh3_64_intdigest
 
+from ringserve.backends._memory import hash_blocks
 from ringserve.backends.interface import Array, Layout, ModelError, Numbers, Plane
 from ringserve.system.linux import advise
 
@@ -40,12 +41,10 @@ class HostCache:
         self._released = np.zeros(blocks, bool)
 
     def sums(self, blocks: Numbers) -> npt.NDArray[np.uint64]:
-        sums = [0] * len(blocks)
+        numbers, sums = np.ascontiguousarray(blocks, np.int64), np.zeros(len(blocks), np.uint64)
         for plane in self.planes:
-            sums = list(
-                map(xxh3_64_intdigest, (plane[each].data for each in blocks.tolist()), sums)
-            )
-        return np.array(sums, np.uint64)
+            hash_blocks(xxh3_64_intdigest, plane, numbers, sums)
+        return sums
 
     def read(self, blocks: Numbers) -> Plane:
         return np.concatenate([plane[blocks] for plane in self.planes], axis=1)

@@ -11,8 +11,8 @@ from ringserve.rows import BLOCK_ROWS, ENTRY, MAY_END, PROBE, SAMPLE
 Span = tuple[Session, int, int]
 """A session, and the first and past-the-last positions of its rows in one batch."""
 
-_VARYING = struct.Struct("<5I32s")
-"""The trailing fields of `rows.ENTRY`: position, token, slot, previous, flags and stamp."""
+_VARYING = struct.Struct("<5I32s8x")
+"""The trailing fields of `rows.ENTRY`: position, token, slot, previous, flags, stamp and sums."""
 _PREFIX_WORDS = (ENTRY.itemsize - _VARYING.size) // 4
 _OFFSETS = np.arange(BLOCK_ROWS, dtype=np.uint32)
 

@@ -30,6 +30,7 @@ import numpy.typing as npt
 from ringserve.backends.memory import untouched_memory
 from ringserve.protocol.fence import RingId
 from ringserve.rows import MAX_SESSIONS, PROBE, Table
+from ringserve.usage import _record
 from ringserve.usage.witness import Witness
 
 ENTRY = np.dtype(
@@ -45,6 +46,8 @@ ENTRY = np.dtype(
     ]
 )
 """64 bytes, so that no entry spans two sectors, and a power loss leaves each one whole."""
+SEAT = np.dtype([("session", "<u8"), ("entry", "<u4"), ("serial", "<u4")])
+"""What the stage remembers of each seat. `serial` is the high half of its session's marks."""
 HEADER_BYTES = 1024
 FIRST_BYTES = 8192
 MAX_ENTRIES = 4 << 20
@@ -59,6 +62,7 @@ NOWHERE = 0
 """The entry that takes the marks of dropped sessions. It is never read."""
 
 Marks = npt.NDArray[np.uint64]
+_NO_WITNESS: Marks = np.empty(0, np.uint64)
 
 
 class Label(msgspec.Struct, frozen=True):
@@ -143,13 +147,10 @@ class Record:
         with suppress(msgspec.DecodeError):  # The agent names a damaged record.
             if witness := self._map.label.witness:
                 self._witness = Witness(Path(witness))
-        # For each seat: its session, that session's entry, and the mark less the last position.
-        self._sessions = np.frombuffer(untouched_memory(8 * MAX_SESSIONS), np.uint64)
-        self._slots = np.frombuffer(untouched_memory(8 * MAX_SESSIONS), np.intp)
-        self._bases = np.frombuffer(untouched_memory(8 * MAX_SESSIONS), np.uint64)
-        self._seats_seen = 0
+        self._seats = np.frombuffer(untouched_memory(SEAT.itemsize * MAX_SESSIONS), SEAT)
         self._serial = 0
         self._spare: list[int] = []
+        """Free entries, with the lowest last."""
         self._full_until = 0.0
 
     def __del__(self) -> None:
@@ -158,54 +159,30 @@ class Record:
 
     def add(self, table: Table) -> None:
         """Record a batch that has been computed, before its output can leave."""
-        probes = table["flags"] & PROBE
-        # Safeguard: probes count for nothing
-        if np.count_nonzero(probes):
-            table = table[probes == 0]
-        seats = table["seat"].astype(np.intp)
-        newcomers = self._sessions[seats] != table["session"]
-        if np.count_nonzero(newcomers):
-            self._seat(table, seats, newcomers)
-        # A session's rows ascend and the last assignment wins, so each mark ends at its highest.
-        slots, marks = self._slots[seats], self._bases[seats] + table["position"]
-        self._map.marks[slots] = marks
-        if self._witness and len(self._witness.marks) == len(self._map.marks):
-            self._witness.marks[slots] = marks
+        while True:
+            witness = self._witness.marks if self._witness else _NO_WITNESS
+            # Safeguard: probes count for nothing
+            done, self._serial = _record.add(
+                table, PROBE, self._seats, self._map.entries, witness, self._spare, self._serial
+            )
+            if done == len(table):
+                return
+            table = table[done:]
+            if time.monotonic() >= self._full_until:
+                self._find_spare()
+            if not self._spare:
+                # Safeguard: a dropped session is counted
+                self._map.header[DROPPED] += 1
+                self._spare.append(NOWHERE)
 
-    def _seat(
-        self, table: Table, seats: npt.NDArray[np.intp], newcomers: npt.NDArray[np.bool_]
-    ) -> None:
-        newcomers[1:] &= seats[1:] != seats[:-1]
-        firsts = table[newcomers]
-        seats = seats[newcomers]
-        count = len(firsts)
-        if len(self._spare) < count and time.monotonic() >= self._full_until:
-            self._find_spare(count)
-        if len(self._spare) < count:
-            # Safeguard: a dropped session is counted
-            self._map.header[DROPPED] += count
-            slots = np.full(count, NOWHERE)
-        else:
-            slots = np.array(self._spare[:count])
-            del self._spare[:count]
-        entries = self._map.entries
-        for field in ("request", "session", "tenant", "began", "placement"):
-            entries[field][slots] = firsts[field]
-        entries["start"][slots] = firsts["position"]
-        self._serial = self._serial % 0xFFFF_FFFF + 1
-        self._sessions[seats] = firsts["session"]
-        self._slots[seats] = slots
-        self._bases[seats] = self._serial << 32 | 1
-        self._seats_seen = max(self._seats_seen, max(seats.tolist()) + 1)
-
-    def _find_spare(self, needed: int) -> None:
+    def _find_spare(self) -> None:
         """Take the lowest free entries: more when more are busy, so that searches stay rare."""
         mapping = self._map
         used = max(mapping.header[USED], 1)
         # Safeguard: an owed entry is not reused
         busy = mapping.marks[:used] != mapping.confirmed[:used]
-        busy[self._slots[: self._seats_seen]] = busy[NOWHERE] = True
-        wanted = max(needed, MIN_SPARE, int(np.count_nonzero(busy)) // 16)
+        busy[self._seats["entry"]] = busy[NOWHERE] = True
+        wanted = max(MIN_SPARE, int(np.count_nonzero(busy)) // 16)
         free = np.flatnonzero(~busy)[:wanted]
         end = min(used + wanted - len(free), MAX_ENTRIES)
         if end > len(mapping.entries):
@@ -215,7 +192,7 @@ class Record:
                 end = len(mapping.entries)
         if self._witness and len(self._witness.marks) < len(mapping.entries):
             self._witness.grow(len(mapping.entries))
-        self._spare = [*free.tolist(), *range(used, end)]
-        if len(self._spare) < needed:
+        self._spare = [*free.tolist(), *range(used, end)][::-1]
+        if not self._spare:
             self._full_until = time.monotonic() + RETRY_FULL_S
-        mapping.header[USED] = max([int(np.flatnonzero(busy)[-1]), *self._spare[-1:]]) + 1
+        mapping.header[USED] = max([int(np.flatnonzero(busy)[-1]), *self._spare[:1]]) + 1

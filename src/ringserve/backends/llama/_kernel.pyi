@@ -1,8 +1,24 @@
 import numpy as np
 import numpy.typing as npt
 
+from ringserve.backends.interface import Array
+from ringserve.rows import Table
+
 _Words = npt.NDArray[np.int64]
 
 VERSION: int
+DAMAGED_WEIGHTS: int
 
-def work(model: _Words, steps: _Words, rows: int, progress: _Words, /) -> None: ...
+def take(model: _Words, table: Table, /) -> int:
+    """Check and copy what `work` needs of a table. Return how many sequences it has."""
+
+def work(model: _Words, steps: _Words, rows: int, sequences: int, progress: _Words, /) -> int:
+    """Return the kind of damage that any thread found, or 0."""
+
+def sum_parts(memory: Array, sums: npt.NDArray[np.uint32], /) -> None: ...
+def link_rows(
+    table: Table, parents: Array, tokens: Array, sums: Array, context: int, /
+) -> None: ...
+def links_are_sound(
+    table: Table, parents: Array, tokens: Array, sums: Array, context: int, /
+) -> bool: ...

@@ -5,11 +5,15 @@
  * threads and vector widths choose which sums are computed together, never how one is. So the bits
  * are the same in any batch and on any processor. This needs -ffp-contract=off and no -ffast-math,
  * and is why exp is written out instead of taken from the C library.
+ *
+ * Products and attention also sum the words that they load, and return whether the sum is right.
  */
 
 #include <math.h>
 #include <stdint.h>
 #include <string.h>
+
+#include "checksum.h"
 
 #define VERSION 1 /* Raise it with any change to a result's bits. */
 #define LANES 16  /* Also the rows of a cache block. */
@@ -18,25 +22,28 @@
 #define TILE_HEADS 4
 #define TILE_VECTORS 4
 
-#define INLINE static inline __attribute__((always_inline))
 #define UNROLLED _Pragma("GCC unroll 8") for
 #define LANES_BELOW(width) _Pragma("omp simd") for (int lane = 0; lane < width; lane++)
 #define EACH_LANE LANES_BELOW(LANES)
 #define MIN(a, b) ((a) < (b) ? (a) : (b))
 
-enum { NORM, PRODUCT, ADD_PRODUCT, GATED_PRODUCT, STORE, ATTEND };
+/* A sequence's last row reads all the cache that its other rows do. It attends after them, in
+ * ATTEND_LAST, so it alone has to check what it reads. */
+enum { NORM, PRODUCT, ADD_PRODUCT, GATED_PRODUCT, STORE, ATTEND, ATTEND_LAST, CHECK };
 
 typedef struct {
-    const uint32_t *positions, *slots, *parents;
+    uint32_t *positions, *slots, *order; /* In `order`, the sequences' last rows come first. */
+    const volatile uint32_t *parents;
     const float *rotary;
-    int64_t heads, key_heads, head_size;
+    int64_t most_rows, blocks, context, block_sums, heads, key_heads, head_size;
     double epsilon;
 } Model;
 
 typedef struct {
     int64_t operation;
     float *source, *target;
-    void *weights; /* The layer's cache, for STORE and ATTEND. */
+    void *weights; /* The layer's cache, for STORE and attention. */
+    uint32_t *sums; /* One for each panel of weights, or for each key head and row of a block. */
     const float *bias; /* For STORE, the weights that norm each query and each key, if any. */
     int64_t inputs, outputs, weight_bytes;
 } Step;
@@ -47,6 +54,8 @@ typedef union {
 } Word;
 
 INLINE float from_bits(uint32_t bits) { return (Word){.bits = bits}.value; }
+
+INLINE uint32_t to_bits(float value) { return (Word){.value = value}.bits; }
 
 INLINE float exponential(float x) {
     x = x < -80 ? -80 : x > 80 ? 80 : x;
@@ -66,6 +75,13 @@ INLINE float total(const float *lanes) {
     return sum;
 }
 
+INLINE uint32_t total_of_terms(const uint32_t *lanes, int width) {
+    uint32_t sum = 0;
+    for (int lane = 0; lane < width; lane++)
+        sum += lanes[lane];
+    return sum;
+}
+
 INLINE void rms_norm(const Model *model, const float *x, float *target, const float *weights,
                      int64_t size) {
     float squares[LANES] = {0};
@@ -81,11 +97,14 @@ INLINE void norm(const Model *model, const Step *step, int64_t row) {
     rms_norm(model, step->source + start, step->target + start, step->weights, step->inputs);
 }
 
-/* Compute `width` lanes of each half of a panel. The last three arguments are constants wherever
- * this is inlined, so the sums are registers. */
-INLINE void product_lanes(float sums[][PANEL], const float *x, const char *weights, int64_t inputs,
-                          int start, int width, int rows, int weight_bytes) {
+/* Compute `width` lanes of each half of a panel, and return their weights' checksum. The last three
+ * arguments are constants wherever this is inlined, so the sums are registers. A caller that
+ * ignores the checksum does not pay for it. */
+INLINE uint32_t product_lanes(float sums[][PANEL], const float *x, const char *weights,
+                              int64_t inputs, int start, int width, int rows, int weight_bytes) {
     float low[TILE_ROWS][LANES] = {0}, high[TILE_ROWS][LANES] = {0};
+    uint32_t terms[LANES] = {0}, keys[LANES];
+    LANES_BELOW(width) keys[lane] = key_of(start + lane);
     for (int64_t input = 0; input < inputs; input++, weights += PANEL * weight_bytes) {
         const uint32_t *words = (const uint32_t *)weights + start;
         __builtin_prefetch(weights + 2048);
@@ -97,6 +116,10 @@ INLINE void product_lanes(float sums[][PANEL], const float *x, const char *weigh
                 low[row][lane] = fmaf(x[row * inputs + input], first_half, low[row][lane]);
                 high[row][lane] = fmaf(x[row * inputs + input], second_half, high[row][lane]);
             }
+            terms[lane] += term(words[lane], keys[lane]);
+            if (weight_bytes == 4)
+                terms[lane] += term(words[LANES + lane], keys[lane] + LANES * KEY_STEP);
+            keys[lane] += PANEL * weight_bytes / 4 * KEY_STEP;
         }
     }
     UNROLLED (int row = 0; row < rows; row++)
@@ -104,18 +127,20 @@ INLINE void product_lanes(float sums[][PANEL], const float *x, const char *weigh
             sums[row][start + lane] = low[row][lane];
             sums[row][LANES + start + lane] = high[row][lane];
         }
+    return total_of_terms(terms, width);
 }
 
-INLINE void product_tile(const Step *step, int64_t panel, int64_t first, int rows, int width) {
+INLINE int product_tile(const Step *step, int64_t panel, int64_t first, int rows, int width) {
     int64_t inputs = step->inputs;
     const float *x = step->source + first * inputs;
     const char *weights = (char *)step->weights + panel * inputs * PANEL * step->weight_bytes;
     float sums[TILE_ROWS][PANEL];
+    uint32_t found = 0;
     for (int start = 0; start < LANES; start += width)
         if (step->weight_bytes == 2)
-            product_lanes(sums, x, weights, inputs, start, width, rows, 2);
+            found += product_lanes(sums, x, weights, inputs, start, width, rows, 2);
         else
-            product_lanes(sums, x, weights, inputs, start, width, rows, 4);
+            found += product_lanes(sums, x, weights, inputs, start, width, rows, 4);
     for (int row = 0; row < rows; row++) {
         float *target = step->target + (first + row) * step->outputs, *sum = sums[row];
         if (step->operation == GATED_PRODUCT) {
@@ -128,6 +153,7 @@ INLINE void product_tile(const Step *step, int64_t panel, int64_t first, int row
             sum[at] += base[panel * PANEL + at];
         memcpy(target + panel * PANEL, sum, sizeof *sums);
     }
+    return found == step->sums[panel];
 }
 
 /* A head's keys in a block lie by (dimension, row) and its values by (row, dimension), so that
@@ -135,6 +161,11 @@ INLINE void product_tile(const Step *step, int64_t panel, int64_t first, int row
 INLINE float *cached(const Model *model, const Step *step, int64_t block, int value, int64_t head) {
     int64_t index = (2 * block + value) * model->key_heads + head;
     return (float *)step->weights + index * LANES * model->head_size;
+}
+
+/* For each row of a block, the checksum of its key and its value, which follow the block's keys. */
+INLINE uint32_t *row_sums(const Model *model, const Step *step, int64_t block, int64_t head) {
+    return step->sums + block * model->block_sums + head * LANES;
 }
 
 INLINE void store(const Model *model, const Step *step, int64_t row) {
@@ -152,28 +183,42 @@ INLINE void store(const Model *model, const Step *step, int64_t row) {
             pair[half] = high * cosines[at] + low * sines[at];
         }
     for (int64_t head = 0; head < model->key_heads; head++) {
-        const float *key = x + (model->heads + head) * size;
+        const float *key = x + (model->heads + head) * size, *value = key + model->key_heads * size;
         float *keys = cached(model, step, block, 0, head);
         for (int64_t at = 0; at < size; at++)
             keys[at * LANES + offset] = key[at];
-        memcpy(cached(model, step, block, 1, head) + offset * size, key + model->key_heads * size,
-               size * sizeof *key);
+        memcpy(cached(model, step, block, 1, head) + offset * size, value, size * sizeof *value);
+        uint32_t sum = checksum(value, size * sizeof *value, (LANES + offset) * size);
+        for (int at = 0; at < size; at++)
+            sum += term(to_bits(key[at]), key_of(at * LANES + offset));
+        row_sums(model, step, block, head)[offset] = sum;
     }
 }
 
 /* sums[head][vector] += left[head][k] * right[vector][k], for each k in turn.
- * Blocks are scattered, so the processor cannot guess the next ones: `ahead` names them. */
+ * Blocks are scattered, so the processor cannot guess the next ones: `ahead` names them.
+ * `terms` gets the checksum of each lane of each vector, whose first word has its one of `places`. */
 INLINE void attention_tile(float sums[TILE_HEADS][TILE_VECTORS][LANES], int heads,
                            const float *left, int64_t left_stride, const float **right,
-                           const float **ahead, int64_t right_stride, int64_t count) {
+                           const float **ahead, int64_t right_stride, int64_t count,
+                           uint32_t terms[TILE_VECTORS][LANES], const int64_t *places, int checks) {
+    uint32_t keys[LANES];
+    EACH_LANE keys[lane] = key_of(lane);
     for (int64_t k = 0; k < count; k++) {
         UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
             __builtin_prefetch(ahead[vector] + k * right_stride);
-        EACH_LANE UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
-            UNROLLED (int head = 0; head < heads; head++)
-                sums[head][vector][lane] =
-                    fmaf(left[head * left_stride + k], right[vector][k * right_stride + lane],
-                         sums[head][vector][lane]);
+        EACH_LANE {
+            UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++) {
+                float value = right[vector][k * right_stride + lane];
+                UNROLLED (int head = 0; head < heads; head++)
+                    sums[head][vector][lane] =
+                        fmaf(left[head * left_stride + k], value, sums[head][vector][lane]);
+                if (checks)
+                    terms[vector][lane] +=
+                        term(to_bits(value), keys[lane] + (uint32_t)places[vector] * KEY_STEP);
+            }
+            keys[lane] += (uint32_t)right_stride * KEY_STEP;
+        }
     }
 }
 
@@ -193,9 +238,13 @@ INLINE float soften(float *scores, int64_t length, float scale) {
     return total(sums);
 }
 
-/* One row's attention, for `heads` query heads that share their keys. */
-INLINE void attend_heads(const Model *model, const Step *step, int64_t row, int64_t first,
-                         int heads, const uint32_t *chain, float *scores) {
+/* One row's attention, for `heads` query heads that share their keys. If it `checks`, it returns
+ * whether those keys and values were sound. */
+INLINE int attend_heads(const Model *model, const Step *step, int64_t row, int64_t first, int heads,
+                        const uint32_t *chain, float *scores, int checks) {
+    /* What was read less what was stored. Each block has a factor of its own, so that the same
+     * damage to two of them does not cancel. */
+    uint32_t excess[LANES] = {0};
     int64_t size = model->head_size, key_head = first / (model->heads / model->key_heads);
     int64_t length = model->positions[row] + 1, blocks = (length + LANES - 1) / LANES;
     int64_t stride = (blocks + TILE_VECTORS) * LANES;
@@ -209,7 +258,20 @@ INLINE void attend_heads(const Model *model, const Step *step, int64_t row, int6
             right[vector] = cached(model, step, chain[own], 0, key_head);
             ahead[vector] = cached(model, step, chain[next % blocks], next >= blocks, key_head);
         }
-        attention_tile(sums, heads, queries, size, right, ahead, LANES, size);
+        uint32_t terms[TILE_VECTORS][LANES] = {0};
+        const int64_t places[TILE_VECTORS] = {0};
+        UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
+            if (checks && block + vector < blocks)
+                __builtin_prefetch(row_sums(model, step, chain[block + vector], key_head));
+        attention_tile(sums, heads, queries, size, right, ahead, LANES, size, terms, places, checks);
+        UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
+            if (checks && block + vector < blocks) {
+                const uint32_t *stored = row_sums(model, step, chain[block + vector], key_head);
+                int rows = length - (block + vector) * LANES;
+                uint32_t factor = key_of(block + vector);
+                EACH_LANE excess[lane] +=
+                    (terms[vector][lane] - stored[lane]) * (lane < rows ? factor : 0);
+            }
         UNROLLED (int head = 0; head < heads; head++)
             UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
                 EACH_LANE scores[head * stride + (block + vector) * LANES + lane] =
@@ -219,21 +281,29 @@ INLINE void attend_heads(const Model *model, const Step *step, int64_t row, int6
         totals[head] = soften(scores + head * stride, length, 1 / sqrtf(size));
     for (int64_t start = 0; start < size; start += TILE_VECTORS * LANES) {
         float sums[TILE_HEADS][TILE_VECTORS][LANES] = {0};
-        int64_t at[TILE_VECTORS];
-        UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
+        int64_t at[TILE_VECTORS], places[TILE_VECTORS];
+        UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++) {
             at[vector] = MIN(start + vector * LANES, size - LANES);
+            places[vector] = LANES * size + at[vector];
+        }
         for (int64_t block = 0; block < blocks; block++) {
             UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++) {
                 uint32_t next = chain[MIN(block + 1, blocks - 1)];
                 right[vector] = cached(model, step, chain[block], 1, key_head) + at[vector];
                 ahead[vector] = cached(model, step, next, 1, key_head) + at[vector];
             }
+            uint32_t terms[TILE_VECTORS][LANES] = {0};
             attention_tile(sums, heads, scores + block * LANES, stride, right, ahead, size,
-                           MIN(LANES, length - block * LANES));
+                           MIN(LANES, length - block * LANES), terms, places, checks);
+            UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++) {
+                uint32_t factor = start + vector * LANES < size ? key_of(block) : 0;
+                EACH_LANE excess[lane] += terms[vector][lane] * factor;
+            }
         }
         UNROLLED (int head = 0; head < heads; head++)
             UNROLLED (int vector = 0; vector < TILE_VECTORS; vector++)
                 EACH_LANE target[head * size + at[vector] + lane] =
                     sums[head][vector][lane] / totals[head];
     }
+    return !checks || !total_of_terms(excess, LANES);
 }

@@ -14,23 +14,24 @@ from ringserve.backends.features import RULES
 from ringserve.backends.interface import (
     Array,
     Backend,
-    Floats,
     Layout,
     ModelError,
     Pin,
     Plane,
-    Token,
 )
 from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint
-from ringserve.backends.llama.config import Config, rotary_table
-from ringserve.backends.llama.engine import Cache, Head, Weights, cache_planes, engine_class
+from ringserve.backends.llama.config import Config
+from ringserve.backends.llama.engine import (
+    Head,
+    cache_planes,
+    engine_class,
+    sums_of,
+)
 from ringserve.backends.llama.fingerprint import arithmetic
+from ringserve.backends.llama.slice import LlamaSlice, part_of
 from ringserve.backends.memory import DeviceGb
-from ringserve.backends.sampling.sampler import Sampler
 from ringserve.backends.text.tokenizer import LlamaTokenizer
 from ringserve.backends.text.vocabulary import VOCABULARY_FILES, Vocabulary
-from ringserve.rows import MAX_BATCH_ROWS, SAMPLE, Rows, Table
-from ringserve.system import clock
 
 DEFAULT_MAX_THREADS = 8
 DEFAULT_CACHE_BYTES = 4 << 30
@@ -40,85 +41,6 @@ LOADED_BYTES_PER_S = 100e6
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     threads: Annotated[int, Meta(ge=1, le=256)] | None = None
     device_gb: DeviceGb | None = None
-
-
-class LlamaSlice:
-    def __init__(
-        self,
-        checkpoint: Checkpoint,
-        layers: range,
-        weights: Mapping[str, Array],
-        cache: Sequence[Plane],
-        threads: int,
-    ) -> None:
-        config = checkpoint.config
-        self.sampling_s = 0.0
-        self._attach_s = 0.0
-        self._embedding = weights.get("embedding")
-        self._cache = Cache(config, cache)
-        self._stored: list[tuple[Table, list[Floats]]] = []
-        head = _part(weights, "head")
-        self._sampler = Sampler(Vocabulary(checkpoint), self._cache) if head else None
-        parts = [_part(weights, str(layer)) for layer in layers]
-        self._engine = engine_class()(
-            config, parts, head, self._cache, rotary_table(config), threads
-        )
-        self.word_rows = self._cache.word_rows(keys_by_row=self._engine.keys_by_row)
-
-    def attach(self, data: bytes) -> None:
-        if self._sampler:
-            started = clock.now()
-            self._sampler.attach(data)
-            self._attach_s += clock.now() - started
-
-    def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
-        # Joined batches share one pass over the weights, which is most of a small batch's cost.
-        table = np.concatenate([table for table, _ in batches])
-        if self._embedding is None:
-            x = np.concatenate([rows.view(np.float32) for _, rows in batches])
-        else:
-            x = self._embedding[table["token"]].astype(np.float32)
-        tokens: list[Token] = []
-        self._stored = []
-        started, layers_s = clock.now(), 0.0
-        for start in range(0, len(table), MAX_BATCH_ROWS):
-            part = slice(start, start + MAX_BATCH_ROWS)
-            entered = clock.now()
-            self._cache.link(table[part])
-            x[part] = self._engine.forward(table[part], x[part])
-            self._stored.append((table[part], self._engine.stored()))
-            layers_s += clock.now() - entered
-            chosen = start + np.flatnonzero(table["flags"][part] & SAMPLE)
-            if self._sampler and len(chosen):
-                tokens += self._sampler.sample(table[chosen], self.logits(x[chosen]))
-        if self._sampler:
-            self._sampler.end_step()
-            self.sampling_s = self._attach_s + clock.now() - started - layers_s
-            self._attach_s = 0
-        results = []
-        for entries, rows in batches:
-            rows.view(np.float32)[:] = x[: len(rows)]
-            x = x[len(rows) :]
-            count = np.count_nonzero(entries["flags"] & SAMPLE)
-            results.append(tokens[:count])
-            del tokens[:count]
-        return results
-
-    def earlier_blocks(self, table: Table) -> set[int]:
-        return self._cache.chains(table)
-
-    def holds_last_run(self) -> bool:
-        tables, parts = zip(*self._stored, strict=True)
-        layers = map(np.concatenate, zip(*parts, strict=True))
-        return self._cache.holds(
-            np.concatenate(tables), layers, keys_by_row=self._engine.keys_by_row
-        )
-
-    def wait(self, started: float, rows: int, slowdown: float) -> None:
-        pass
-
-    def logits(self, x: Floats) -> Floats:
-        return self._engine.logits(x)
 
 
 class Llama(Backend):
@@ -177,7 +99,9 @@ class Llama(Backend):
             if data := checkpoint.file(name):
                 yield f"file/{name}", np.frombuffer(data, np.uint8)
         if layers.start == 0:
-            yield "embedding", tensor(checkpoint.embedding_name)
+            embedding = tensor(checkpoint.embedding_name)
+            yield from {"embedding/rows": embedding, "embedding/sums": sums_of(embedding)}.items()
+            del embedding
         for layer in layers:
             for name, array in engine.arrange_layer(checkpoint.layer(layer)).items():
                 yield f"{layer}/{name}", array
@@ -201,7 +125,7 @@ class Llama(Backend):
         self.check_device(device)
         cores = len(os.sched_getaffinity(0))
         threads = self._settings(settings).threads or min(cores, DEFAULT_MAX_THREADS)
-        checkpoint = _open(folder, pin, _part(weights, "file"))
+        checkpoint = _open(folder, pin, part_of(weights, "file"))
         return LlamaSlice(checkpoint, layers, weights, cache, threads)
 
     def tokenizer(self, folder: Path, pin: Pin) -> LlamaTokenizer:
@@ -211,11 +135,6 @@ class Llama(Backend):
 
     def _settings(self, settings: Mapping[str, Any]) -> Settings:
         return files.convert(settings, Settings, f"the plan's [{self.settings_table}]")
-
-
-def _part(weights: Mapping[str, Array], part: str) -> Weights:
-    prefix = f"{part}/"
-    return {name.removeprefix(prefix): weights[name] for name in weights if name.startswith(prefix)}
 
 
 def _open(folder: Path, pin: Pin, kept: Mapping[str, Array] = {}) -> Checkpoint:

@@ -1,4 +1,8 @@
-"""The layers as a list of steps for the native kernel, which `_kernel.c` describes."""
+"""The layers as a list of steps for the native kernel, which `_kernel.c` describes.
+
+Each tensor has its checksums beside it. A product checks each panel as it reads it, and the
+vectors, which are small, are checked at the end of their layer.
+"""
 
 import enum
 from collections.abc import Iterable
@@ -7,16 +11,18 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import numpy.typing as npt
 
-from ringserve.backends.interface import Floats
+from ringserve.backends.interface import DAMAGED_CACHE, DAMAGED_WEIGHTS, DamagedError, Floats
 from ringserve.backends.llama import _kernel
 from ringserve.backends.llama.checkpoint import Layer, Tensor
 from ringserve.backends.llama.config import Config
-from ringserve.backends.llama.engine import Cache, Head, Weights
+from ringserve.backends.llama.engine import Cache, Head, Weights, sums_of
 from ringserve.backends.memory import aligned_empty
 from ringserve.rows import MAX_BATCH_ROWS, Table
 
 PANEL = 32
 """The outputs that one task of a product computes."""
+_SUMS = " sums"
+"""Ends the name of a tensor's checksums."""
 
 Steps = npt.NDArray[np.int64]
 """Rows of the kernel's `Step`."""
@@ -29,10 +35,12 @@ class Operation(enum.IntEnum):
     GATED_PRODUCT = 3
     STORE = 4
     ATTEND = 5
+    ATTEND_LAST = 6
+    CHECK = 7
 
 
 class NativeEngine:
-    keys_by_row = False
+    stored: list[Floats] | None = None
 
     def __init__(
         self,
@@ -50,16 +58,18 @@ class NativeEngine:
         self._held: list[Tensor] = []
         self._x = _rows(config.hidden_size)
         self._normed = _rows(config.hidden_size)
-        self._qkvs: list[Floats] = []
-        """Each layer has its own, so that what it stored can be checked after the last."""
-        self._count = 0
+        self._qkv = _rows(_padded(config.query_size + 2 * config.key_size))
         self._mixed = _rows(config.query_size)
         self._inner = _rows(config.intermediate_size)
         self._logits = _rows(_padded(config.vocab_size) if head else 0)
-        self._positions, self._slots = np.zeros((2, MAX_BATCH_ROWS), np.uint32)
+        positions, slots, order = np.zeros((3, MAX_BATCH_ROWS), np.uint32)
         self._model = np.array(
             [
-                *map(self._address, (self._positions, self._slots, cache.parents, rotary)),
+                *map(self._address, (positions, slots, order, cache.parents, rotary)),
+                MAX_BATCH_ROWS,
+                len(cache.parents),
+                len(rotary),
+                cache.entry_sums[0].strides[0] // 4,
                 config.num_attention_heads,
                 config.num_key_value_heads,
                 config.head_dim,
@@ -68,13 +78,19 @@ class NativeEngine:
             np.int64,
         )
         self._layers = np.concatenate(
-            [self._layer(*pair) for pair in zip(layers, cache.entries, strict=True)]
+            [
+                self._layer(*each)
+                for each in zip(layers, cache.entries, cache.entry_sums, strict=True)
+            ]
         )
         if head:
             self._head = np.array(
                 [
                     self._step(Operation.NORM, self._x, self._normed, head["norm"]),
-                    self._step(Operation.PRODUCT, self._normed, self._logits, head["output"]),
+                    self._step(
+                        Operation.PRODUCT, self._normed, self._logits, *_summed(head, "output")
+                    ),
+                    *self._checks(head),
                 ]
             )
 
@@ -98,54 +114,53 @@ class NativeEngine:
             weights["qkv_bias"] = _floats(_pad(layer.qkv_bias))
         if layer.head_norms is not None:
             weights["head_norms"] = _floats(layer.head_norms)
-        return weights
+        return _with_sums(weights)
 
     @staticmethod
     def arrange_head(head: Head) -> Weights:
-        return {"norm": _floats(head.norm), "output": _pack(head.output)}
+        return _with_sums({"norm": _floats(head.norm), "output": _pack(head.output)})
 
     def forward(self, table: Table, x: Floats) -> Floats:
-        self._positions[: len(x)] = table["position"]
-        self._slots[: len(x)] = table["slot"]
-        self._run(self._layers, x)
-        self._count = len(x)
+        self._run(self._layers, x, _kernel.take(self._model, table))
         return self._x[: len(x)]
-
-    def stored(self) -> list[Floats]:
-        start, size = self._config.query_size, 2 * self._config.key_size
-        return [qkv[: self._count, start : start + size].copy() for qkv in self._qkvs]
 
     def logits(self, x: Floats) -> Floats:
         self._run(self._head, x)
         return self._logits[: len(x), : self._config.vocab_size]
 
-    def _run(self, steps: Steps, x: Floats) -> None:
+    def _run(self, steps: Steps, x: Floats, sequences: int = 0) -> None:
         self._x[: len(x)] = x
         # A helper that wakes after the work is done reads these counters, and nothing else changes.
         progress = np.zeros(32, np.int64)
         for _ in range(self._helpers):
-            self._pool.submit(_kernel.work, self._model, steps, len(x), progress)
-        _kernel.work(self._model, steps, len(x), progress)
+            self._pool.submit(_kernel.work, self._model, steps, len(x), sequences, progress)
+        # Safeguard: the kernel checks the weights and the cache that it reads
+        if damage := _kernel.work(self._model, steps, len(x), sequences, progress):
+            in_weights = damage == _kernel.DAMAGED_WEIGHTS
+            raise DamagedError(DAMAGED_WEIGHTS if in_weights else DAMAGED_CACHE)
 
-    def _layer(self, layer: Weights, cache: Floats) -> Steps:
-        x = self._x
-        normed = self._normed
-        qkv = _rows(_padded(self._config.query_size + 2 * self._config.key_size))
-        self._qkvs.append(qkv)
-        mixed = self._mixed
-        inner = self._inner
+    def _layer(self, layer: Weights, cache: Floats, sums: Tensor) -> Steps:
+        x, normed, qkv, mixed, inner = self._x, self._normed, self._qkv, self._mixed, self._inner
+        bias = layer.get("qkv_bias")
         return np.array(
             [
                 self._step(Operation.NORM, x, normed, layer["attention_norm"]),
-                self._step(Operation.PRODUCT, normed, qkv, layer["qkv"], layer.get("qkv_bias")),
-                self._step(Operation.STORE, qkv, qkv, cache, layer.get("head_norms")),
+                self._step(Operation.PRODUCT, normed, qkv, *_summed(layer, "qkv"), bias),
+                self._step(Operation.STORE, qkv, qkv, cache, sums, layer.get("head_norms")),
                 self._step(Operation.ATTEND, qkv, mixed, cache),
-                self._step(Operation.ADD_PRODUCT, mixed, x, layer["output"]),
+                self._step(Operation.ATTEND_LAST, qkv, mixed, cache, sums),
+                self._step(Operation.ADD_PRODUCT, mixed, x, *_summed(layer, "output")),
                 self._step(Operation.NORM, x, normed, layer["mlp_norm"]),
-                self._step(Operation.GATED_PRODUCT, normed, inner, layer["gated"]),
-                self._step(Operation.ADD_PRODUCT, inner, x, layer["down"]),
+                self._step(Operation.GATED_PRODUCT, normed, inner, *_summed(layer, "gated")),
+                self._step(Operation.ADD_PRODUCT, inner, x, *_summed(layer, "down")),
+                *self._checks(layer),
             ]
         )
+
+    def _checks(self, weights: Weights) -> list[Steps]:
+        vectors = [name for name in weights if name + _SUMS in weights and weights[name].ndim == 1]
+        pairs = (_summed(weights, name) for name in vectors)
+        return [self._step(Operation.CHECK, each, each, each, sums) for each, sums in pairs]
 
     def _step(
         self,
@@ -153,10 +168,11 @@ class NativeEngine:
         source: Floats,
         target: Floats,
         weights: Tensor,
+        sums: Tensor | None = None,
         bias: Floats | None = None,
     ) -> Steps:
-        addresses = map(self._address, (source, target, weights, bias))
-        sizes = source.shape[1], target.shape[1], weights.itemsize
+        addresses = map(self._address, (source, target, weights, sums, bias))
+        sizes = source.shape[-1], target.shape[-1], weights.itemsize
         return np.array([operation, *addresses, *sizes], np.int64)
 
     def _address(self, array: Tensor | None) -> int:
@@ -164,6 +180,14 @@ class NativeEngine:
             return 0
         self._held.append(array)
         return array.ctypes.data
+
+
+def _with_sums(weights: Weights) -> Weights:
+    return weights | {name + _SUMS: sums_of(tensor) for name, tensor in weights.items()}
+
+
+def _summed(weights: Weights, name: str) -> tuple[Tensor, Tensor]:
+    return weights[name], weights[name + _SUMS]
 
 
 def _pack(matrix: Tensor) -> Tensor:

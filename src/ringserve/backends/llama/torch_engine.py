@@ -23,7 +23,7 @@ from torch.nn import functional
 from ringserve.backends.interface import Floats, ModelError
 from ringserve.backends.llama.checkpoint import Layer, Tensor
 from ringserve.backends.llama.config import Config
-from ringserve.backends.llama.engine import Cache, Head, Weights
+from ringserve.backends.llama.engine import CHOICE, Cache, Head, Weights
 from ringserve.backends.memory import aligned_copy
 from ringserve.rows import BLOCK_ROWS, Table
 
@@ -33,8 +33,6 @@ Tensors = dict[str, torch.Tensor]
 
 
 class TorchEngine:
-    keys_by_row = True
-
     def __init__(
         self,
         config: Config,
@@ -48,7 +46,7 @@ class TorchEngine:
         self._layers = list(map(_share, layers))
         self._head = _share(head or {})
         self._parents = cache.parents
-        self._stored: list[Floats] = []
+        self.stored: list[Floats] | None = []
         self._cache = [
             torch.from_numpy(layer).view(*layer.shape[:-1], BLOCK_ROWS, -1)
             for layer in cache.entries
@@ -88,7 +86,7 @@ class TorchEngine:
         groups = self._groups(table)
         heads = [self._config.num_attention_heads, *[self._config.num_key_value_heads] * 2]
         tiles = _tiles(torch.tensor(x))
-        self._stored = []
+        self.stored = []
         for layer, cache in zip(self._layers, self._cache, strict=True):
             projected = self._pool.map(functools.partial(self._project, layer), tiles, rotations)
             queries, keys, values = torch.split(torch.cat(list(projected))[:count], heads, dim=1)
@@ -96,14 +94,11 @@ class TorchEngine:
             cache[blocks[offsets == 0]] = 0
             cache[blocks, 0, :, offsets] = keys
             cache[blocks, 1, :, offsets] = values
-            self._stored.append(torch.cat([keys, values], dim=1).flatten(1).numpy())
+            self.stored.append(torch.cat([keys, values], dim=1).flatten(1).numpy())
             attended = self._pool.map(functools.partial(_attend, cache, queries), groups)
             mixed = _tiles(torch.cat(list(attended)))
             tiles = list(self._pool.map(functools.partial(self._finish, layer), tiles, mixed))
         return torch.cat(tiles)[:count].numpy()
-
-    def stored(self) -> list[Floats]:
-        return self._stored
 
     def logits(self, x: Floats) -> Floats:
         def of_tile(tile: torch.Tensor) -> torch.Tensor:
@@ -189,6 +184,5 @@ def _check_place_in_tile(weight: torch.Tensor) -> None:
     product = functional.linear(weight[:1].repeat(TILE_ROWS, 1), weight).view(torch.int32)
     if not (product == product[0]).all():
         raise ModelError(
-            "PyTorch's matrix product is not batch-invariant on this host; "
-            "install ringserve with a C compiler at hand, for its native engine"
+            f"PyTorch's matrix product is not batch-invariant on this host; unset {CHOICE}"
         )

@@ -1,91 +1,130 @@
-/* The stand-in's layers, as layers.py defines them, with each row kept in the first-level cache. */
+/* The stand-in's layers, as docs/stand-in.md defines them.
+ *
+ * A row comes into the first-level cache once, passes the layers where it lies, and is summed on
+ * its way in and on its way out.
+ */
 
-#define Py_LIMITED_API 0x030B0000
-#include <Python.h>
-#include <stdint.h>
-#include <string.h>
+#include "native.h"
+
+#include "checksum.h"
 
 #define LANES 4096
 #define ROW_BYTES (4 * LANES)
+#define LINE_LANES 16
+#define TILE_LANES 64
 /* All rows pass this many layers before the next ones, whose weights then stay in the cache. */
 #define GROUP_LAYERS 24
 
-#if defined(__x86_64__) && defined(__GLIBC__)
-#define FOR_EACH_PROCESSOR __attribute__((target_clones("avx512f", "avx2", "sse4.1", "default")))
-#else
-#define FOR_EACH_PROCESSOR
-#endif
-
-/* Another core wrote the rows last. Claiming the next one early, for writing, hides that wait. */
-#define STRIDE_LANES 256
+/* Another core wrote the rows last. Claiming the next one early, for writing, hides that wait.
+ * With a memory operand here, GCC would keep the sums of the loop around it in memory. */
 #ifdef __x86_64__
-#define CLAIM(address) __asm__("prefetchw %0" : : "m"(*(address)))
+#define CLAIM(address) __asm__("prefetchw (%0)" : : "r"(address))
 #else
 #define CLAIM(address) __builtin_prefetch(address, 1)
 #endif
 
+typedef Word32 Lane;
+
+/* Where a table's fields lie. The peers in bench/ run this kernel on tables of their own. */
 typedef struct {
     Py_ssize_t entry_bytes, position, token, slot, previous, block_rows;
 } Layout;
 
 static uint32_t field(const char *entry, Py_ssize_t offset) {
-    uint32_t value;
-    memcpy(&value, entry + offset, sizeof value);
-    return value;
+    return *(const volatile Lane *)(entry + offset);
 }
 
-/* A layer's closing XOR is carried as `mask` into the next layer's pass over the lanes. */
-FOR_EACH_PROCESSOR
-static void run_row(const void *input, uint32_t add, uint32_t mask, void *output,
-                    const uint32_t *restrict weights, Py_ssize_t layers, const uint32_t *before,
-                    uint32_t *after, const char *next) {
-    typedef uint32_t Loose __attribute__((aligned(1)));
-    _Alignas(64) uint32_t x[LANES];
-    for (int first = 0; first < LANES; first += STRIDE_LANES) {
-        for (int line = 0; line < 4 * STRIDE_LANES; line += 64)
-            CLAIM(next + 4 * first + line);
-        for (int lane = first; lane < first + STRIDE_LANES; lane++)
-            x[lane] = ((const Loose *)input)[lane] + add;
+INLINE uint32_t total(const uint32_t *tile) {
+    uint32_t sum = 0;
+    for (int lane = 0; lane < TILE_LANES; lane++)
+        sum += tile[lane];
+    return sum;
+}
+
+/* One pass over a row: XOR it with `mask`, multiply it by `weights`, and return its lanes' sum.
+ * It takes the checksums `read` and `written`, and claims `claims` lines of `next` for each tile.
+ * Any pointer but `x` may be NULL where this is inlined, which leaves that work out. */
+INLINE uint32_t pass(Lane *restrict x, uint32_t mask, const Lane *restrict weights, Lane *read,
+                     Lane *written, const Lane *next, int claims) {
+    uint32_t sums[TILE_LANES] = {0}, terms[TILE_LANES] = {0}, keys[TILE_LANES];
+    for (int lane = 0; lane < TILE_LANES; lane++)
+        keys[lane] = key_of(lane);
+    for (size_t tile = 0; tile < LANES / TILE_LANES; tile++, x += TILE_LANES) {
+        for (int line = 0; line < claims; line++)
+            CLAIM(next + (tile * claims + line) * LINE_LANES);
+        for (size_t lane = 0; lane < TILE_LANES; lane++) {
+            uint32_t word = x[lane];
+            uint32_t made = (word ^ mask) * (weights ? weights[tile * TILE_LANES + lane] : 1);
+            sums[lane] += x[lane] = made;
+            terms[lane] += term(read ? word : made, keys[lane]);
+            keys[lane] += TILE_LANES * KEY_STEP;
+        }
     }
+    if (read || written)
+        *(read ? read : written) = total(terms);
+    return total(sums);
+}
+
+/* A layer's closing XOR is carried as `mask` into the next pass. */
+FOR_EACH_PROCESSOR __attribute__((nonnull(1, 3, 7)))
+static void run_row(Lane *x, uint32_t mask, const Lane *weights, Py_ssize_t layers,
+                    const Lane *before, Lane *after, Lane sums[2], const Lane *next) {
+    /* A core can wait for only so many lines at once, so four passes share the claims. */
+    int shared = layers >= 4;
     for (Py_ssize_t layer = 0; layer < layers; layer++, weights += LANES) {
-        uint32_t sums[4] = {0};
-        for (int lane = 0; lane < LANES / 4; lane++)
-            for (int part = 0; part < 4; part++) {
-                int at = part * (LANES / 4) + lane;
-                sums[part] += x[at] = (x[at] ^ mask) * weights[at];
-            }
-        uint32_t memory = (before ? before[layer] : 0) + sums[0] + sums[1] + sums[2] + sums[3];
+        uint32_t memory = before ? before[layer] : 0;
+        if (!layer)
+            memory += shared ? pass(x, mask, weights, sums, NULL, next, 1)
+                             : pass(x, mask, weights, sums, NULL, next, 2);
+        else if (shared && layer < 4)
+            memory += pass(x, mask, weights, NULL, NULL, next + layer * LANES / 4, 1);
+        else
+            memory += pass(x, mask, weights, NULL, NULL, NULL, 0);
         after[layer] = memory;
         mask = memory ^ memory >> 16;
     }
-    for (int lane = 0; lane < LANES; lane++)
-        ((Loose *)output)[lane] = x[lane] ^ mask;
+    shared ? pass(x, mask, NULL, NULL, sums + 1, NULL, 0)
+           : pass(x, mask, NULL, NULL, sums + 1, next + LANES / 2, 2);
 }
 
-static void run_rows(Layout at, const char *table, char *rows, Py_ssize_t count, const void *embed,
-                     const uint32_t *weights, Py_ssize_t layers, uint32_t *memory) {
-    for (Py_ssize_t first = 0; first < layers; first += GROUP_LAYERS, embed = NULL) {
-        Py_ssize_t group = Py_MIN(GROUP_LAYERS, layers - first);
+FOR_EACH_PROCESSOR
+static void embed_row(Lane *restrict x, const Lane *restrict embed, uint32_t position) {
+    for (int lane = 0; lane < LANES; lane++)
+        x[lane] = embed[lane] + position;
+}
+
+/* Return whether every slot lay within the cache's `blocks`. */
+static int run_rows(Layout at, const char *table, Lane *rows, Py_ssize_t count, const Lane *embed,
+                    const Lane *weights, Py_ssize_t layers, Lane *memory, Py_ssize_t blocks,
+                    Lane *read, Lane *written) {
+    for (Py_ssize_t first = 0; first < layers; first += GROUP_LAYERS, embed = NULL)
         for (Py_ssize_t index = 0; index < count; index++) {
             const char *entry = table + index * at.entry_bytes;
-            char *row = rows + index * ROW_BYTES;
+            Lane *row = rows + index * LANES, found[2];
             uint32_t position = field(entry, at.position);
-            Py_ssize_t source = field(entry, at.previous) / at.block_rows;
+            Py_ssize_t source = position ? field(entry, at.previous) / at.block_rows : 0;
             Py_ssize_t target = field(entry, at.slot) / at.block_rows;
-            run_row(embed ? embed : row, embed ? position : 0, embed ? field(entry, at.token) : 0,
-                    row, weights + first * LANES, group,
+            if (source >= blocks || target >= blocks)
+                return 0;
+            if (embed)
+                embed_row(row, embed, position);
+            run_row(row, embed ? field(entry, at.token) : 0, weights + first * LANES,
+                    Py_MIN(GROUP_LAYERS, layers - first),
                     position ? memory + source * layers + first : NULL,
-                    memory + target * layers + first, index + 1 < count ? row + ROW_BYTES : row);
+                    memory + target * layers + first, found, index + 1 < count ? row + LANES : row);
+            if (!first)
+                read[index] = found[0];
+            written[index] = found[1];
         }
-    }
+    return 1;
 }
 
-static int slots_fit(Layout at, const char *table, Py_ssize_t count, Py_ssize_t slots) {
-    for (; count--; table += at.entry_bytes)
-        if (field(table, at.slot) >= slots
-            || (field(table, at.position) && field(table, at.previous) >= slots))
+static int is_valid(Layout at) {
+    Py_ssize_t offsets[] = {at.position, at.token, at.slot, at.previous};
+    for (int index = 0; index < 4; index++)
+        if (offsets[index] < 0 || at.entry_bytes < 4 || offsets[index] > at.entry_bytes - 4)
             return 0;
-    return 1;
+    return at.block_rows > 0;
 }
 
 static PyObject *run_layers(PyObject *module, PyObject *arguments) {
@@ -95,23 +134,30 @@ static PyObject *run_layers(PyObject *module, PyObject *arguments) {
                           &at.slot, &at.previous, &at.block_rows, &table, &rows, &embed, &weights,
                           &memory))
         return NULL;
-    Py_ssize_t count = table.len / at.entry_bytes, layers = weights.len / ROW_BYTES;
-    if (rows.len != count * ROW_BYTES || !layers || (embed.buf && embed.len != ROW_BYTES))
+    Py_ssize_t count = rows.len / ROW_BYTES, layers = weights.len / ROW_BYTES;
+    PyObject *result = NULL;
+    Lane *sums = PyMem_Calloc(2 * count, 4);
+    if (!sums)
+        PyErr_NoMemory();
+    else if (!is_valid(at) || table.len / at.entry_bytes != count || rows.len % ROW_BYTES || !layers
+             || (embed.buf && embed.len != ROW_BYTES))
         PyErr_SetString(PyExc_ValueError, "the rows or the weights have the wrong size");
-    else if (!slots_fit(at, table.buf, count, memory.len / 4 / layers * at.block_rows))
-        PyErr_SetString(PyExc_IndexError, "a slot lies outside the cache");
     else {
+        int fits;
+        Py_ssize_t size = 4 * count;
         Py_BEGIN_ALLOW_THREADS
-        run_rows(at, table.buf, rows.buf, count, embed.buf, weights.buf, layers, memory.buf);
+        fits = run_rows(at, table.buf, rows.buf, count, embed.buf, weights.buf, layers, memory.buf,
+                        memory.len / 4 / layers, sums, sums + count);
         Py_END_ALLOW_THREADS
+        result = fits ? Py_BuildValue("y#y#", sums, embed.buf ? 0 : size, sums + count, size)
+                      : PyErr_Format(PyExc_IndexError, "a slot lies outside the cache");
     }
-    Py_buffer *held[] = {&table, &rows, &embed, &weights, &memory};
-    for (size_t index = 0; index < sizeof held / sizeof *held; index++)
-        PyBuffer_Release(held[index]);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+    PyMem_Free(sums);
+    RELEASE(&table, &rows, &embed, &weights, &memory);
+    return result;
 }
 
-static PyMethodDef methods[] = {{"run_layers", run_layers, METH_VARARGS}, {0}};
+static PyMethodDef methods[] = {METHOD(run_layers), {0}};
 static PyModuleDef definition = {PyModuleDef_HEAD_INIT, "_kernel", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__kernel(void) { return PyModuleDef_Init(&definition); }

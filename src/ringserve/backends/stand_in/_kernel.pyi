@@ -9,4 +9,5 @@ def run_layers(
     weights: Lanes,
     memory: Lanes,
     /,
-) -> None: ...
+) -> tuple[bytes, bytes]:
+    """Return the rows' checksums as they were read, and as they were written."""

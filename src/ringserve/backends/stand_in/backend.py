@@ -62,14 +62,15 @@ class StandInSlice:
         self._batch_s = count * delay.batch_ms / 1e3
         self._row_s = count * delay.row_us / 1e6
         self._oversleep_s = 0.0
+        self.row_sums: list[tuple[bytes, bytes]] = []
 
     def attach(self, data: bytes) -> None:
         """The stand-in's tokenizer makes no samplers."""
 
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
-        tokens = []
+        tokens, self.row_sums = [], []
         for table, rows in batches:
-            run_layers(table, rows, self._embed, self._weights, self._memory)
+            self.row_sums.append(run_layers(table, rows, self._embed, self._weights, self._memory))
             tokens.append(next_tokens(table, rows) if self._last else [])
         return tokens
 

@@ -14,7 +14,7 @@ import weakref
 from functools import partial
 
 from ringserve.host.stage.arena import BUFFERS, Arena, write_table
-from ringserve.host.stage.sums import Summed
+from ringserve.host.stage.sums import is_sound
 from ringserve.protocol.ring import Lane
 from ringserve.system.linux import memory_file
 
@@ -54,9 +54,8 @@ class Pool:
 
     def is_sound(self, index: int, rows: int, attachment_bytes: int) -> bool:
         """Whether a batch is as the last stage to run it left it."""
-        table = memoryview(bytearray(self.arena.table(index, rows).tobytes()))
-        summed = Summed(table, self.arena.attachment(index, rows, attachment_bytes))
-        return summed.came_with(self.arena.rows(index, rows))
+        attachment = self.arena.attachment(index, rows, attachment_bytes)
+        return is_sound(self.arena.table(index, rows), attachment, self.arena.rows(index, rows))
 
     def trim_one(self) -> bool:
         """Shrink one buffer that is larger than it has lately needed to be. False if none is."""

@@ -12,7 +12,7 @@ from contextlib import suppress
 import numpy as np
 
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
-from ringserve.host.stage.sums import Summed
+from ringserve.host.stage.sums import stamp_table
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS, Rows, Table
 from ringserve.system.linux import advise
@@ -42,7 +42,7 @@ def write_table(frame_with: Callable[[int], memoryview], rows: int, data: bytes)
     frame = frame_with(len(attachment))
     frame[:table_bytes] = data[:table_bytes]
     frame[len(frame) - len(attachment) :] = attachment
-    Summed(frame[:table_bytes], attachment).goes_with(None)
+    stamp_table(frame[:table_bytes], attachment)
 
 
 class Arena:

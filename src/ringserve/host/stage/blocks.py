@@ -8,7 +8,8 @@
 - A saved block carries its seal. One that was read while it changed just fails that check.
 """
 
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Sequence
+from itertools import repeat
 from typing import NamedTuple
 
 import msgspec
@@ -16,18 +17,17 @@ import numpy as np
 import numpy.typing as npt
 from xxhash import xxh3_64_intdigest
 
-from ringserve.backends.interface import CacheMemory, Layout, Numbers
+from ringserve.backends.interface import DAMAGED_CACHE, CacheMemory, DamagedError, Layout, Numbers
 from ringserve.backends.memory import PAGE_BYTES, HostCache, plane_offsets
+from ringserve.host.stage import _blocks
 from ringserve.host.stage.seals import BLANK, SEAL, Seals, seals_bytes
-from ringserve.host.stage.weights import DamagedError
 from ringserve.protocol.fence import RingId
-from ringserve.rows import BLOCK_ROWS, Table
+from ringserve.rows import Table
 
 _CHUNK_BYTES = 1 << 20
 """Saved blocks are put back this much at a time."""
-_COVERED = slice(0, SEAL.itemsize - 8)
-"""A seal's bytes but for its checksum."""
-_DAMAGED = "the cache was damaged in memory, and will be computed again"
+
+Listed = npt.NDArray[np.int64]
 
 
 def _seals_end(blocks: int) -> int:
@@ -46,20 +46,17 @@ def owner_of(ring: RingId, index: int) -> int:
 class Touched(NamedTuple):
     """The blocks that a table names."""
 
-    written: set[int]
-    read: set[int]
-    continued: dict[int, int]
-    """Those that its rows both read and write, with how many earlier rows each holds."""
+    written: Listed
+    filled: Listed
+    only_read: Listed
+    continued: Listed
+    """Those that hold earlier rows, and get more."""
+    earlier_rows: Listed
+    """How many each of those holds."""
 
     @staticmethod
     def by(table: Table) -> "Touched":
-        blocks, offsets = np.divmod(table["slot"], BLOCK_ROWS)
-        written = set(blocks.tolist())
-        read = set((table["previous"][table["position"] > 0] // BLOCK_ROWS).tolist())
-        # A block's rows come in order, so its first is the last to be stored here.
-        firsts = dict(zip(blocks[::-1].tolist(), offsets[::-1].tolist(), strict=True))
-        continued = (read & written).difference(blocks[offsets == 0].tolist())
-        return Touched(written, read, {block: firsts[block] for block in continued})
+        return Touched._make(map(np.frombuffer, _blocks.touched(table), repeat(np.int64)))
 
 
 class Copied(NamedTuple):
@@ -85,45 +82,42 @@ class Blocks:
     ) -> None:
         """Only checksums need the `owner`, which comes from `owner_of`."""
         self.layout = layout
-        self._owner = np.uint64(owner)
+        self._owner = owner
         self.seals = Seals(memory[: seals_bytes(blocks)])
         self.memory = make(memory[_seals_end(blocks) :], layout, blocks)
         self.planes = self.memory.planes
         size = sum(layout.planes)
         self.record = np.dtype([("block", "<u4"), ("seal", SEAL), ("data", np.uint8, (size,))])
         """One saved block."""
-        self._seal_bytes = self.seals.records.view(np.uint8).reshape(blocks, SEAL.itemsize)
         self._checksums = self.seals.records["checksum"]
-        self._latest = np.zeros(blocks, np.uint64)
-        """This process's own checksums. Only a whole block may have one in its seal."""
+        self._latest = np.zeros((blocks, 2), np.uint64)
+        """This process's own checksums of each block's seal and bytes. Sealing joins the two."""
+        self._of_seal, self._of_bytes = self._latest.T
         self._chunk = max(1, _CHUNK_BYTES // self.record.itemsize)
 
-    def note(self, blocks: Collection[int]) -> None:
-        """Checksum blocks that have just been written."""
-        written = np.fromiter(blocks, np.intp)
-        self._latest[written] = np.fromiter(self._hashes(written), np.uint64)
+    def note(self, blocks: Listed, with_bytes: bool = True) -> bool:
+        """Take the checksums of these blocks, and return whether they are as last time."""
+        if not len(blocks):
+            return True
+        sums = self.memory.sums(blocks) if with_bytes else None
+        return _blocks.note(blocks, sums, self.seals.records, self._owner, self._latest)
 
-    def seal(self, table: Table) -> None:
-        """Seal the blocks that these rows have made whole, as `note` found them."""
-        slots = table["slot"]
-        filled = slots[slots % BLOCK_ROWS == BLOCK_ROWS - 1] // BLOCK_ROWS
-        self._checksums[filled] = self._latest[filled]
+    def seal(self, blocks: Listed) -> None:
+        """Seal blocks that have become whole, as `note` found them."""
+        self._checksums[blocks] = self._of_seal[blocks] ^ self._of_bytes[blocks]
 
-    def check(self, blocks: Collection[int]) -> None:
+    def check(self, blocks: Listed, with_bytes: bool = True) -> None:
         """Raise `DamagedError` unless these are as `note` or `verify` last found them."""
-        if blocks and self.planes:
-            numbers = np.array(list(blocks))
-            if list(self._hashes(numbers)) != self._latest[numbers].tolist():
-                raise DamagedError(_DAMAGED)
+        if self.layout.planes and not self.note(blocks, with_bytes):
+            raise DamagedError(DAMAGED_CACHE)
 
-    def copy(self, held: Mapping[int, int], word_rows: Sequence[Numbers]) -> list[Copied]:
+    def copy(self, numbers: Listed, counts: Listed, word_rows: Sequence[Numbers]) -> list[Copied]:
         """Copy blocks that hold so many rows, and are about to get more. See `Slice.word_rows`."""
-        if not (held and word_rows):
+        if not (word_rows and len(numbers)):
             return []
-        numbers, counts = np.array(list(held)), np.array(list(held.values()), np.uint8)
         # Most planes share one map, and making its mask costs as much as the copy.
         maps = {id(rows): rows for rows in word_rows}
-        masks = {key: rows < counts[:, None] for key, rows in maps.items()}
+        masks = {key: rows < counts[:, None].astype(np.uint8) for key, rows in maps.items()}
         planes = (plane.view(np.uint32) for plane in self.planes)
         return [
             Copied(plane, numbers, plane[numbers], masks[id(rows)])
@@ -134,7 +128,7 @@ class Blocks:
         """Raise `DamagedError` unless the rows that those blocks held are as they were."""
         for plane, numbers, words, is_earlier in copies:
             if ((plane[numbers] != words) & is_earlier).any():
-                raise DamagedError(_DAMAGED)
+                raise DamagedError(DAMAGED_CACHE)
 
     def verify(self) -> int:
         """Clear the seal of every block that cannot be trusted, and return how many were read."""
@@ -143,10 +137,10 @@ class Blocks:
         # With no planes, the blocks' bytes are the back end's own, and nothing can vouch for them.
         sealed = np.flatnonzero(self._checksums[: used if self.planes else 0])
         sound = np.zeros(used, bool)
+        self.note(sealed)
         # Safeguard: a kept block passes its checksum
-        sound[sealed] = np.fromiter(self._hashes(sealed), np.uint64) == self._checksums[sealed]
+        sound[sealed] = self._of_seal[sealed] ^ self._of_bytes[sealed] == self._checksums[sealed]
         self.seals.records[:used][~sound] = BLANK
-        self._latest[:used] = self._checksums[:used]
         return len(sealed)
 
     def save(self, numbers: Sequence[int] | Numbers) -> bytes:
@@ -181,7 +175,3 @@ class Blocks:
         self.seals.records[np.flatnonzero(released[:used] & written)] = BLANK
         self.memory.resize(released)
         return len(released) - int(np.count_nonzero(released))
-
-    def _hashes(self, numbers: Numbers) -> Iterator[int]:
-        seals = (self._seal_bytes[number, _COVERED].data for number in numbers.tolist())
-        return map(xxh3_64_intdigest, seals, (self.memory.sums(numbers) ^ self._owner).tolist())

@@ -11,16 +11,19 @@
   What a step overwrites is checked before it. The rest is checked after it, which covers damage in
   mid-step too. What it wrote is summed first, or damage during those checks would pass as sound.
 
+This loop decides, and C modules make each pass over a table or its rows in one call.
 The loop reaches the world only through `StageIO`. In a real stage those calls block, and in the
 simulator they wait for simulated time.
 """
 
 from collections.abc import Callable
+from itertools import starmap
 from typing import Protocol
 
 import numpy as np
 
-from ringserve.backends.interface import Slice, Token
+from ringserve.backends.interface import DAMAGED_CACHE, DamagedError, Slice, Token
+from ringserve.host.stage import sums
 from ringserve.host.stage.blocks import Blocks, Touched
 from ringserve.host.stage.messages import (
     Done,
@@ -33,11 +36,11 @@ from ringserve.host.stage.messages import (
     StageMessage,
 )
 from ringserve.host.stage.seals import PROBE_BLOCKS
-from ringserve.host.stage.sums import Summed
-from ringserve.host.stage.weights import DamagedError
 from ringserve.protocol.fence import RingId, admits
-from ringserve.rows import ENTRY, Rows, Table
+from ringserve.rows import Rows, Table, joined
 from ringserve.system.errors import RingserveError
+
+_DAMAGED_BATCH = "a batch was damaged on its way to this stage"
 
 
 class StepError(RingserveError):
@@ -89,6 +92,10 @@ class StageCore:
         self._ring = ring
         self._layers = layers
         self._word_rows = getattr(layers, "word_rows", ())
+        self._holds_last_run = getattr(layers, "holds_last_run", None)
+        self._earlier_blocks = getattr(layers, "earlier_blocks", None)
+        self._checks_bytes = not getattr(layers, "checks_memory", False)
+        """Whether the slice leaves the checks of its weights and its blocks' bytes to the stage."""
         self._check_weights = check_weights
         self._blocks = blocks
         self._io = io
@@ -131,6 +138,8 @@ class StageCore:
             io.announce(step.flag, started + step.notice_s)
         try:
             tokens, checking_s = self._compute(step)
+            # Sampling and checks depend on the requests, and so say nothing of the device's speed.
+            aside_s = getattr(self._layers, "sampling_s", 0) + checking_s
             await io.wait_for_device(started, sum(each[1] for each in step.batches), step.slowdown)
         finally:
             io.cancel_announcement()
@@ -146,8 +155,7 @@ class StageCore:
                 await io.sleep()
         if step.flag:
             io.set_flag(step.flag)
-        # Sampling and checks depend on the requests, and so say nothing of the device's speed.
-        return Done(seconds, tokens, getattr(self._layers, "sampling_s", 0) + checking_s, late_s)
+        return Done(seconds, tokens, aside_s, late_s)
 
     def _leased(self) -> bool:
         # The lease is read first, so that a pause between the two readings errs on the safe side.
@@ -165,42 +173,71 @@ class StageCore:
     def _compute(self, step: Run) -> tuple[list[list[Token]], float]:
         """Return the tokens, and how long the checks after the step took."""
         io = self._io
-        batches = [io.batch(buffer, rows) for buffer, rows, _ in step.batches]
-        attachments = [io.attachment(*each) if each[2] else b"" for each in step.batches]
-        sums = []
-        for (table, rows), attachment in zip(batches, attachments, strict=True):
-            sums.append(Summed(table.view(np.uint8).data, attachment))
-            # Safeguard: a batch passes its checksum
-            if not sums[-1].came_with(None if step.is_first else rows):
-                raise DamagedError("a batch was damaged on its way to this stage")
-        whole = np.frombuffer(b"".join(table.view(np.uint8).data for table, _ in batches), ENTRY)
+        blocks, with_bytes = self._blocks, self._checks_bytes
+        batches, tables, attachments = [], [], []
+        for buffer, count, attached in step.batches:
+            table, rows = io.batch(buffer, count)
+            attachment = io.attachment(buffer, count, attached) if attached else b""
+            # Safeguard: a table passes its checksum
+            if not sums.table_is_sound(table, attachment):
+                raise DamagedError(_DAMAGED_BATCH)
+            batches.append((table, rows))
+            tables.append(table)
+            attachments.append(attachment)
+        whole = joined(tables)
         touched = Touched.by(whole)
-        earlier_rows = self._blocks.copy(touched.continued, self._word_rows)
+        earlier_rows = blocks.copy(touched.continued, touched.earlier_rows, self._word_rows)
         # Safeguard: a block that a step continues passes its checksum
-        self._blocks.check(touched.continued)
-        for table, _ in batches:
-            # Safeguard: each row's position
-            if not self._blocks.seals.advance(table):
-                raise StepError("a stage was handed a row at the wrong position")
+        blocks.check(touched.continued, with_bytes)
+        # Safeguard: each row's position
+        if not all(map(blocks.seals.advance, tables)):
+            raise StepError("a stage was handed a row at the wrong position")
         for attachment in filter(None, attachments):
             self._layers.attach(attachment)
-        tokens = self._layers.run(batches)
-        self._blocks.note(touched.written)
-        for (table, rows), summed in zip(batches, sums, strict=True):
+        tokens = self._run_layers(batches, step.is_first)
+        blocks.note(touched.written, with_bytes)
+        if not with_bytes:
+            blocks.note(touched.filled)  # Whoever verifies a kept block has no slice to ask.
+        for table in tables:
             # Safeguard: rows are recorded before they leave
-            self._io.record(table)
-            summed.goes_with(rows)
+            io.record(table)
         ran_at = io.now()
         # Safeguard: a step leaves the earlier rows of its blocks as they were
-        self._blocks.compare(earlier_rows)
-        # Safeguard: the rows that a step has stored are as it made them
-        if not getattr(self._layers, "holds_last_run", lambda: True)():
-            raise DamagedError("the cache was damaged in mid-step, and will be computed again")
-        earlier = getattr(self._layers, "earlier_blocks", lambda table: ())(whole)
-        # Safeguard: a block that a step has read passes its checksum
-        self._blocks.check(touched.read.union(earlier) - touched.written)
-        # Safeguard: the weights pass their checksum after each step
-        self._check_weights()
+        blocks.compare(earlier_rows)
+        self._check_what_was_read(whole, touched)
         checking_s = io.now() - ran_at
-        self._blocks.seal(whole)
+        blocks.seal(touched.filled)
         return tokens, checking_s
+
+    def _run_layers(self, batches: list[tuple[Table, Rows]], is_first: bool) -> list[list[Token]]:
+        """Check the rows that come in, and sum those that go out."""
+        layers = self._layers
+        if hasattr(layers, "row_sums"):
+            tokens = layers.run(batches)
+            for (table, _), (read, written) in zip(batches, layers.row_sums, strict=True):
+                # Safeguard: the rows that a slice has summed pass their checksums
+                if read and read != sums.carried(table):
+                    raise DamagedError(_DAMAGED_BATCH)
+                sums.carry(table, written)
+            return tokens
+        # Safeguard: other rows pass their checksums
+        if not is_first and not all(starmap(sums.rows_are_sound, batches)):
+            raise DamagedError(_DAMAGED_BATCH)
+        tokens = layers.run(batches)
+        for table, rows in batches:
+            sums.carry(table, sums.of_rows(rows, len(table)))
+        return tokens
+
+    def _check_what_was_read(self, whole: Table, touched: Touched) -> None:
+        # Safeguard: the rows that a step has stored are as it made them
+        if self._holds_last_run and not self._holds_last_run():
+            raise DamagedError(DAMAGED_CACHE)
+        read = touched.only_read
+        if self._earlier_blocks:
+            earlier = np.fromiter(self._earlier_blocks(whole), np.int64)
+            read = np.setdiff1d(np.append(read, earlier), touched.written)
+        # Safeguard: a block that a step has read passes its checksum
+        self._blocks.check(read, self._checks_bytes)
+        if self._checks_bytes:
+            # Safeguard: the weights pass their checksum after each step
+            self._check_weights()

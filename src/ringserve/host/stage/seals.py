@@ -10,6 +10,7 @@
 import numpy as np
 import numpy.typing as npt
 
+from ringserve.host.stage import _blocks
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, STAMP, Table
 
 SEAL = np.dtype(
@@ -35,7 +36,6 @@ class Seals:
         self.records = np.frombuffer(memory, SEAL, offset=_HEADER_BYTES)
         self._used = np.frombuffer(memory, "<u8", 1)
         self._stamps = self.records["stamp"]
-        self._next_position = self.records["next_position"]
         self.released = np.zeros(len(self.records), bool)
         """The blocks that have no memory. This is the stage's own, and ends with its process."""
 
@@ -55,21 +55,5 @@ class Seals:
 
     def advance(self, table: Table) -> bool:
         """Note rows that are about to run. Each must continue the row before it, or the cache."""
-        position = table["position"]
-        slot = table["slot"]
-        previous = table["previous"]
-        after = position + 1
-        expected = self._next_position[previous // BLOCK_ROWS]
-        np.copyto(expected[1:], after[:-1], where=previous[1:] == slot[:-1])
-        if np.logical_and(expected != position, position).any():
-            return False
-        blocks = slot // BLOCK_ROWS
         # Safeguard: no row is written to a released block
-        if self.released[blocks].any():
-            return False
-        if (used := int(blocks.max()) + 1) > self.used:
-            self.records[self.used : used] = BLANK  # Nothing has checked what lies past the mark.
-            self.used = used
-        self._next_position[blocks] = after
-        self._stamps[blocks] = table["stamp"]
-        return True
+        return _blocks.advance(table, self.records, self._used, self.released)

@@ -1,35 +1,27 @@
-"""A batch's checksum, which covers it from the process that wrote it to the stage that reads it.
+"""A batch's checksums, which cover it from the process that wrote it to the stage that reads it.
 
-So it covers the shared memory of both hosts, and all that lies between. It travels in the unused
-bits of the first row's flags.
+So they cover the shared memory of both hosts, and all that lies between. They travel in the table.
+The head's agent sums the table and the attachment once, and each stage sums the rows it writes.
 """
 
-from xxhash import xxh3_64_intdigest
+from ringserve.host.stage._sums import carried, carry, of_rows, stamp_table, table_is_sound
+from ringserve.rows import Rows, Table
 
-from ringserve.rows import ENTRY, Rows
+__all__ = [
+    "carried",
+    "carry",
+    "is_sound",
+    "of_rows",
+    "rows_are_sound",
+    "stamp_table",
+    "table_is_sound",
+]
 
-assert ENTRY.fields
-_FLAGS_AT = ENTRY.fields["flags"][1]
-_SUM = slice(_FLAGS_AT + 1, _FLAGS_AT + 4)
-_BLANK = bytes(3)
+
+def rows_are_sound(table: Table, rows: Rows) -> bool:
+    return of_rows(rows, len(table)) == carried(table)
 
 
-class Summed:
-    """A batch's table and attachment as they were when this was made, which takes the sum out."""
-
-    def __init__(self, table: memoryview, attachment: bytes) -> None:
-        self._table = table.cast("B")
-        self._found = bytes(self._table[_SUM])
-        self._table[_SUM] = _BLANK
-        self._seed = xxh3_64_intdigest(attachment, xxh3_64_intdigest(self._table))
-
-    def came_with(self, rows: Rows | None) -> bool:
-        """A batch has no rows before its first stage."""
-        return self._found == self._sum(rows)
-
-    def goes_with(self, rows: Rows | None) -> None:
-        self._table[_SUM] = self._sum(rows)
-
-    def _sum(self, rows: Rows | None) -> bytes:
-        whole = self._seed if rows is None else xxh3_64_intdigest(rows.data, self._seed)
-        return whole.to_bytes(8, "little")[: len(_BLANK)]
+def is_sound(table: Table, attachment: bytes, rows: Rows) -> bool:
+    """Whether a batch is as the last stage to run it left it."""
+    return table_is_sound(table, attachment) and rows_are_sound(table, rows)

@@ -11,20 +11,14 @@ import msgspec
 import numpy as np
 from xxhash import xxh3_64, xxh3_64_digest
 
-from ringserve.backends.interface import Array, Layout
-from ringserve.system.errors import RingserveError
+from ringserve.backends.interface import DAMAGED_WEIGHTS, Array, DamagedError, Layout
 
 _ALIGNMENT = 64
 _WORD = 8
 PART_BYTES = 4 << 20
-_DAMAGED = "the weights were damaged in memory, and will be read again"
 
 Spread = Callable[[Callable[[memoryview], bytes], list[memoryview]], Iterable[bytes]]
 """`map`, perhaps on several threads."""
-
-
-class DamagedError(RingserveError):
-    """Memory has changed, so it and all that was computed with it must go."""
 
 
 class _Index(msgspec.Struct, array_like=True):
@@ -62,7 +56,7 @@ def _pieces(layout: Layout, arrays: Iterable[tuple[str, Array]]) -> Iterator[byt
 def check(memory: memoryview) -> None:
     # Safeguard: kept weights pass their checksum
     if xxh3_64_digest(memory[:-_WORD]) != memory[-_WORD:]:
-        raise DamagedError(_DAMAGED)
+        raise DamagedError(DAMAGED_WEIGHTS)
 
 
 def checker(memory: memoryview, spread: Spread = map) -> Callable[[], None]:
@@ -75,7 +69,7 @@ def checker(memory: memoryview, spread: Spread = map) -> Callable[[], None]:
 
     def check_parts() -> None:
         if list(spread(xxh3_64_digest, parts)) != sums:
-            raise DamagedError(_DAMAGED)
+            raise DamagedError(DAMAGED_WEIGHTS)
 
     return check_parts
 

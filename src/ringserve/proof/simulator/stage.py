@@ -6,7 +6,7 @@ from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from pathlib import Path
 
-from ringserve.backends.interface import Layout, ModelError, Pin, Slice
+from ringserve.backends.interface import DamagedError, Layout, ModelError, Pin, Slice
 from ringserve.backends.registry import backend_named
 from ringserve.host.agent.instructions import SetLease, StartStage
 from ringserve.host.stage import weights
@@ -119,7 +119,7 @@ class Stage(Process):
             if source is Source.DISK:
                 self._packed[:] = read_weights(self._folder, pin, order.stage_id.weights.layers)[1]
             _, arrays = weights.unpack(memoryview(self._packed).toreadonly())
-        except (ModelError, weights.DamagedError) as error:
+        except (ModelError, DamagedError) as error:
             bad_model = isinstance(error, ModelError)
             self.world.reached["other weights refused" if bad_model else "damaged weights"] += 1
             self.failed = True

@@ -1,0 +1,133 @@
+"""A Llama model's layers with their cache, and the checks of the memory that they read."""
+
+from collections.abc import Iterator, Mapping, Sequence
+
+import numpy as np
+
+from ringserve.backends.interface import DAMAGED_WEIGHTS, Array, DamagedError, Floats, Plane, Token
+from ringserve.backends.llama.checkpoint import Checkpoint
+from ringserve.backends.llama.config import rotary_table
+from ringserve.backends.llama.engine import Cache, Weights, engine_class, sums_of
+from ringserve.backends.sampling.sampler import Sampler
+from ringserve.backends.text.vocabulary import Vocabulary
+from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, SAMPLE, Rows, Table, joined
+from ringserve.system import clock
+
+
+class LlamaSlice:
+    def __init__(
+        self,
+        checkpoint: Checkpoint,
+        layers: range,
+        weights: Mapping[str, Array],
+        cache: Sequence[Plane],
+        threads: int,
+    ) -> None:
+        config = checkpoint.config
+        self.sampling_s = 0.0
+        self._attach_s = 0.0
+        self._embedding = part_of(weights, "embedding")
+        self._cache = Cache(config, cache)
+        self._stored: list[tuple[Table, list[Floats]]] = []
+        head = part_of(weights, "head")
+        self._sampler = Sampler(Vocabulary(checkpoint), self._cache) if head else None
+        parts = [part_of(weights, str(layer)) for layer in layers]
+        self._engine = engine_class()(
+            config, parts, head, self._cache, rotary_table(config), threads
+        )
+        self.checks_memory = self._engine.stored is None
+        if not self.checks_memory:
+            self.word_rows = _word_rows(self._cache, cache)
+            self.earlier_blocks = self._cache.chains
+            self.holds_last_run = self._holds_last_run
+
+    def attach(self, data: bytes) -> None:
+        if self._sampler:
+            started = clock.now()
+            self._sampler.attach(data)
+            self._attach_s += clock.now() - started
+
+    def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
+        # Joined batches share one pass over the weights, which is most of a small batch's cost.
+        table = joined(table for table, _ in batches)
+        if self._embedding:
+            x = self._embed(table)
+        else:
+            x = np.concatenate([rows.view(np.float32) for _, rows in batches])
+        tokens: list[Token] = []
+        self._stored = []
+        started, layers_s = clock.now(), 0.0
+        for part in _passes(table):
+            entered = clock.now()
+            self._cache.link(table[part])
+            x[part] = self._engine.forward(table[part], x[part])
+            if self._engine.stored:
+                self._stored.append((table[part], self._engine.stored))
+            layers_s += clock.now() - entered
+            chosen = part.start + np.flatnonzero(table["flags"][part] & SAMPLE)
+            if self._sampler and len(chosen):
+                tokens += self._sampler.sample(table[chosen], self.logits(x[chosen]))
+            # Safeguard: a sequence's tokens and links are checked after sampling
+            self._cache.check_links(table[part])
+        if self._sampler:
+            self._sampler.end_step()
+            self.sampling_s = self._attach_s + clock.now() - started - layers_s
+            self._attach_s = 0
+        results = []
+        for entries, rows in batches:
+            rows.view(np.float32)[:] = x[: len(rows)]
+            x = x[len(rows) :]
+            count = np.count_nonzero(entries["flags"] & SAMPLE)
+            results.append(tokens[:count])
+            del tokens[:count]
+        return results
+
+    def _embed(self, table: Table) -> Floats:
+        rows: Array = self._embedding["rows"][table["token"]]
+        # Safeguard: the embedding's rows pass their checksums
+        if sums_of(rows).tobytes() != self._embedding["sums"][table["token"]].tobytes():
+            raise DamagedError(DAMAGED_WEIGHTS)
+        return rows.astype(np.float32)
+
+    def _holds_last_run(self) -> bool:
+        tables, passes = zip(*self._stored, strict=True)
+        # Of the rows that share a slot, only the last is still there.
+        slots, from_end = np.unique(np.concatenate(tables)["slot"][::-1], return_index=True)
+        blocks, offsets = np.divmod(slots, BLOCK_ROWS)
+        for layer, *parts in zip(self._cache.entries, *passes, strict=True):
+            found = layer.reshape(*layer.shape[:3], BLOCK_ROWS, -1)[blocks, :, :, offsets]
+            if found.tobytes() != np.concatenate(parts)[::-1][from_end].tobytes():
+                return False
+        return True
+
+    def wait(self, started: float, rows: int, slowdown: float) -> None:
+        pass
+
+    def logits(self, x: Floats) -> Floats:
+        return self._engine.logits(x)
+
+
+def part_of(weights: Mapping[str, Array], part: str) -> Weights:
+    prefix = f"{part}/"
+    return {name.removeprefix(prefix): weights[name] for name in weights if name.startswith(prefix)}
+
+
+def _passes(table: Table) -> Iterator[slice]:
+    """Divide a step's rows so that no two of one pass share a slot, as those of two probes do."""
+    start = 0
+    slots: set[int] = set()
+    for row, slot in enumerate(table["slot"].tolist()):
+        if slot in slots or len(slots) == MAX_BATCH_ROWS:
+            yield slice(start, row)
+            start, slots = row, set()
+        slots.add(slot)
+    yield slice(start, len(table))
+
+
+def _word_rows(cache: Cache, planes: Sequence[Plane]) -> list[Array]:
+    """See `Slice`. PyTorch's keys lie row after row in a block, as values do."""
+    rows = np.arange(BLOCK_ROWS, dtype=np.uint8)
+    layer = np.empty(cache.entries[0].shape[1:], np.uint8)
+    layer[:] = np.repeat(rows, layer[0, 0].size // BLOCK_ROWS)
+    sums = np.resize(rows, planes[-1].shape[1] // 4)
+    return [rows[:1], rows, *[layer.ravel()] * len(cache.entries), sums]

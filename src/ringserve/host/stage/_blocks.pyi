@@ -1,0 +1,20 @@
+import numpy as np
+import numpy.typing as npt
+
+from ringserve.backends.interface import Array
+from ringserve.rows import Table
+
+def advance(table: Table, seals: Array, used: Array, released: Array, /) -> bool: ...
+def touched(table: Table, /) -> tuple[bytes, ...]: ...
+def note(
+    blocks: npt.NDArray[np.int64],
+    sums: npt.NDArray[np.uint64] | None,
+    seals: Array,
+    owner: int,
+    latest: Array,
+    /,
+) -> bool:
+    """Put the checksums of these blocks' seals, and `sums` if given, into `latest`.
+
+    Return whether they were there already.
+    """
