@@ -72,6 +72,13 @@ groups:
         annotations:
           summary: A disk is full. `ringserve status` says whose.
 
+      - alert: RingserveGatewayFull
+        expr: ringserve_problems{kind="gateway_full"}
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: A gateway has used up its core, and refuses requests. `ringserve status` says which.
+
       - alert: RingserveApiKeysStale
         expr: ringserve_problems{kind=~"api_keys_rejected|api_keys_differ"}
         for: 2m

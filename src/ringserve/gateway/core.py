@@ -25,6 +25,7 @@ from ringserve.gateway.requests import Arrival
 from ringserve.gateway.resuming import may_be_resumed
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.gateway.routing import Router
+from ringserve.gateway.saturation import Saturation
 from ringserve.gateway.tally import Tally
 from ringserve.gateway.trials import Trials
 from ringserve.gateway.warming import Warming
@@ -87,6 +88,7 @@ class Gateway:
         self.trials = Trials(self.rings, random, self.out)
         self.warming = Warming(self.rings, random, self.out)
         self.answers = Answers(self.rings, self.router, self.tally, random, self.out)
+        self.saturation = Saturation()
         self.stopping = False
         self.left = False
         self.api_keys: KeysFile | None = None
@@ -419,6 +421,7 @@ class Gateway:
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
             held=sum(request.ring is None for request in self.answers.waiting.values()),
             api_keys=self.api_keys,
+            full=self.saturation.was_full(now),
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status

@@ -7,6 +7,7 @@ import os
 import socket
 import ssl
 import sys
+import time
 from collections.abc import Coroutine
 from contextlib import suppress
 from dataclasses import dataclass
@@ -43,6 +44,7 @@ from ringserve.gateway.rings import context_tokens
 from ringserve.gateway.site import Access, Site
 from ringserve.gateway.trials import trial_prompt
 from ringserve.gateway.web.connection import Connection
+from ringserve.gateway.web.listener import Listener
 from ringserve.gateway.web.output import Flusher
 from ringserve.protocol.control import (
     SILENT_S,
@@ -143,7 +145,6 @@ class Shell:
         self._crashed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
 
     async def run(self, stop: asyncio.Event) -> None:
-        loop = asyncio.get_running_loop()
         settings = self._settings
         # Each event waits this long for a thread that is tokenizing. Python's default is 5 ms.
         sys.setswitchinterval(0.0002)
@@ -151,11 +152,8 @@ class Shell:
         gc.set_threshold(20_000)
         keep_alive(settings.listener)
         settings.listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
-        server = await loop.create_server(
-            partial(Connection, self._site, Flusher(), settings.tls),
-            sock=settings.listener,
-            backlog=4096,
-        )
+        connect = partial(Connection, self._site, Flusher(), settings.tls)
+        server = Listener(settings.listener, connect, self._site.room)
         if settings.access.keys:
             keep_reading(settings.access.keys.refresh, LOOK_S)
         log.info("listening on %s", settings.address)
@@ -188,7 +186,7 @@ class Shell:
         if not self._crashed.done():
             self._crashed.set_exception(error)
 
-    async def _serve_until(self, stop: asyncio.Event, server: asyncio.Server) -> None:
+    async def _serve_until(self, stop: asyncio.Event, server: Listener) -> None:
         await stop.wait()
         stop.clear()
         server.close()
@@ -222,9 +220,11 @@ class Shell:
             now = clock.now()
             if keys := self._settings.access.keys:
                 self._core.api_keys = keys.status
+            late_s = now - before - TICK_S
+            self._core.saturation.tick(now, late_s, time.thread_time())
             self._core.tick(now)
             self._act()
-            if (late_s := now - before - TICK_S) > PAUSE_S:
+            if late_s > PAUSE_S:
                 for connection in self._site.connections:
                     connection.forgive(late_s)
             if now - checked_at >= 1:

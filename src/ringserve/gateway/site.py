@@ -119,6 +119,9 @@ class Site:
         self._kept_alive_at = clock.now()
         self._logged_at: dict[str, float] = {}
 
+    def room(self) -> int:
+        return self._max_connections - len(self.connections)
+
     # The connections' events.
 
     def opened(self, connection: Connection) -> None:
@@ -165,6 +168,11 @@ class Site:
         elif not (preflight or open_metrics or path == LIVE or _is_health(path)):
             exchange.tenant = self._keys.tenant(authorization)
         if path in POSTS and not preflight:
+            # Safeguard: a full gateway refuses
+            if self._core.saturation.is_full and not self._busy_connections.is_small(
+                exchange.tenant
+            ):
+                raise ApiError("gateway_full", "this gateway is full; send the request to another")
             self.charge(exchange, REQUEST_BYTES + exchange.head_bytes)
             self._busy_connections.take(exchange.tenant, 1)
             exchange.seated = True

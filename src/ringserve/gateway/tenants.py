@@ -193,6 +193,10 @@ class Budget:
     def has_room(self, tenant: str, size: int) -> bool:
         return self._held[tenant] + size <= GREED * (self._total - self.used - size)
 
+    def is_small(self, tenant: str) -> bool:
+        """Whether the tenant has less than half of an equal share of what is in use."""
+        return 2 * (self._held[tenant] + 1) * len(self._held) <= self.used
+
     def take(self, tenant: str, size: int) -> None:
         if not self.has_room(tenant, size):
             raise ApiError("overloaded", "the gateway holds too many of this tenant's requests")
@@ -206,3 +210,5 @@ class Budget:
     def give_back(self, tenant: str, size: int) -> None:
         self._held[tenant] -= size
         self.used -= size
+        if not self._held[tenant]:
+            del self._held[tenant]

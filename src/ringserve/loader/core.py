@@ -77,7 +77,14 @@ _UNDOABLE = (
 """Requests that a later one may undo, and that would undo it in turn if they were made again."""
 _READS = operator.GetStatus | operator.GetHistory | operator.GetLoad | operator.CheckHosts
 _OF_RECOVERY = operator.GetOffer | operator.Recover
-_NOT_OF_LOADS = "unsigned_news", "name_in_use", "gateway_silent", "store_unsafe", "disk_full"
+_NOT_OF_LOADS = (
+    "unsigned_news",
+    "name_in_use",
+    "gateway_silent",
+    "gateway_full",
+    "store_unsafe",
+    "disk_full",
+)
 """The kinds of problem that a halted loader can tell of. Its loads may be out of date."""
 
 

@@ -80,6 +80,7 @@ class Node:
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
     held: int = 0
+    full: bool = False
     api_keys: KeysFile | None = None
     traffic: tuple[Traffic, ...] = ()
     trials: dict[RingId, Trial] = field(default_factory=dict)
@@ -131,6 +132,7 @@ class Node:
             self.unready = status.unready
             self.requests = status.requests
             self.held = status.held
+            self.full = status.full
             self.api_keys = status.api_keys
             self.traffic = status.traffic
             self.trials = {trial.ring: trial for trial in status.trials}

@@ -48,6 +48,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         *_ring_problems(state, fleet),
         *symptoms.problems(review),
         *api_keys.problems(review.fleet),
+        *_full_gateways(fleet),
     ]
     if ledger:
         problems.append(Problem("ledger_down", f"the ledger cannot book usage: {ledger}"))
@@ -336,3 +337,10 @@ def _ring_problems(state: State, fleet: Fleet) -> Iterator[Problem]:
                 yield Problem("stage_failed", f"{where} failed: {stage.error}", host)
             elif report and index in report.slow_stages:
                 yield Problem("stage_slow", f"{where} is slow, and holds its ring back", host)
+
+
+def _full_gateways(fleet: Fleet) -> Iterator[Problem]:
+    for name, gateway in sorted(fleet.gateways.items()):
+        if gateway.full:
+            text = f"gateway {name} has used up its one core, and refuses requests; add gateways"
+            yield Problem("gateway_full", text)

@@ -265,6 +265,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     held: int = 0
     """Requests that wait here for a ring."""
     api_keys: KeysFile | None = None
+    full: bool = False
+    """It has lately been at the limit of its one core, and so refused requests."""
     fetching: tuple[Fetching, ...] = ()
 
 

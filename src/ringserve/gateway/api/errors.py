@@ -32,6 +32,7 @@ STATUS = {
     "no_ring": 503,
     "stalled": 503,
     "store_unavailable": 503,
+    "gateway_full": 503,
     "gateway_stopping": 503,
     "too_many_connections": 503,
 }
