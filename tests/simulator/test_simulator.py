@@ -80,6 +80,9 @@ MUST_BE_REACHED = [
     "prompt tokens cached",
     "rows repeated",
     "session overloaded",
+    "cache resized",
+    "device shared by borrowing",
+    "stage started from shared weights",
 ]
 
 

@@ -43,6 +43,8 @@ class KvCache:
         self.whole_size = self.pool.size
         self.quota = self.most_quota = self.whole_size
         """See `CacheSize`. These leave out the probes' blocks."""
+        self.taken = 0
+        """How many blocks have ever been given out for new rows."""
         self.second = 0
         """The time, by which idle blocks age."""
         self.held = 0
@@ -186,6 +188,7 @@ class KvCache:
 
     def _take(self) -> int:
         self.held += 1
+        self.taken += 1
         return self.pool.take() if self.pool.free else self._evict()
 
     def shrink(self, spare: int) -> Numbers:

@@ -6,6 +6,7 @@
 - Running answers keep their blocks and their room to grow, whatever the quota. New prompts wait.
 """
 
+import math
 from collections.abc import Collection
 from itertools import accumulate
 
@@ -13,15 +14,21 @@ import numpy as np
 
 from ringserve.head.cache import KvCache
 from ringserve.head.forecast import CacheForecast
+from ringserve.head.schedule.planner import Rate
 from ringserve.head.session import Session
 from ringserve.protocol.ring import CacheSize, Demand, Need
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for
 
-HEADROOM = 1 / 32
-"""Of the whole cache, for the prompts that arrive while more blocks are on their way."""
+HEADROOM_S = 2.0
+LEAST_HEADROOM = 1 / 256
+"""For the prompts that arrive while more blocks are on their way: what the cache fills in that
+time, and this share of its whole size. Idle blocks count towards it."""
+AHEAD_S = 1.0
+"""Each level of idle blocks also asks for what the cache fills in this time. A cache that asked
+only for the blocks that it has would evict young ones for ever, while another kept old ones."""
 IDLE_AGES_S = tuple(2 ** (step / 2) for step in range(20))
 """Generations compare their idle blocks in these classes of age."""
-STEP_BITS = 6
+STEP_BITS = 8
 """A quota is rounded down to so many binary digits, so that a cache is not resized for a trifle."""
 MOST_EVICTED = 8192
 """For one heartbeat of a ring that serves, so that no stream notices the time that it takes."""
@@ -36,6 +43,8 @@ class Quota:
         self._cache = cache
         self._forecast = forecast
         self._sessions = sessions
+        self._filling = Rate()
+        self._taken = 0
         self._is_shared = False
         self._number = 1
         self._released = b""
@@ -57,7 +66,9 @@ class Quota:
 
     def ask(self, epoch: int, now: float) -> CacheSize:
         self._cache.second = int(now)
-        demand = self._demand() if self._is_shared else ()
+        self._filling.add(self._cache.taken - self._taken, now)
+        self._taken = self._cache.taken
+        demand = self._demand(self._filling.per_s(now)) if self._is_shared else ()
         return CacheSize(epoch, self._number, demand, None if self.is_followed else self._released)
 
     def answered(self, answer: CacheSize, *, serving: bool) -> bool:
@@ -104,11 +115,12 @@ class Quota:
         running = min(owned, needs[Need.GROWTH])
         return max(rounded, soonest, running, min(quota, needs[Need.NEXT_PROMPT]))
 
-    def _demand(self) -> Demand:
+    def _demand(self, blocks_per_s: float) -> Demand:
         cache = self._cache
         needs = self._needs()
-        headroom = needs[-1] + int(cache.whole_size * HEADROOM)
-        idle = (needs[Need.HELD] + count for count in cache.idle_within(IDLE_AGES_S))
+        headroom = needs[-1] + int(cache.whole_size * LEAST_HEADROOM + blocks_per_s * HEADROOM_S)
+        busy = needs[-1] + math.ceil(blocks_per_s * AHEAD_S)
+        idle = (busy + count for count in cache.idle_within(IDLE_AGES_S))
         return tuple(min(n, cache.whole_size) for n in accumulate((*needs, headroom, *idle), max))
 
     def _needs(self) -> Demand:

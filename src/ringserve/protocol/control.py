@@ -165,6 +165,8 @@ class StageStatus(Struct, frozen=True):
     """The least that a probe's step has cost here for any length of time, or 0 if unknown."""
     usual_age_s: float = 0
     """For how long that has been measured."""
+    awaits_room: bool = False
+    """It is `starting`, but its device has no room for its weights yet."""
 
 
 class DeviceStatus(Struct, frozen=True):

@@ -18,7 +18,9 @@ from ringserve.host.keeper.holdings import ADOPT_S, StageId
 from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
 from ringserve.host.stage.messages import Ready, Source, StageMessage
+from ringserve.host.stage.seals import PROBE_BLOCKS
 from ringserve.proof.simulator.data_plane import SimDataPlane, SimPool
+from ringserve.proof.simulator.devices import ScribbledCache, held_bytes
 from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.keeper import Keeper, Memory
 from ringserve.proof.simulator.limits import Machine
@@ -58,6 +60,7 @@ class Agent(Process):
         self.core = AgentCore(name, self.incarnation, disk.known)
         self.stages: dict[tuple[RingId, int], Stage] = {}
         self.keeper = Keeper(site.world, disk.keeper)
+        self.core.use_kept(self.keeper.holdings.usable)
         self._memories: dict[tuple[RingId, int], tuple[StageId, Memory]] = {}
         self.listed = True
         """Whether this is the machine that the operator means by the host's name."""
@@ -195,8 +198,16 @@ class Agent(Process):
         def say(message: StageMessage) -> None:
             if isinstance(message, Ready):
                 memory.process = stage
-                self.keeper.holdings.ready(order.stage_id, memory, layout, stage.listed.pid)
+                self.keeper.holdings.ready(
+                    order.stage_id, memory, layout, stage.listed.pid, order.copy
+                )
             self._from_stage(lambda: self.core.stage_said(ring, index, message, self.clock))
+
+        def hold(count: int) -> int:
+            fresh = PROBE_BLOCKS + restored if self._site.sizes else order.blocks
+            memory.taken.blocks = count or memory.taken.blocks or fresh
+            self._require_room(order.stage_id.slot)
+            return memory.taken.blocks
 
         def lease() -> do.SetLease:
             return self._leases.get(ring, do.SetLease(ring, 0))
@@ -205,14 +216,22 @@ class Agent(Process):
         pin = order.load.pin
         layout = backend_named(pin.backend).layout(folder, pin, order.ring.stages[index].layers)
         source, memory = self.keeper.take(order.stage_id, cache_bytes(layout, order.blocks))
-        employer = Employer(self, order, self._flags, pool, lease, say)
+        employer = Employer(self, order, self._flags, pool, lease, say, hold)
+        restored = 0
         if memory.process:
             stage = memory.process
             self.after(ADOPT_S, lambda: self._end_if_deaf((ring, index), stage))
         else:
-            blocks = Blocks(memoryview(memory.cache), layout, order.blocks, owner_of(ring, index))
-            if source in (Source.DISK, Source.STAGED):
-                self._mirrors.restore(ring, index, blocks)
+            blocks = Blocks(
+                memoryview(memory.cache),
+                layout,
+                order.blocks,
+                owner_of(ring, index),
+                ScribbledCache,
+            )
+            if source is not Source.KEPT:
+                most = order.blocks - order.lacks - PROBE_BLOCKS
+                restored = self._mirrors.restore(ring, index, blocks, most)
             stage = Stage(self._site, employer, folder, memory.weights, blocks)
         stage.employ(employer, source)
         if kept := self.keeper.holdings.kept.get(order.stage_id):
@@ -223,6 +242,29 @@ class Agent(Process):
             self._site.stages[stage.listed] = None
             self._site.list_processes()
         self.core.stage_spawned(ring, index, stage.listed.pid, stage.blocks.seals)
+
+    def _require_room(self, slot: tuple[str, int]) -> None:
+        """A device's use rises only when a stage takes memory, so this runs each time."""
+        if sizes := self._site.sizes:
+            kept = ((stage, each.memory) for stage, each in self.keeper.holdings.kept.items())
+            there = {
+                m.taken for stage, m in (*self._memories.values(), *kept) if stage.slot == slot
+            }
+            held = held_bytes(there, sizes)
+            self.world.reached["device shared by borrowing"] += len(there) > 1
+            self.world.require(held <= sizes.device_bytes, f"{slot} of {self.name} is overfull")
+
+    def short_of_room(self) -> RingId | None:
+        """A ring that has less than its whole cache here."""
+        for member in self.core.members:
+            if (
+                member.head
+                and (work := member.head.work)
+                and work.cache.size < work.cache.whole_size
+            ):
+                return member.id
+        memories = self._memories.values()
+        return next((stage.ring for stage, m in memories if m.taken.blocks < stage.blocks), None)
 
     def _blocks_of(self, ring: RingId, index: int) -> Blocks | None:
         stage = self.stages.get((ring, index))
@@ -301,7 +343,7 @@ class Agent(Process):
             case do.Connect():
                 self._data_plane.connect(order.peers, order.row_peers, order.addresses)
             case do.CloseRing():
-                del self.pools[order.ring]
+                self.pools.pop(order.ring, None)  # Its stages may never have had room to start.
                 self._data_plane.close(order.ring)
             case do.StartStage():
                 self._start_stage(order)
@@ -311,6 +353,7 @@ class Agent(Process):
                 self.end_stage((order.ring, order.index))
             case do.Log():
                 self.world.reached["epoch closed"] += order.text.startswith("closed")
+                self.world.reached["cache forfeited"] += "gave its cache" in order.text
                 self.world.note(f"{self.machine}: {order.ring}: {order.text}")
             case _:
                 assert_never(order)

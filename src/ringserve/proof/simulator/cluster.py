@@ -1,23 +1,27 @@
 """One run's nodes, drawn from its seed, and what it means for them to have converged."""
 
 from pathlib import Path
+from random import Random
 
 from ringserve.loader.records import Retired
 from ringserve.loader.state import State
 from ringserve.proof.history import StageProcess, UnloadCommand
+from ringserve.proof.simulator import devices
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.books import Books
 from ringserve.proof.simulator.gateway import Gateway
 from ringserve.proof.simulator.limits import Limits
 from ringserve.proof.simulator.loader import Loader, Store
 from ringserve.proof.simulator.network import Network
-from ringserve.proof.simulator.operator import Operator
+from ringserve.proof.simulator.operator import LAYERS, Operator
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.usage import Usage
 from ringserve.proof.simulator.world import Process, World
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.operator import Status
+
+SMALL_DEVICES_SHARE = 0.5
 
 
 class Cluster:
@@ -32,6 +36,10 @@ class Cluster:
             world, Network(world), Usage(world), Limits(world), models,
             ["first", "second"][:count], renames, names("l", 1, 2), layer_s,
         )  # fmt: skip
+        draw = Random(f"devices {world.seed}")
+        # The loader would refuse a second model, whose stages such a device cannot hold as well.
+        if len(site.first_names) == 1 and draw.random() < SMALL_DEVICES_SHARE:
+            site.sizes = devices.sizes(LAYERS, draw.choice(devices.LAYER_WEIGHTS))
         self.store = Store(site)
         self.loaders = {name: Loader(site, name, self.store) for name in site.loaders}
         self.gateways = {name: Gateway(site, name) for name in names("g", 1, 2)}
@@ -137,4 +145,8 @@ class Cluster:
         }
         if shown != set(self.site.stages):
             return f"the plan and the processes differ in {sorted(shown ^ set(self.site.stages))}"
+        if len({ring.generation for ring in status.rings}) == 1:
+            for agent in self.agents.values():
+                if short := agent.short_of_room():
+                    return f"{short} has not got all its room back on {agent.name}"
         return next(filter(None, (agent.leak() for agent in self.agents.values())), "")

@@ -14,6 +14,7 @@ from ringserve.host.keeper.holdings import ORPHAN_S, Holdings, StageId, WeightsI
 from ringserve.host.keeper.staging import Shelf
 from ringserve.host.stage.messages import Failed, Source
 from ringserve.host.stage.seals import seals_bytes
+from ringserve.proof.simulator.devices import Taken
 from ringserve.proof.simulator.stage import Stage, read_weights
 from ringserve.proof.simulator.world import Action, Process, World
 from ringserve.protocol.control import Load
@@ -28,6 +29,7 @@ class Memory:
 
     weights: bytearray
     cache: bytearray
+    taken: Taken
     process: Stage | None = None
 
     def abandon(self) -> None:
@@ -56,9 +58,14 @@ class Keeper:
     def take(self, stage: StageId, size: int) -> tuple[Source, Memory]:
         if kept := self.holdings.claim(stage):
             return Source.ORPHAN if kept.memory.process else Source.KEPT, kept.memory
-        if staged := self.shelf.kept.get(stage.weights):
-            return Source.STAGED, Memory(staged.memory.copy(), bytearray(size))
-        return Source.DISK, Memory(bytearray(), bytearray(size))
+        if alike := self.holdings.usable(stage):
+            source, weights = Source.SHARED, self.holdings.kept[alike.id].memory.weights
+        elif staged := self.shelf.kept.get(stage.weights):
+            source, weights = Source.STAGED, staged.memory.copy()
+        else:
+            source, weights = Source.DISK, bytearray()
+        first, last = stage.weights.layers
+        return source, Memory(weights, bytearray(size), Taken(weights, range(first, last + 1)))
 
     def ended(self, stage: StageId, memory: Memory, failed: bool) -> None:
         memory.process = None

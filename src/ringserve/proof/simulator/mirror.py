@@ -33,11 +33,14 @@ class SimMirrors:
         self._aims: dict[RingId, MirrorTo] = {}
         self._links: dict[RingId, tuple[dict[int, Blocks], Filer]] = {}
 
-    def restore(self, ring: RingId, index: int, blocks: Blocks) -> None:
-        if (descriptor := self.images.descriptor(ring, index)) is not None:
-            saved = os.pread(descriptor, os.fstat(descriptor).st_size, 0)
-            self._site.world.reached["stage started from a mirror"] += bool(saved)
-            blocks.restore(saved)
+    def restore(self, ring: RingId, index: int, blocks: Blocks, most: int) -> int:
+        """Return how many blocks were put back."""
+        if (descriptor := self.images.descriptor(ring, index)) is None:
+            return 0
+        saved = os.pread(descriptor, most * blocks.record.itemsize, 0)
+        self._site.world.reached["stage started from a mirror"] += bool(saved)
+        blocks.restore(saved)
+        return len(saved) // blocks.record.itemsize
 
     def carry_out(self, order: MirrorOrder) -> None:
         if isinstance(order, MirrorTo):

@@ -5,11 +5,13 @@ from functools import cache
 from itertools import pairwise
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import backend_for
 from ringserve.proof.history import LoadCommand, UnloadCommand
+from ringserve.proof.simulator.devices import CACHE_ROWS, CONTEXT_TOKENS, WIDEST_STAGE
 from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Process
@@ -40,6 +42,7 @@ class Operator(Process):
         self.amended: set[int] = set()
         self._site = site
         self._hosts = hosts
+        self._usual_hosts: dict[tuple[str, int], str] = {}
         self.every(1, self._tick)
 
     def _tick(self) -> None:
@@ -108,19 +111,29 @@ class Operator(Process):
             lease_s=random.choice([1, 2]),
             hung_s=random.choice([5, 30]),
         )
+        if self._site.sizes:
+            limits = replace(limits, cache_rows=CACHE_ROWS, context_tokens=CONTEXT_TOKENS)
         name = name or random.choice(self._site.names)
         return Plan(name, str(random.choice(self._site.models)), rings, reload, limits)
 
     def _ring(self, name: str) -> Ring:
         random = self.world.random
         cuts = [0, *sorted(random.sample(range(1, LAYERS), random.randrange(LAYERS))), LAYERS]
-        stages = (Stage(random.choice(self._hosts), a, b - 1) for a, b in pairwise(cuts))
+        if self._site.sizes and any(b - a > WIDEST_STAGE for a, b in pairwise(cuts)):
+            cuts = list(range(0, LAYERS + 1, WIDEST_STAGE))
+        stages = (Stage(self._host(name, at), a, b - 1) for at, (a, b) in enumerate(pairwise(cuts)))
         standby = random.sample(self._hosts, random.choice([0, 0, 1, min(2, len(self._hosts))]))
         return Ring(name, tuple(stages), tuple(standby))
 
+    def _host(self, ring: str, index: int) -> str:
+        """Where devices are small, most stages go where an earlier generation's are."""
+        host = self.world.random.choice(self._hosts)
+        usual = self._usual_hosts.setdefault((ring, index), host)
+        return usual if self._site.sizes and self.world.chance(0.8) else host
+
     def load(self, plan: Plan, *, hold: bool = False) -> None:
         share = 0.5 if hold else None
-        pin = _pin(Path(plan.model))
+        pin = replace(_pin(Path(plan.model)), sizes=self._site.sizes or UNSET)
         save = say.Save(self._load_id(), plan, pin, True, share, self._at_least(), beside=True)
         self._save(replace(save, replaces=self._site.renames), plan)
 

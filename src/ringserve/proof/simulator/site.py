@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from ringserve import __version__
+from ringserve.backends.interface import Sizes
 from ringserve.host.mirror.image import Images
 from ringserve.loader.core import Loader
 from ringserve.proof.history import Processes, StageProcess
@@ -32,6 +33,8 @@ class Site:
     loaders: list[str]
     layer_s: float
     """What a turn costs for each layer. A row adds a hundredth of that."""
+    sizes: Sizes | None = None
+    """If the devices have a limit."""
     stages: dict[StageProcess, None] = field(default_factory=dict)
     images: dict[str, Images] = field(default_factory=dict)
     """What the newest agent on each machine holds as a standby."""

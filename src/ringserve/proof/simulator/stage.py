@@ -57,6 +57,8 @@ class Employer:
     pool: SimPool
     lease: Callable[[], SetLease]
     say: Callable[[StageMessage], None]
+    hold: Callable[[int], int]
+    """Take room for so many blocks, or with 0 for those to start with. Return how many."""
 
 
 class Stage(Process):
@@ -112,6 +114,7 @@ class Stage(Process):
         if not employer.agent.alive:
             return
         self.has_job = True
+        held = employer.hold(0)
         self.world.reached[f"stage started from {source.value} weights"] += 1
         order = employer.order
         pin = order.load.pin
@@ -138,7 +141,7 @@ class Stage(Process):
         self.blocks.verify()
         check_weights = weights.checker(memoryview(self._packed))
         core = StageCore(self._id, self._layers, check_weights, self.blocks, self)
-        self._loop = core.serve().__await__()
+        self._loop = core.serve(order.blocks - held).__await__()
         self._wake()
 
     def _wake(self) -> None:
@@ -146,6 +149,12 @@ class Stage(Process):
         try:
             if self._loop:
                 next(self._loop)
+        except DamagedError as error:
+            # A dying stage can damage the weights that it shares. All other damage is a finding.
+            if "weights" not in str(error):
+                raise
+            self.failed, self._loop = True, None
+            self._employer.say(Failed(str(error)))
         except StepError as error:
             self.world.require(False, f"an agent let through what only its stage caught: {error}")
 
@@ -172,7 +181,11 @@ class Stage(Process):
         return self._steps.popleft()
 
     async def hold_blocks(self, count: int) -> None:
-        await self._wait(self.world.random.choice([0.001, 0.05, 0.4]))
+        self.world.reached["cache resized"] += 1
+        hold = self._employer.hold
+        hold(max(hold(0), count))
+        await self._wait(self.world.random.choice([0.001, 0.001, 0.05, 0.4]))
+        hold(count)
 
     async def wait_for_flag(self, flag: int) -> bool:
         if self._employer.flags.peek(flag) is Outcome.PENDING:

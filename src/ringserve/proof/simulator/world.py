@@ -22,6 +22,7 @@ class BrokenRuleError(Exception):
 class World:
     def __init__(self, seed: int, trace: Callable[[str], None] | None) -> None:
         self.now = 0.0
+        self.seed = seed
         self.random = Random(seed)
         self.history: list[Event] = []
         self.reached: Counter[str] = Counter()
