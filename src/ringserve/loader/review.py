@@ -225,6 +225,8 @@ def trouble(fleet: Fleet, ring: LiveRing) -> str:
         for failed in agent.unreachable:
             if failed.host in ring.hosts:
                 return cannot_reach(agent, failed)
+    if crowded := [str(index) for index, stage in stages if stage and stage.awaits_room]:
+        return f"waiting for other generations to leave room for {listed('stage', crowded)}"
     for state in ("hung", "failed", "stopping", "starting"):
         if found := [i for i, stage in stages if (stage.state if stage else "starting") == state]:
             hosts = list(dict.fromkeys(ring.ring.stages[index].host for index in found))

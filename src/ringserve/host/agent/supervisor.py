@@ -376,6 +376,7 @@ class Supervisor:
             round(self._stalled_s, 3),
             self._usual.least,
             self._usual.age_s,
+            awaits_room=self.state is State.DOWN and self.memory.lacks_room,
         )
 
     def check_invariants(self) -> None:
