@@ -21,6 +21,8 @@ class Capacity:
     inter_token_s: float = 1
     """How far a stream's deadline moves with each token."""
     plan: RoundPlan | None = None
+    spare_rows_per_s: float = 0
+    """The prefill that no client of any generation wants."""
     rival_rows: int = 0
     """Those that wait in the other generations on the same devices."""
 
@@ -32,6 +34,10 @@ class Capacity:
         }
         self.inter_token_s = plan.gap_s
         self.plan = plan
+        wanted = plan.prefill_rows_per_s + waiting_rows / plan.conditions.limits.first_token_s
+        self.spare_rows_per_s = max(0, plan.fullest.prefill_rows_per_s - wanted) * (
+            not plan.crowded
+        )
         self.rival_rows = waiting_rows - own_rows
 
     @property
