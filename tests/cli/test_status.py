@@ -75,3 +75,4 @@ def test_generations_are_compared_over_the_same_time():
             recent.completed(second, generation, 0.5, 0.1, late=False)
     found = [(each.long.endings["completed"], each.long_s) for each in recent.report(200)]
     assert found == [(20, 20), (20, 20)]
+    assert [each.before.endings["completed"] for each in recent.report(200)] == [181, 0]

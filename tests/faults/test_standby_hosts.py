@@ -88,6 +88,33 @@ def test_a_host_that_is_lost_during_a_reload_costs_neither_generation_an_answer(
     run.judge()
 
 
+@pytest.mark.parametrize("phase", ["staging", "placing", "draining"])
+def test_a_takeover_at_any_point_of_a_reload_finds_its_weights_staged(cluster, start, phase):
+    def status():
+        found = cluster.json("status")
+        staged = {row["generation"]: row["staged"].get("h7") for row in found["rings"]}
+        return staged, (found["loads"][-1]["progress"] or {}).get("phase")
+
+    run = start(plan(cluster, stand_in=SLOW_START))
+    wait_for(lambda: status()[0][1] == [4, 4], "the standby to be staged")
+    run.load_up(30, ONCE)
+    loading = in_background(cluster.load, plan(cluster, seed=2, stand_in=SLOW_START))
+    wait_for(lambda: status()[0].get(2) in ([2, 4], [3, 4], [4, 4]), "the new weights")
+    long_answer = run.send(completion(answer=300))
+    if phase != "staging":
+        wait_for(lambda: run.stages(generation=2, host="h2"), "the new generation's stage")
+        assert status()[0] == {1: [4, 4], 2: [4, 4]}
+    if phase == "draining":
+        wait_for(lambda: status()[1] == "draining", "the drain")
+    assert status()[0][1] == [4, 4]
+    cluster.kill("h2", whole_host=True)
+    assert loading.result().generation == 2
+    assert (long_answer.result().outcome, long_answer.result().generation) == ("complete", 1)
+    assert hosts(cluster) == "h1 h1 h7 h3"
+    cluster.restart("h2")
+    run.judge()
+
+
 def test_after_a_replace_old_plans_need_todays_hosts_and_rollbacks_take_them(cluster):
     old = plan(cluster, standby="")
     new = plan(cluster, standby="", seed=2)

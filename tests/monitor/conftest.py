@@ -20,19 +20,19 @@ QUIET = [
 class Served:
     """The real server on a thread, showing whatever `status` is set to."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, **options):
         self.folder, self.status, self.token = folder, None, tokens.ensure(folder)
         listener = bind("127.0.0.1:0")
         self.address = advertised(listener, None)
         self.url, self.link = f"http://{self.address}", tokens.link(self.address, self.token)
-        monitor = Monitor(listener, lambda: tokens.read(folder), self._status)
+        monitor = Monitor(listener, lambda: tokens.read(folder), self._status, **options)
         self._loop = asyncio.new_event_loop()
         self._task = self._loop.create_task(monitor.run())
         self._thread = threading.Thread(target=self._run)
         self._thread.start()
 
     async def _status(self):
-        return self.status
+        return await self.status() if callable(self.status) else self.status
 
     def _run(self):
         with suppress(asyncio.CancelledError):
@@ -46,8 +46,8 @@ class Served:
 
 
 @pytest.fixture
-def served(tmp_path):
-    server = Served(tmp_path)
+def served(tmp_path, request):
+    server = Served(tmp_path, **getattr(request, "param", {}))
     yield server
     server.stop()
 

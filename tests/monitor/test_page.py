@@ -1,8 +1,10 @@
+import asyncio
+
 import pytest
 from msgspec.structs import replace
 
 from ringserve.loader.monitor import tokens
-from ringserve.protocol.operator import Problem
+from ringserve.protocol.operator import Event, LoadProgress, Problem
 from tests.monitor.statuses import fleet, takeover
 
 MARKUP = '"><img src=x onerror=alert(1)></script>{{x}}&amp;'
@@ -126,6 +128,41 @@ def test_a_takeover_shows_which_host_why_where_to_and_how_far(served, page):
     assert "standby h7: staged" in page.inner_text(".ring button")
     served.status = fleet(1, 12)
     page.wait_for_selector("#under-way", state="hidden")
+
+
+@pytest.mark.parametrize("served", [{"is_loader": True}], indirect=True)
+def test_a_loader_that_hangs_or_dies_is_named(served, page):
+    served.status = asyncio.Event().wait
+    page.goto(served.link)
+    assert "No leading loader answers" in page.wait_for_selector("#stale").inner_text()
+    served.stop()
+    page.wait_for_selector(f"#stale:has-text('The loader at {served.address} does not answer')")
+
+
+def test_a_standby_is_found_by_name_and_a_past_takeover_stays(served, page):
+    status = fleet(20, 12)
+    rings = (*status.rings[:-1], replace(status.rings[-1], standby=("spare",)))
+    move = Event(1e9, "move", 7, "ring r0 from h3 to h900", "loader", "h3: no contact")
+    served.status = replace(status, rings=rings, moves=(move,))
+    page.goto(served.link)
+    assert "ring r0 from h3 to h900 (h3: no contact)" in page.inner_text("#moves li")
+    page.fill("#filter", "spare")
+    assert page.locator(".ring .name").all_inner_texts() == ["r19"]
+    assert page.inner_text(".marked") == "standby spare"
+
+
+def test_a_swap_counts_the_rings_that_are_out_and_shows_how_far_it_is(served, page):
+    status = fleet(20, 12, reloading=20)
+    progress = LoadProgress("staging", 65, 119.5, 0.25, 70 * 10**9, 280 * 10**9)
+    loads = status.loads[0], replace(status.loads[1], progress=progress)
+    served.status = replace(status, loads=loads, rings=status.rings[19:])
+    page.goto(served.link)
+    assert page.inner_text(".figures div:has-text('Rings serving') dd") == "1 / 20"
+    assert page.inner_text(".phase").split(" · ") == [
+        *("Staging the weights 25%", "70 GB of 280 GB"),
+        *("about 2 min 0 s left", "1 min 5 s since the load began"),
+    ]
+    assert page.get_attribute("[role=progressbar]", "aria-valuenow") == "25"
 
 
 def test_requests_that_gateways_hold_are_waiting(served, page):

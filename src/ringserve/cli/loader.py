@@ -65,7 +65,9 @@ def run(args: argparse.Namespace) -> None:
     async def status() -> Status | None:
         return node.status()
 
-    monitor = Monitor(page, partial(tokens.read, state_dir), status, args.monitor_certificate)
+    monitor = Monitor(
+        page, partial(tokens.read, state_dir), status, args.monitor_certificate, is_loader=True
+    )
 
     async def main(stop: asyncio.Event) -> None:
         try:

@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from msgspec.structs import asdict
 
 from ringserve.cli import options
-from ringserve.cli.client import Client, NoLoaderError
+from ringserve.cli.client import Client, NoLoaderError, how_far
 from ringserve.cli.terminal import count, listed, show, show_result, table, when
 from ringserve.protocol.operator import GetStatus, LoadRow, NodeRow, RingRow, StageRow, Status
 from ringserve.system.errors import OptionError, RingserveError
@@ -75,6 +75,7 @@ def render(status: Status, everything: bool, ring: str | None) -> list[str]:
         _traffic(status),
         _rings(rings, stages, everything),
         _placements(rings, stages, everything),
+        _moves(status),
         _stages(stages, everything or ring is not None),
         _nodes(status, everything),
     ]
@@ -97,6 +98,11 @@ def _problems(status: Status, everything: bool) -> list[str]:
         lines.append(f"  and {left:,} more (--all lists them)")
     if status.progress:
         lines.append(f"Under way: {status.progress}")
+    lines += [
+        f"  generation {row.generation}, {how_far(row.progress)}"
+        for row in status.loads
+        if row.progress
+    ]
     busy = [
         f"Under way: generation {row.generation} ring {row.ring}, {row.activity.text}"
         for row in status.rings
@@ -113,10 +119,13 @@ def _loads(status: Status, everything: bool) -> list[str]:
         held = row.share is not None and row.state in ("placing", "serving")
         return f"{row.state}, held at {(row.share or 0) * 100:g}%" if held else row.state
 
+    def cost(row: LoadRow) -> str:
+        return f"{row.step_s * 1e3:,.0f} ms + {row.row_s * 1e6:,.0f} us a row" if row.step_s else ""
+
     return table(
-        ("GENERATION", "STATE", "NAME", "MODEL", "OUTCOME"),
+        ("GENERATION", "STATE", "NAME", "OWN COST", "MODEL", "OUTCOME"),
         (
-            (row.generation, state(row), row.name, row.model, row.outcome)
+            (row.generation, state(row), row.name, cost(row), row.model, row.outcome)
             for row in status.loads
             if everything or row.state not in ("retired", "failed") or row is status.loads[-1]
         ),
@@ -127,16 +136,18 @@ def _traffic(status: Status) -> list[str]:
     def times(*values: float | None) -> str:
         return " / ".join(f"{each * 1000:,.0f}" for each in values if each) + " ms" * any(values)
 
+    rows = [(str(row.generation or "none"), row) for row in status.traffic]
+    rows += [(f"{row.generation}, before the canary", row) for row in status.traffic_before]
     header = ("GENERATION", "COMPLETED", "LATE", "CANCELLED", "REFUSED", "CUT")
     lines = table(
         (*header, "FIRST TOKEN", "TOKEN GAP"),
         (
             (
-                *(row.generation or "none", row.completed, row.late, row.cancelled),
+                *(name, row.completed, row.late, row.cancelled),
                 *(row.refused, row.cut, times(row.first_token_p50_s, row.first_token_p95_s)),
                 times(row.token_gap_p50_s, row.token_gap_p95_s),
             )
-            for row in status.traffic
+            for name, row in rows
         ),
     )
     title = f"Requests that ended in the last {status.traffic_s:.0f} s (times are p50 / p95):"
@@ -158,7 +169,7 @@ def _rings(rings: list[RingRow], stages: list[StageRow], everything: bool) -> li
         work = (
             f"{row.tokens_per_s:,.0f}",
             f"{row.lap_s * 1000:.0f} ms" if row.running else "",
-            f"{row.cache_used:.0%}",
+            f"{row.cache_used:.0%}" + (f" ({row.cache_lent:.0%} lent)" if row.cache_lent else ""),
             f"{row.capacity_used:.0%}",
             row.bottleneck,
         )
@@ -209,6 +220,11 @@ def _placements(rings: list[RingRow], stages: list[StageRow], everything: bool) 
             for row in (shown if everything else shown[: MAX_ROWS // 2])
         ),
     )
+
+
+def _moves(status: Status) -> list[str]:
+    rows = ((when(e.at), e.generation, e.detail, e.by, e.reason) for e in status.moves)
+    return table(("MOVED AT", "GENERATION", "WHAT", "BY", "WHY"), rows)
 
 
 def _standbys(row: RingRow) -> str:

@@ -10,6 +10,7 @@ from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import (
     AgentStatus,
     Assignment,
+    DeviceStatus,
     Fetching,
     GatewayStatus,
     Staged,
@@ -73,6 +74,7 @@ class Node:
     staged: dict[int, Staged] = field(default_factory=dict)
     fetching: dict[int, Fetching] = field(default_factory=dict)
     """Both are by generation."""
+    devices: tuple[DeviceStatus, ...] = ()
     device_bytes: int = 0
     host_bytes: int = 0
     drained: frozenset[RingId] = frozenset()
@@ -124,6 +126,7 @@ class Node:
             self.restarting |= status.restarting
             self.neighbours = {each.host: each for each in status.neighbours}
             self.staged = {each.generation: each for each in status.staged}
+            self.devices = status.devices
             self.device_bytes = status.device_bytes
             self.host_bytes = status.host_bytes
         else:

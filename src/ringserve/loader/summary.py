@@ -1,6 +1,7 @@
 """What `status` and `history` show."""
 
 from collections.abc import Iterable, Iterator
+from statistics import median
 from typing import Any
 
 from msgspec.structs import replace
@@ -26,6 +27,7 @@ from ringserve.protocol.operator import (
 )
 
 PAST_LOADS_SHOWN = 20
+MOVES_SHOWN = 5
 AFTERMATH_S = 120
 """A ring that recovers within this long of a move is taken to be finishing that move."""
 FAILURE_SHOWN_S = 3600
@@ -33,7 +35,10 @@ FAILURE_SHOWN_S = 3600
 
 
 def history(state: State) -> History:
-    return History(_loads(state, sorted(state.past), {}), tuple(state.events))
+    return History(
+        _loads(state, sorted(state.past), map(LiveLoad.row, state.live.values())),
+        tuple(state.events),
+    )
 
 
 def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: str) -> Status:
@@ -52,9 +57,13 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
     ]
     if ledger:
         problems.append(Problem("ledger_down", f"the ledger cannot book usage: {ledger}"))
+    loads = (
+        _load(fleet, live, outlooks.get(number, Outlook())) for number, live in state.live.items()
+    )
+    followed = {live.generation for live in state.live.values() if state.intent(live).canary}
     return Status(
         tuple(problems),
-        _loads(state, sorted(state.past)[-PAST_LOADS_SHOWN:], outlooks),
+        _loads(state, sorted(state.past)[-PAST_LOADS_SHOWN:], loads),
         tuple(_ring(review, ring) for ring in _shown(rings)),
         (*_lingering(state, fleet), *stages),
         tuple(_nodes(state, fleet)),
@@ -66,15 +75,25 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         tuple(symptoms.traffic(fleet)),
         symptoms.traffic_s(fleet),
         symptoms.token_gap_s(fleet),
-        tuple(_notes(review)),
+        (*_notes(review), *troubles.uncovered(review)),
+        tuple(row for row in symptoms.traffic(fleet, before=True) if row.generation in followed),
+        tuple(event for event in state.events if event.action == "move")[-MOVES_SHOWN:],
     )
 
 
-def _loads(state: State, past: list[int], outlooks: dict[int, Outlook]) -> tuple[LoadRow, ...]:
-    rows = [state.past[generation].row for generation in past]
-    for generation, live in state.live.items():
-        rows.append(replace(live.row(), progress=outlooks.get(generation, Outlook()).load))
+def _loads(state: State, past: list[int], live: Iterable[LoadRow]) -> tuple[LoadRow, ...]:
+    rows = [*(state.past[generation].row for generation in past), *live]
     return tuple(sorted(rows, key=lambda row: row.generation))
+
+
+def _load(fleet: Fleet, live: LiveLoad, outlook: Outlook) -> LoadRow:
+    costs = []
+    for ring in live.within(RingState.SERVING, RingState.DRAINING):
+        timed = [stage for stage in fleet.stages(ring) if stage and stage.fixed_s + stage.row_s]
+        if len(timed) == len(ring.ring.stages):
+            costs.append((sum(each.fixed_s for each in timed), sum(each.row_s for each in timed)))
+    step_s, row_s = map(median, zip(*costs or [(0, 0)], strict=True))
+    return replace(live.row(), progress=outlook.load, step_s=step_s, row_s=row_s)
 
 
 def _shown(rings: list[LiveRing]) -> Iterable[LiveRing]:
@@ -101,6 +120,7 @@ def _ring(review: Review, ring: LiveRing) -> RingRow:
         standby=standby,
         staged={host: (each.ready, each.total) for host, each in staged if each},
         activity=_activity(review, ring),
+        cache_lent=_cache_lent(review, ring),
     )
     if report := review.fleet.report(ring):
         row = replace(
@@ -119,6 +139,14 @@ def _ring(review: Review, ring: LiveRing) -> RingRow:
         running = row.running + old.running
         row = replace(row, running=running, tokens_per_s=row.tokens_per_s + old.tokens_per_s)
     return row
+
+
+def _cache_lent(review: Review, ring: LiveRing) -> float:
+    generation = ring.id.generation
+    whole = review.state.live[generation].load.plan.limits.cache_rows
+    agents = filter(None, map(review.fleet.agents.get, ring.hosts))
+    devices = (each for agent in agents for each in agent.devices if each.ring == ring.name)
+    return 1 - min([whole, *(each.cache_rows.get(generation, whole) for each in devices)]) / whole
 
 
 def _activity(review: Review, ring: LiveRing) -> Activity | None:
@@ -216,7 +244,7 @@ def _nodes(state: State, fleet: Fleet) -> Iterator[NodeRow]:
         address = state.roster(role)[name]
         drained = role == "agent" and name in state.resting_hosts
         if node := fleet.nodes[role].get(name):
-            work = node.requests, node.held, node.device_bytes, node.host_bytes
+            work = node.requests, node.held, node.device_bytes, node.host_bytes, node.devices
             yield NodeRow(role, name, address, True, node.hello.software, drained, *work)
         else:
             yield NodeRow(role, name, address, False, drained=drained)
@@ -226,7 +254,11 @@ def _load_problems(review: Review, outlooks: dict[int, Outlook]) -> Iterator[Pro
     state = review.state
     names = {lineage: name for name, lineage in models.live(state).items()}
     for lineage, name in names.items():
-        if why := _why_none_answers(review, lineage):
+        # A further model's first load takes nothing from any client.
+        is_new = state.intents[lineage].layout is None and not any(
+            ring.served for ring in state.rings(lineage)
+        )
+        if (why := _why_none_answers(review, lineage)) and not (is_new and state.answering()):
             yield Problem("no_ring", f"model {name}: {why}" if len(names) > 1 else why)
     yield from (_failure(live) for live in state.live.values() if live.failed)
     for live in state.live.values():
@@ -293,7 +325,7 @@ def _node_problems(review: Review) -> Iterator[Problem]:
         text = f"no contact with host {host}" if known else f"no agent has joined as host {host}"
         if host in state.replaced and host not in used:
             text += f", whose stages have moved to {state.replaced[host]}; mend it, or forget it"
-        elif left := [str(generation) for generation in state.leftovers.get(host, ())]:
+        elif left := [str(g) for g in state.leftovers.get(host, ()) if g not in state.live]:
             text += f", which may still have stages of retired {listed('generation', left)}"
         yield Problem("host_silent", text, host)
     for name in state.gateways:

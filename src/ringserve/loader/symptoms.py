@@ -24,9 +24,9 @@ SLOW_LINK_RATIO = 4
 """A link is slow if it limits its ring, and the ring's median link is this many times as fast."""
 
 
-def traffic(fleet: Fleet) -> Iterator[TrafficRow]:
+def traffic(fleet: Fleet, *, before: bool = False) -> Iterator[TrafficRow]:
     for generation, reports in _by_generation(fleet):
-        window = merged(each.long for each in reports)
+        window = merged(each.before if before else each.long for each in reports)
         if not window.endings:
             continue
         names = "completed", "late", "cancelled", "refused", "cut"

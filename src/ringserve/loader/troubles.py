@@ -14,6 +14,7 @@ def problems(review: Review) -> Iterator[Problem]:
     yield from _moves(review)
     yield from _standbys(review)
     yield from _rings_with_no_standby(review)
+    yield from _rings_out(review)
     if review.fleet.disk_problem:
         yield Problem("disk_full", review.fleet.disk_problem)
     if review.fleet.store_weakness:
@@ -70,11 +71,43 @@ def _rings_with_no_standby(review: Review) -> Iterator[Problem]:
             yield Problem("no_standby", text)
 
 
+def _rings_out(review: Review) -> Iterator[Problem]:
+    """Rings that share hosts must stop together in a swap, whatever `rings_at_a_time` says."""
+    for lineage, intent in review.state.intents.items():
+        want, layout = intent.want, intent.layout
+        if want and layout and want != layout:
+            serving = sum(ring.state == RingState.SERVING for ring in review.state.rings(lineage))
+            usual = min(len(want.plan.rings), len(layout.plan.rings))
+            if 0 < serving < usual - max(1, want.plan.reload.rings_at_a_time):
+                text = f"only {serving} of {usual} rings serve"
+                yield Problem("rings_out", f"{text} while generation {want.generation} is loaded")
+
+
+def uncovered(review: Review) -> Iterator[Problem]:
+    """Rings for which a takeover would have to read weights from disk."""
+    for generation, checks in review.standby_checks.items():
+        live = review.state.live.get(generation)
+        agents = filter(None, map(review.fleet.agents.get, checks.idle))
+        staged = ((agent.name, agent.staged.get(generation)) for agent in agents)
+        ready = {host for host, each in staged if each and each.ready == each.total}
+        if names := [
+            ring.name
+            for ring in (live.within(RingState.SERVING, RingState.DRAINING) if live else ())
+            if ready.isdisjoint(ring.ring.standby) and not checks.idle.isdisjoint(ring.ring.standby)
+        ]:
+            rings = f"generation {generation} {listed('ring', names)}"
+            text = f"no standby holds all the weights of {rings}"
+            yield Problem("uncovered", f"{text}, so a takeover may take a whole load time")
+
+
 def _standbys(review: Review) -> Iterator[Problem]:
     faults = {}
-    for checks in review.standby_checks.values():
-        for host in review.fleet.silent(sorted(checks.idle)):
-            faults[host] = review.why_silent(host)
+    for generation, checks in review.standby_checks.items():
+        for host in sorted(checks.idle):
+            if not (agent := review.fleet.agents.get(host)):
+                faults[host] = review.why_silent(host)
+            elif (staged := agent.staged.get(generation)) and staged.error:
+                faults[host] = f"it cannot stage generation {generation}: {staged.error}"
         faults |= checks.failed_dials | checks.faults
     for host, fault in faults.items():
         if host not in review.state.resting_hosts:

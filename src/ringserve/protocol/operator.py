@@ -327,6 +327,10 @@ class LoadRow(Struct, frozen=True):
     """Why it failed or ended."""
     progress: LoadProgress | None = None
     """While the load is under way."""
+    step_s: float = 0
+    row_s: float = 0
+    """What its own stages take in all for a step and for each row, in its median ring. Waiting for
+    a device that it shares with another generation is not counted. Both are 0 until measured."""
 
 
 class Activity(Struct, frozen=True):
@@ -363,6 +367,8 @@ class RingRow(Struct, frozen=True):
     activity: Activity | None = None
     mirrored: float = 0
     """The share of the running sessions' cache that the standby holds."""
+    cache_lent: float = 0
+    """The share of the plan's `cache_rows` whose memory another generation has for now."""
 
 
 class TrafficRow(Struct, frozen=True):
@@ -412,6 +418,17 @@ class NodeRow(Struct, frozen=True):
     devices: tuple[DeviceStatus, ...] = ()
 
 
+class Event(Struct, frozen=True):
+    at: float
+    """Unix time."""
+    action: str
+    """Such as `load`, `amend`, `promote`, `unload` or `drain`."""
+    generation: int | None = None
+    detail: str = ""
+    by: str = ""
+    reason: str = ""
+
+
 class Status(Struct, frozen=True, tag=True):
     problems: tuple[Problem, ...]
     loads: tuple[LoadRow, ...]
@@ -432,21 +449,14 @@ class Status(Struct, frozen=True, tag=True):
     """The median of the mean gaps of the answers that have just ended, in all generations."""
     notes: tuple[Problem, ...] = ()
     """Worth knowing, though nothing is wrong with what runs."""
+    traffic_before: tuple[TrafficRow, ...] = ()
+    """While a canary is held: the other generations' `traffic` from before its first answer."""
+    moves: tuple[Event, ...] = ()
+    """The latest takeovers and other moves, oldest first."""
 
 
 class GetHistory(Struct, frozen=True, tag=True):
     """Answered by `History`."""
-
-
-class Event(Struct, frozen=True):
-    at: float
-    """Unix time."""
-    action: str
-    """Such as `load`, `amend`, `promote`, `unload` or `drain`."""
-    generation: int | None = None
-    detail: str = ""
-    by: str = ""
-    reason: str = ""
 
 
 class History(Struct, frozen=True, tag=True):

@@ -4,7 +4,8 @@
 - Problems come from the short window, so that they show and clear within seconds. A canary is
   judged by the long one, which holds enough of its few requests.
 - The long window begins no earlier than the newest generation's first request ended, so that
-  generations are compared over the same time.
+  generations are compared over the same time. A canary may slow the generation that it shares hosts
+  with, so that one's long window up to then is kept too.
 """
 
 import math
@@ -39,11 +40,14 @@ class Traffic(Struct, frozen=True):
     short: Window
     long: Window
     long_s: float = LONG_S
+    before: Window = field(default_factory=Window)
+    """Its long window when the newest generation began."""
 
 
 class RecentTraffic:
     def __init__(self) -> None:
         self._slices: defaultdict[tuple[int, int], Window] = defaultdict(Window)
+        self._before: dict[int, Window] = {}
         self._newest = 0
         self._newest_since_s = -math.inf
 
@@ -68,6 +72,7 @@ class RecentTraffic:
         number = int(now // SLICE_S)
         if generation > self._newest:
             if self._newest:
+                self._before = {each.generation: each.long for each in self.report(now)}
                 self._newest_since_s = number * SLICE_S
             self._newest = generation
         return self._slices[generation, number]
@@ -87,6 +92,7 @@ class RecentTraffic:
                 merged(window for age_s, window in windows if age_s <= SHORT_S),
                 merged(window for age_s, window in windows if age_s <= long_s),
                 long_s,
+                self._before.get(generation, Window()),
             )
             for generation, windows in sorted(ages.items())
         )

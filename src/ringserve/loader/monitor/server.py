@@ -33,6 +33,8 @@ MAX_CONNECTIONS = 128
 MAX_REQUEST_BYTES = 64 << 10
 FRESH_S = 0.5
 """However many readers there are, each reply is made at most once in this time."""
+LOADER_S = 3.0
+"""How long to wait for the loader. The page waits for longer, so it hears who is silent."""
 PAGE = b"/"
 STATUS = b"/status.json"
 METRICS = b"/metrics"
@@ -40,6 +42,8 @@ ALWAYS = (
     b"Cache-Control: no-store\r\nReferrer-Policy: no-referrer\r\n"
     b"X-Content-Type-Options: nosniff\r\n"
 )
+FROM_LOADER = b"Ringserve-Role: loader\r\n"
+"""Tells the page who has stopped, once no answer comes."""
 CHALLENGE = b"WWW-Authenticate: Bearer\r\n"
 TEXT = b"Content-Type: text/plain; charset=utf-8\r\n"
 
@@ -56,8 +60,11 @@ class Monitor:
         accepted: Callable[[], list[str]],
         status: Callable[[], Awaitable[Status | None]],
         certificate: Path | None = None,
+        *,
+        is_loader: bool = False,
     ) -> None:
         """`accepted` gives the tokens, and `status` gives None while there is no leader here."""
+        self._always = ALWAYS + FROM_LOADER * is_loader
         self._listener = listener
         self._accepted = accepted
         self._tokens: list[str] = []
@@ -120,7 +127,7 @@ class Monitor:
     def handle(self, connection: Connection, exchange: Exchange) -> None:
         def respond(status: int, headers: bytes, body: bytes) -> None:
             if connection in self._connections:
-                connection.respond(status, ALWAYS + headers, body)
+                connection.respond(status, self._always + headers, body)
 
         path, _, query = exchange.target.partition(b"?")
         scheme, _, offered = exchange.headers.get(b"authorization", b"").partition(b" ")
@@ -154,7 +161,10 @@ class Monitor:
         return task
 
     async def _make(self, path: bytes) -> Reply:
-        status = await self._status()
+        try:
+            status = await asyncio.wait_for(self._status(), LOADER_S)
+        except TimeoutError:
+            status = None
         if path == METRICS:  # A thousand stages take longer than the loader's loop should wait.
             page = await asyncio.to_thread(metrics.render, status)
             return 200, METRICS_TYPE, page

@@ -1,11 +1,12 @@
 // Polls the status, and keeps the document in step with what `view` makes of it.
 
 const POLL_MS = 1000;
-const PATIENCE_MS = 4000;
+const PATIENCE_MS = 5000;
 const byId = (id) => document.getElementById(id);
 const choices = { filter: "", opened: new Map() };
 let latest = null;
 let heardAt = null;
+let isFromLoader = false;
 
 // Nodes are changed in place, so that focus, selections and tooltips outlive a refresh. Text only
 // ever becomes a text node or an attribute's value, so no name can become markup.
@@ -61,6 +62,7 @@ async function refresh() {
       headers: { Authorization: `Bearer ${token.replace(/[^ -~]/g, "?")}` },
       signal: AbortSignal.timeout(PATIENCE_MS),
     });
+    isFromLoader = reply.headers.get("Ringserve-Role") === "loader";
     const refused = reply.status === 401;
     byId("sign-in").hidden = !refused;
     byId("wrong").hidden = !token;
@@ -68,7 +70,11 @@ async function refresh() {
     if (refused) latest = heardAt = null;
     warn(reply.ok || refused ? "" : await reply.text());
   } catch {
-    warn(`The server of this page, at ${location.host}, does not answer. The cluster may be well.`);
+    warn(
+      isFromLoader
+        ? `The loader at ${location.host} does not answer. Rings can serve without one.`
+        : `The server of this page, at ${location.host}, does not answer. The cluster may be well.`,
+    );
   }
   draw();
 }

@@ -7,8 +7,14 @@ const MAX_PROBLEMS = 6;
 const MAX_NOTES = 8;
 const QUEUE_FULL_ROWS = 2048;
 const HUES = [262, 305, 200];
-const MILD = ["stage_slow", "link_slow", "latency_missed", "versions_differ", "no_standby"];
+const MILD = ["stage_slow", "link_slow", "latency_missed", "versions_differ", "no_standby", "rings_out"];
 const OUT_OF_RING = ["incoming", "outgoing", "stopping"];
+const PHASES = {
+  fetching: "Fetching the weights",
+  staging: "Staging the weights",
+  placing: "Placing the stages",
+  draining: "Draining the old rings",
+};
 const FAULTS = ["failed", "hung", "unknown"];
 
 function h(tag, properties, ...children) {
@@ -20,6 +26,8 @@ const number = new Intl.NumberFormat("en-US").format;
 const plural = (count, noun) => `${number(count)} ${noun}${count === 1 ? "" : "s"}`;
 const percent = (share) => `${Math.round(share * 100)}%`;
 const duration = (s) => (s >= 1 ? `${s.toFixed(1)} s` : `${Math.round(s * 1000)} ms`);
+const minutes = (s) => (s >= 60 ? `${Math.floor(s / 60)} min ` : "") + `${Math.floor(s % 60)} s`;
+const size = (n) => (n >= 1e9 ? `${number(+(n / 1e9).toFixed(1))} GB` : `${(n / 1e6).toFixed(1)} MB`);
 const sum = (rows, read) => rows.reduce((total, row) => total + read(row), 0);
 const keyOf = (row) => `${row.generation} ${row.ring}`;
 const hue = (generation) => HUES[(generation + HUES.length - 1) % HUES.length];
@@ -42,6 +50,7 @@ function view(status, choices) {
     figures(status, all),
     loads(status, all),
     ringList(all, choices, sick),
+    moves(status),
     nodes(status),
   ];
 }
@@ -89,6 +98,20 @@ function underWay({ rings, notes }) {
   );
 }
 
+// In a reload a ring counts once, and one that is stopped for its successor counts as missing.
+function ringsServing({ loads }, rings) {
+  let [serving, planned] = [0, 0];
+  for (const model of new Set(loads.map((load) => load.name))) {
+    const generations = loads
+      .filter((load) => load.name === model)
+      .map((load) => rings.filter((ring) => ring.generation === load.generation));
+    const names = new Set(generations.flat().filter((r) => stateOf(r) === "serving").map((r) => r.ring));
+    serving += names.size;
+    planned += Math.max(names.size, ...generations.map((own) => own.length));
+  }
+  return [number(serving), planned];
+}
+
 function figures(status, rings) {
   const figure = (name, value, of) =>
     h(
@@ -109,7 +132,7 @@ function figures(status, rings) {
     figure("Sessions running", number(running)),
     figure("Waiting", number(sum(rings, (r) => r.waiting) + sum(status.nodes, (n) => n.held))),
     figure("Token gap", running && status.token_gap_s ? duration(status.token_gap_s) : "–"),
-    share("Rings serving", inService, (ring) => ring.healthy && !ring.drained),
+    figure("Rings serving", ...ringsServing(status, rings)),
     share(
       "Stages ready",
       inService.flatMap((ring) => ring.stages),
@@ -123,12 +146,7 @@ function figures(status, rings) {
 function loads(status, rings) {
   const live = status.loads.filter((load) => !["retired", "failed"].includes(load.state));
   const cards = live.map((load) =>
-    loadCard(
-      load,
-      rings.filter((r) => r.generation === load.generation),
-      status.traffic.find((row) => row.generation === load.generation),
-      status.traffic_s,
-    ),
+    loadCard(load, rings.filter((r) => r.generation === load.generation), status),
   );
   return h(
     "section",
@@ -144,13 +162,29 @@ function loads(status, rings) {
   );
 }
 
-function endings(row, seconds) {
+function endings(row, when) {
   const words = ["completed", "late", "refused", "cut"].map((n) => `${number(row[n])} ${n}`);
   const p95 = (name, seconds) => seconds && words.push(`p95 ${name} ${duration(seconds)}`);
   p95("first token", row.first_token_p95_s);
   p95("token gap", row.token_gap_p95_s);
-  const span = seconds < 120 ? `${Math.round(seconds)} s` : `${Math.round(seconds / 60)} minutes`;
-  return h("p", "quiet endings", `Last ${span}: ${words.join(" · ")}`);
+  return h("p", "quiet endings", `${when}: ${words.join(" · ")}`);
+}
+
+function howFar({ phase, elapsed_s, left_s, fraction, done_bytes, total_bytes }) {
+  const words = [
+    percent(fraction),
+    total_bytes && `${size(done_bytes)} of ${size(total_bytes)}`,
+    left_s !== null && `about ${minutes(Math.ceil(left_s))} left`,
+    `${minutes(elapsed_s)} since the load began`,
+  ];
+  return [
+    h("p", "phase", h("b", {}, PHASES[phase]), ` ${words.filter(Boolean).join(" · ")}`),
+    h(
+      "div",
+      { class: "meter", role: "progressbar", "aria-label": phase, "aria-valuenow": Math.round(fraction * 100) },
+      h("i", { class: "placing", "--size": 1, "--done": fraction }),
+    ),
+  ];
 }
 
 // A generation that should serve is no better off than its best ring.
@@ -160,7 +194,11 @@ function loadState(load, rings) {
   return ["down", "drained"].find((state) => states.includes(state)) ?? load.state;
 }
 
-function loadCard(load, rings, traffic, trafficSeconds) {
+function loadCard(load, rings, status) {
+  const own = (rows) => rows.find((row) => row.generation === load.generation);
+  const [traffic, before, seconds] = [own(status.traffic), own(status.traffic_before), status.traffic_s];
+  const span = seconds < 120 ? `${Math.round(seconds)} s` : `${Math.round(seconds / 60)} minutes`;
+  const cost = `${duration(load.step_s)} a step and ${number(Math.round(load.row_s * 1e6))} µs a row`;
   const state = loadState(load, rings);
   const counts = ["serving", "draining", "placing", "waiting", "drained", "down"]
     .map((state) => [state, rings.filter((ring) => stateOf(ring) === state).length])
@@ -190,15 +228,13 @@ function loadCard(load, rings, traffic, trafficSeconds) {
         [load.name, load.reason].filter(Boolean).join(" · "),
       ),
     ),
-    h(
-      "div",
-      "meter",
-      counts.map(([state, count]) =>
-        h("i", { class: state, "--size": count, "--done": loaded / (placing.length || 1) }),
-      ),
-    ),
+    load.progress
+      ? howFar(load.progress)
+      : h("div", "meter", counts.map(([state, count]) => h("i", { class: state, "--size": count }))),
     h("p", "quiet", words.join(" · ")),
-    traffic && endings(traffic, trafficSeconds),
+    load.step_s && h("p", "quiet cost", `Own cost, over all stages: ${cost}`),
+    traffic && endings(traffic, `Last ${span}`),
+    before && endings(before, "Before the canary"),
   );
 }
 
@@ -211,7 +247,7 @@ function urgency(ring) {
 function ringList(rings, { filter, opened }, sick) {
   const matches = (name) => name.toLowerCase().includes(filter);
   const found = rings.filter(
-    (ring) => matches(ring.ring) || ring.stages.some((stage) => matches(stage.host)),
+    (ring) => [ring.ring, ...ring.standby, ...ring.stages.map((stage) => stage.host)].some(matches),
   );
   // A ring that waits for its turn has nothing to draw, and its generation's card counts it.
   const drawn = found.filter((ring) => ring.stages.length);
@@ -249,9 +285,9 @@ function ringList(rings, { filter, opened }, sick) {
   );
 }
 
-function standbyChip(host, [ready, total] = []) {
+function standbyChip(host, marked, [ready, total] = []) {
   const staging = ready === total ? "staged" : `staging ${ready} of ${total}`;
-  return chip("", `standby ${host}${total ? `: ${staging}` : ""}`);
+  return chip(marked ? "marked" : "", `standby ${host}${total ? `: ${staging}` : ""}`);
 }
 
 function ringCard(ring, open, filter, sick) {
@@ -261,6 +297,7 @@ function ringCard(ring, open, filter, sick) {
     hosts.at(-1).push(stage);
   }
   const state = stateOf(ring);
+  const isSought = (host) => filter && host.toLowerCase().includes(filter);
   const wide = open || ring.stages.length > 24;
   const fact = (value, name) => h("span", {}, h("b", {}, value), ` ${name}`);
   const work = [
@@ -286,7 +323,10 @@ function ringCard(ring, open, filter, sick) {
       chip("own", `${wide ? "generation" : "gen"} ${ring.generation}`),
       (wide || state !== "serving") && chip(state === "down" ? "fault" : "", state),
       wide && ring.placement && chip("", `placement ${ring.placement}`),
-      wide && ring.standby.map((host) => standbyChip(host, new Map(Object.entries(ring.staged)).get(host))),
+      ring.standby
+        .filter((host) => wide || isSought(host))
+        .map((host) => standbyChip(host, isSought(host), new Map(Object.entries(ring.staged)).get(host))),
+      wide && ring.cache_lent && chip("slow", `${percent(ring.cache_lent)} of its cache lent`),
       wide && ring.mirrored && chip("", `cache ${percent(ring.mirrored)} mirrored`),
       !open && urgency(ring) === 1 && chip("slow", ring.activity ? "recovering" : "slow"),
       h(
@@ -370,6 +410,22 @@ function stageCell(stage, open) {
     ),
     h("b", "word", stage.state === "unknown" ? "silent" : stage.slow ? "slow" : stage.state),
     h("span", "queue", ready && `${number(stage.queued_rows)} queued`),
+  );
+}
+
+function moves({ moves }) {
+  const item = ({ at, generation, detail, by, reason }) =>
+    h(
+      "li",
+      {},
+      h("span", "quiet", `${new Date(at * 1000).toLocaleString()} `),
+      `${by} moved generation ${generation} ${detail}${reason && ` (${reason})`}`,
+    );
+  return h(
+    "section",
+    { id: "moves", hidden: moves.length ? undefined : "" },
+    h("h2", {}, "Latest takeovers and moves"),
+    h("ol", "card", moves.map(item).reverse()),
   );
 }
 

@@ -1,0 +1,137 @@
+"""What `status` says of a change under way and of past takeovers, on the core alone."""
+
+from itertools import groupby
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.cli.status import render
+from ringserve.protocol import operator as op
+from ringserve.protocol.control import Staged
+from tests.loader.scenes import FOUR_STAGES, PAIR, begin, loaded, lose, with_standbys
+from tests.loader.world import PIN, World, plan
+
+SLOW_PIN = replace(PIN, load_s=20)
+
+
+def progress(world):
+    return world.status().loads[-1].progress
+
+
+def text(world):
+    return "\n".join(render(world.status(), False, None))
+
+
+def test_a_first_load_moves_on_with_the_clock_and_promises_nothing_once_overdue():
+    world = World()
+    world["h1"].slow_starts.add("a")
+    world.ask(op.Save(1, plan("a", PAIR), SLOW_PIN))
+    for spent_s in 5, 10, 15:
+        world.run(5)
+        seen = progress(world)
+        expected = spent_s, 20 - spent_s, spent_s / 20
+        assert (seen.elapsed_s, seen.left_s, seen.fraction) == pytest.approx(expected, rel=0.05)
+    world.run(10)
+    assert (progress(world).phase, progress(world).left_s) == ("placing", None)
+    world["h1"].slow_starts.clear()
+    world.run(1)
+    assert progress(world) is None
+    lose(world, "h2")
+    assert progress(world) is None, "a ring that breaks later is a problem, and no progress"
+
+
+def test_staging_counts_bytes_and_the_slowest_host_and_its_time_outlives_the_loader():
+    world = with_standbys("h7")
+    world["h7"].staged = lambda: [Staged(2, 1, 4, ready_bytes=5 * 10**9)]
+    world.ask(op.Save(99, plan("b", FOUR_STAGES, "h7"), SLOW_PIN))
+    world.run(10)
+    assert "generation 2, after 10 s: staging 25%, 5.0 GB of 8.0 GB, about 30 s left" in text(world)
+    world.restart()
+    assert progress(world).phase == "staging" and progress(world).elapsed_s > 10
+
+
+@pytest.mark.parametrize(
+    ("strategy", "phases"),
+    [("overlap", ["staging", "placing", "draining"]), ("swap", ["staging", "draining", "placing"])],
+)
+def test_each_phase_comes_once_and_their_times_add_up(strategy, phases):
+    world, seen = loaded("a", PAIR), []
+    world.observers.append(lambda: seen.append(world.core.status().loads[-1].progress))
+    world.load(plan("b", PAIR, strategy=strategy))
+    seen = list(filter(None, seen))
+    assert [phase for phase, _ in groupby(each.phase for each in seen)] == phases
+    assert sum(seen[-1].phases_s.values()) == pytest.approx(seen[-1].elapsed_s, abs=1e-3)
+
+
+class Draining(World):
+    ends_at = 0
+
+    def _stages_and_reports(self, node):
+        stages, reports = super()._stages_and_reports(node)
+        left = max(0, round(10 * (self.ends_at - self.now)))
+        return stages, tuple(replace(each, tokens_left=left, lap_s=0.1) for each in reports)
+
+
+@pytest.mark.parametrize(("answer_s", "drain_s"), [(40, None), (9000, 40)])
+def test_a_drain_counts_down_to_its_longest_answer_or_its_limit(answer_s, drain_s):
+    world = Draining()
+    world.load(plan("a", PAIR))
+    world["g1"].busy, world.ends_at = True, world.now + answer_s
+    world.save(plan("b", PAIR, drain_s=drain_s))
+    for spent_s in 10, 20, 30:
+        world.run(10)
+        seen = progress(world)
+        assert (seen.left_s, seen.fraction) == pytest.approx((40 - spent_s, spent_s / 40), rel=0.1)
+
+
+@pytest.mark.parametrize("hosts", ["h1 h2 h3 h4", "h1 h1 h1 h4"])
+def test_a_swap_is_a_problem_only_if_it_stops_more_rings_than_it_was_to(hosts):
+    rings = {f"r{number}": host for number, host in enumerate(hosts.split())}
+    world = loaded("a", rings)
+    world["h1"].slow_starts.add("b")
+    begin(world, plan("b", rings, strategy="swap"))
+    out = {"rings_out": "only 1 of 4 rings serve while generation 2 is loaded"}
+    assert world.problems() == ({} if "h2" in hosts else out)
+
+
+def test_status_says_which_generation_no_standby_covers_and_why():
+    world = with_standbys("h7")
+    assert world.status().notes == ()
+    world["h7"].staged = lambda: [Staged(1, 1, 4, "no memory")]
+    world.run(1)
+    assert "no standby holds all the weights of generation 1 ring east" in text(world)
+    assert "cannot stage generation 1: no memory" in world.problems()["standby_unfit"]
+
+
+def test_a_takeover_stays_in_status_and_retires_nothing():
+    world = with_standbys()
+    lose(world, "h2")
+    assert "retired" not in text(world)
+    world.clock_error_s = 86_400
+    world.restart()
+    [move] = world.status().moves
+    assert "from h2 to h7" in move.detail and move.reason.startswith("h2: ")
+    assert move.reason in text(world)
+
+
+def test_a_canary_shows_its_own_cost():
+    world = loaded("a", PAIR)
+    usual = world["h2"].stage
+
+    def stage(ring_id, *rest):
+        return replace(usual(ring_id, *rest), fixed_s=0.04 if ring_id.generation == 2 else 0.01)
+
+    world["h2"].stage = stage
+    world.load(plan("b", PAIR), share=0.05)
+    assert [row.step_s for row in world.status().loads] == pytest.approx([0.02, 0.05])
+
+
+def test_a_further_model_is_no_outage_until_it_has_served():
+    world = loaded("a", PAIR)
+    world["h3"].slow_starts.add("x")
+    begin(world, replace(plan("x", {"west": "h3"}), name="mini"))
+    assert world.problems() == {}
+    world["h3"].slow_starts.clear()
+    world.run(2)
+    lose(world, "h3")
+    assert world.problems()["no_ring"].startswith("model mini")
