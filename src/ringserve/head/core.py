@@ -43,6 +43,7 @@ from ringserve.protocol.sessions import (
     Ended,
     HeadToGateway,
     Open,
+    Resume,
     RingReport,
 )
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for, cache_blocks
@@ -355,6 +356,14 @@ class Head:
             self.out.append((gateway, Ended(self.id, request.session, "lost")))
             return
         self._service.open(gateway, request, now)
+
+    def resume(self, gateway: int, request: Resume) -> None:
+        held = self._service.resume(gateway, request) if self._service else None
+        self.out.append((gateway, held or Ended(self.id, request.session, "not_held")))
+
+    def confirmed(self, gateway: int, asked_at: float) -> None:
+        if self._service:
+            self._service.holding.confirmed(gateway, asked_at)
 
     def cancel(self, request: Cancel) -> None:
         if self._service:

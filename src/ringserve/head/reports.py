@@ -42,5 +42,6 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
         bottleneck=most_used.bottleneck,
         link_bytes_per_s=tuple((i, row_bytes / s) for i, s in link_rows_s if s),
         mirrored=service.mirror.share(work.sessions.values()),
+        resumable=service.holding.is_needed,
         slow_stages=costs.slow_stages,
     )

@@ -10,6 +10,7 @@ from ringserve.backends.answer import Finish
 from ringserve.backends.interface import Token
 from ringserve.head.admission import Admission
 from ringserve.head.epoch import Flight
+from ringserve.head.holding import Holding
 from ringserve.head.mirroring import Mirror
 from ringserve.head.schedule.costs import RingCosts
 from ringserve.head.schedule.planner import Rate
@@ -20,7 +21,7 @@ from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Lane
-from ringserve.protocol.sessions import Ended, HeadToGateway, Open, Progress, Tokens
+from ringserve.protocol.sessions import Ended, HeadToGateway, Held, Open, Progress, Resume, Tokens
 from ringserve.rows import BLOCK_ROWS, blocks_for
 
 PROGRESS_S = 1.0
@@ -63,6 +64,7 @@ class Service:
         self.limits = limits
         self.work = work
         self.totals = totals
+        self.holding = Holding()
         self.mirror = Mirror(work.cache)
         self.costs: RingCosts | None = None
         """None until the stages have been timed."""
@@ -92,6 +94,7 @@ class Service:
             self._refuse(session, retry_after_s)
         else:
             work.add(session)
+            self.holding.follow(session)
             self._note_conversation(session)
 
     def _refuse(self, session: Session, retry_after_s: float) -> None:
@@ -111,8 +114,24 @@ class Service:
 
     def gateway_left(self, gateway: int) -> None:
         for session in [each for each in self.work.sessions.values() if each.gateway == gateway]:
-            self.work.close(session)
+            if not self.holding.hold(session, self.served_s):
+                self.work.close(session)
         self.make_room()
+
+    def resume(self, gateway: int, request: Resume) -> Held | None:
+        """Under its new id, a session is out of reach of whatever its old gateway still says."""
+        sessions = self.work.sessions
+        if request.session in sessions:
+            return None
+        stream = self.holding.take(request.request, request.session)
+        if stream is None:
+            return None
+        if session := stream.session:
+            self._send_back(session)  # Its first client may be there still.
+            sessions[request.session] = sessions.pop(session.id)
+            session.id, session.gateway = request.session, gateway
+        transcript = bytes(stream.transcript)
+        return Held(self._ring, request.session, transcript, stream.finish, stream.cached)
 
     def make_room(self) -> None:
         """Find blocks for the streams. A head that has handed over keeps no session without any."""
@@ -153,6 +172,10 @@ class Service:
         for session in self._admission.overdue(self.limits):
             self.work.close(session)
             self._refuse(session, max(1, self.limits.queue_s / 2))
+        if abandoned := self.holding.expire(self.served_s, served_s):
+            for session in abandoned:
+                self.work.close(session)
+            self.make_room()
         self._report_progress(in_flight=in_flight)
 
     def _report_progress(self, *, in_flight: bool) -> None:
@@ -194,6 +217,8 @@ class Service:
             if lane == Lane.DECODE:
                 self._time_trip(flight, now)
             outgrown += self._settle(flight, tokens, messages, now)
+        for gateway, message in messages.items():
+            self.holding.record(gateway, message, self.served_s, now)
         self._out += messages.items()
         self.make_room()
         self._out += ((each.gateway, Ended(self._ring, each.id, "too_large")) for each in outgrown)

@@ -487,19 +487,19 @@ class AgentCore:
             self.out.append(do.ToGateway(gateway, self._refusal(message.ring)))
             return
         match message:
-            case Open(generated=0) if message.ring.generation in self._rolled_back:
+            case Open(generated=0) | Resume() if message.ring.generation in self._rolled_back:
                 refusal = Ended(message.ring, message.session, "overloaded", 1, ROLLED_BACK)
                 self.out.append(do.ToGateway(gateway, refusal))
             case Open():
                 head.open(gateway, message, now)
             case Resume():
-                refusal = Ended(message.ring, message.session, "not_held")
-                self.out.append(do.ToGateway(gateway, refusal))
+                head.resume(gateway, message)
             case Cancel():
                 # Safeguard: a cancelled session stops
                 head.cancel(message)
             case Confirm():
                 pipeline.member.confirm(message.asked_at, now)
+                head.confirmed(gateway, message.asked_at)
             case Wrote():
                 pipeline.member.written.add(message)
                 if message.at_once:
@@ -545,7 +545,8 @@ class AgentCore:
             self.out += (do.Log(member.id, note) for note in head.notes)
             head.notes.clear()
         if head.out:
-            self.out += (do.ToGateway(*message) for message in head.out)
+            linked = self._gateways  # A held session's gateway is not.
+            self.out += (do.ToGateway(to, message) for to, message in head.out if to in linked)
             head.out.clear()
 
     def check_invariants(self) -> None:

@@ -1,4 +1,4 @@
-"""Conversations with the gateways: uneven, with keys, resends and hang-ups."""
+"""Conversations with the gateways: uneven, with keys, resends, resumed streams and hang-ups."""
 
 from collections.abc import Callable
 from functools import partial
@@ -37,29 +37,39 @@ class Clients:
         """Send each gateway one plain request."""
         for gateway in self._gateways.values():
             body = self._mix.body(self._world.random, model, self._mix.opening(self._world.random))
-            gateway.call(Call(self._world.now, body, "a", None, then), None)
+            gateway.call(Call(self._world.now, body, "a", None, lambda got, _: then(got)), None)
 
     def _ask(self, tenant: str, model: str, messages: Messages) -> None:
         world = self._world
         key = f"key-{world.random.getrandbits(64):x}" if world.chance(self._mix.keyed) else None
         self._send(tenant, messages, self._mix.body(world.random, model, messages), key)
 
-    def _send(self, tenant: str, messages: Messages, body: Body, key: str | None) -> None:
+    def _send(
+        self,
+        tenant: str,
+        messages: Messages,
+        body: Body,
+        key: str | None,
+        earlier: Call | None = None,
+    ) -> None:
         world = self._world
         if not self.stopped:
-            call = Call(world.now, body, tenant, key, partial(self._ended, messages))
+            call = Call(world.now, body, tenant, key, partial(self._ended, messages), earlier)
             hang_up_s = world.random.expovariate(5) if world.chance(self._mix.hung_up) else None
             name, gateway = world.random.choice(list(self._gateways.items()))
             self.on_call(name)
             gateway.call(call, hang_up_s)
 
-    def _ended(self, messages: Messages, exchange: Exchange) -> None:
+    def _ended(self, messages: Messages, exchange: Exchange, call: Call) -> None:
         world = self._world
         mix = self._mix
         tenant = exchange.tenant
         name = exchange.key or exchange.completion
         pause_s = world.random.expovariate(0.5)
-        if name and world.chance(0.7 if exchange.outcome == "broken" else mix.resent):
+        latest = call if call.position else call.earlier
+        if latest and exchange.outcome == "broken" and world.chance(0.7):
+            world.after(pause_s, partial(self._send, tenant, messages, exchange.body, name, latest))
+        elif name and world.chance(0.7 if exchange.outcome == "broken" else mix.resent):
             world.after(pause_s, partial(self._send, tenant, messages, exchange.body, name))
         elif exchange.text and len(messages) < MAX_MESSAGES and world.chance(mix.next_turn):
             said = {"role": "assistant", "content": exchange.text}

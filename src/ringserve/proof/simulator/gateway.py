@@ -8,6 +8,7 @@ from pathlib import Path
 from random import Random
 
 import msgspec
+from msgspec.structs import replace
 
 from ringserve.backends.registry import backend_named
 from ringserve.gateway import core
@@ -16,6 +17,7 @@ from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, prepare
 from ringserve.gateway.api.request import parse
 from ringserve.gateway.api.response import Heading, finish_reason
+from ringserve.gateway.api.streams import Position
 from ringserve.gateway.requests import Arrival
 from ringserve.proof.history import Chunk, Exchange, Outcome
 from ringserve.proof.oracle import Body
@@ -35,7 +37,7 @@ from ringserve.protocol.control import (
     Verify,
 )
 from ringserve.protocol.marks import Mark
-from ringserve.protocol.sessions import Ended, HeadToGateway
+from ringserve.protocol.sessions import Ended, HeadToGateway, Held
 from ringserve.protocol.usage import Delivered
 
 PAGE = 5
@@ -54,7 +56,12 @@ class Call:
     body: Body
     tenant: str
     key: str | None
-    then: Callable[[Exchange], None]
+    then: Callable[[Exchange, "Call"], None]
+    earlier: "Call | None" = None
+    """The broken stream that this call resumes."""
+    ring: int = 0
+    position: Position | None = None
+    """What the id of its last event would say."""
     heading: Heading | None = None
     chunks: list[Chunk] = field(default_factory=list)
 
@@ -121,6 +128,8 @@ class Gateway(Process):
             return
         ask = parse(msgspec.json.encode(call.body), chat=None)
         arrival = Arrival(client, call.tenant, ask, EPOCH_S + self.world.now, call.key)
+        if call.earlier and (position := call.earlier.position):
+            arrival = replace(arrival, key=str(position.completion), position=position)
 
         def arrive() -> None:
             if hang_up_s is not None:
@@ -166,7 +175,7 @@ class Gateway(Process):
         )
         self.world.history.append(exchange)
         self.world.reached[f"request {outcome} {exchange.error}".strip()] += 1
-        call.then(exchange)
+        call.then(exchange, call)
 
     def _tick(self) -> None:
         self._loader.give_up_if_silent(SILENT_S)
@@ -175,6 +184,8 @@ class Gateway(Process):
     def _from_head(self, host: str, message: HeadToGateway) -> None:
         if isinstance(message, Ended):
             self.world.reached[f"session {message.reason}"] += 1
+        elif isinstance(message, Held):
+            self.world.reached["stream taken up by another gateway"] += 1
         self._feed(self.core.from_head, self.clock, host, message)
 
     def _drained(self, host: str) -> None:
@@ -219,6 +230,16 @@ class Gateway(Process):
         )
         if text.finish:
             self._end(text.client, "complete")
+        else:
+            made = text.tokens
+            call.position = Position(name, heading.cached_tokens, call.ring, made, made, 0)
+
+    def _begin(self, order: do.Begin) -> None:
+        """A resumed stream is recorded with all that its client had, so that the seam is judged."""
+        call = self.calls[order.client]
+        call.heading = order.heading
+        if call.earlier:
+            call.chunks += call.earlier.chunks
 
     def _feed(self, event: Callable[[*Args], None], *args: *Args) -> None:
         """Give the core an event, and carry out its instructions."""
@@ -232,7 +253,9 @@ class Gateway(Process):
                     self._site.usage.on_passed(self, order)
                     self._text(order)
                 case do.Begin():
-                    self.calls[order.client].heading = order.heading
+                    self._begin(order)
+                case do.Placed():
+                    self.calls[order.client].ring = order.ring
                 case do.Fail(client):
                     self._end(client, "error" if self.calls[client].heading else "refused", order)
                 case do.ToHead(host, message) if host in self._heads:

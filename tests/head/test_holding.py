@@ -1,0 +1,129 @@
+"""A head holds a lost gateway's streams, and hands them to another with no row run twice."""
+
+import pytest
+
+from ringserve.head import holding
+from ringserve.protocol.sessions import HOLD_S, Cancel, Ended, Held, Resume, tokens_of
+from tests.head.ring import RING, Pipeline
+
+OTHER_GATEWAY, NEW_ID = 1, 10**6
+
+
+class Ring(Pipeline):
+    """What is sent for a `deaf` session reaches nobody."""
+
+    def __init__(self):
+        self.deaf, self.told, self.answer = set(), [], None
+        super().__init__(checks=True)
+
+    def stream(self, tokens):
+        request = self.ask(40, tokens, transcript=b"")
+        self.run(1)
+        assert request.tokens
+        self.deaf.add(request.session)
+        return request
+
+    def resume(self, request, new_id=NEW_ID):
+        self.requests[new_id] = request
+        self.head.resume(
+            OTHER_GATEWAY, Resume(RING, new_id, request.session.to_bytes(16, "little"))
+        )
+        self._settle()
+        return self.answer
+
+    def _deliver(self, message):
+        if isinstance(message, Held):
+            self.answer = message
+            self.requests[message.session].tokens.clear()
+            super()._deliver(message.as_tokens())
+        elif isinstance(message, Ended):
+            self.answer = message.reason
+            self.told.append(message)
+        else:
+            if tokens := getattr(message, "tokens", None):
+                tokens[:] = [each for each in tokens if each[0] not in self.deaf]
+            super()._deliver(message)
+
+    @property
+    def resumable(self):
+        return self.head.report(True, self.now).resumable
+
+
+@pytest.mark.parametrize("noticed", [True, False])
+@pytest.mark.parametrize("tokens", [30, 500], ids=["ended meanwhile", "running"])
+def test_a_resumed_stream_has_every_token_and_runs_no_row_twice(noticed, tokens):
+    ring = Ring()
+    request = ring.stream(tokens)
+    if noticed:
+        ring.head.gateway_left(0)
+    ring.run(HOLD_S - 1)
+    assert bool(ring.resume(request).finish) == (tokens == 30)
+    ring.head.cancel(Cancel(RING, request.session))  # The old gateway was only paused.
+    ring.run_dry()
+    assert request.tokens == list(range(39, 39 + tokens))
+    assert ring.head.report(True, ring.now).rows_done == 39 + tokens
+
+
+def test_a_client_that_is_still_at_the_old_gateway_has_its_stream_replayed():
+    ring = Ring()
+    ring.resume(request := ring.stream(500))
+    assert ring.told == [Ended(RING, request.session, "lost")]
+
+
+@pytest.mark.parametrize("tokens", [15, 5000])
+def test_a_stream_that_nobody_resumes_is_stopped_and_forgotten(tokens):
+    ring = Ring()
+    request = ring.stream(tokens)
+    ring.head.gateway_left(0)
+    ring.run(HOLD_S + 2)
+    assert not ring.head.work.sessions and not ring.resumable
+    assert ring.resume(request) == "not_held" and ring.head._service.holding.bytes == 0
+
+
+def test_only_a_stream_that_has_begun_is_held():
+    ring = Ring()
+    ring.ask(40, 500)
+    held = ring.stream(500)
+    ring.ask(40, 500, transcript=b"")
+    ring.head.gateway_left(0)
+    assert list(ring.head.work.sessions) == [held.session]
+
+
+def test_a_cancelled_stream_stops_at_once_and_is_not_held():
+    ring = Ring()
+    request = ring.stream(500)
+    ring.head.cancel(Cancel(RING, request.session))
+    assert not ring.head.work.sessions and ring.resume(request) == "not_held"
+
+
+def test_a_ring_is_needed_until_the_gateway_has_confirmed_an_answer_s_end():
+    ring = Ring()
+    ring.stream(30)
+    before = ring.now
+    ring.run(10)
+    ring.head.confirmed(0, before)
+    ring.head.confirmed(OTHER_GATEWAY, ring.now)
+    assert ring.resumable and not ring.head.work.sessions
+    ring.head.confirmed(0, ring.now)
+    assert not ring.resumable
+
+
+def test_past_the_limit_finished_answers_go_first_and_then_the_one_that_grows(monkeypatch):
+    monkeypatch.setattr(holding, "MAX_BYTES", 2 * holding.STREAM_BYTES + 8 * 50)
+    ring = Ring()
+    short, long = ring.stream(5), ring.stream(5000)
+    assert len(list(tokens_of(ring.resume(short).transcript))) == 5
+    ring.head.gateway_left(0)
+    ring.run(8)
+    assert ring.resume(short) == "not_held" and ring.head.work.sessions
+    ring.run(18)
+    assert not ring.head.work.sessions and ring.resume(long) == "not_held"
+
+
+def test_only_so_much_is_handed_out_in_a_second(monkeypatch):
+    monkeypatch.setattr(holding, "SENT_BYTES_PER_S", 100)
+    ring = Ring()
+    request = ring.stream(5)
+    assert [ring.resume(request) == "not_held" for _ in range(3)] == [False, False, True]
+    ring.run(1)
+    assert ring.resume(request).finish
