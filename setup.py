@@ -45,5 +45,7 @@ setup(
         native("host/stage/_blocks"),
         native("host/stage/_sums"),
         native("usage/_record"),
+        native("host/net/_pump"),
+        native("host/stage/_handover"),
     ],
 )

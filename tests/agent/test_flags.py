@@ -1,8 +1,14 @@
+import socket
 import threading
 
-from ringserve.host.stage.flags import WORDS, Outcome, ReadyFlags
+import pytest
+
+from ringserve.host.stage._handover import WORDS, Announcer
+from ringserve.host.stage.flags import Outcome, ReadyFlags
 from ringserve.system import clock
 from ringserve.system.linux import memory_file
+
+pytestmark = pytest.mark.native
 
 
 def test_only_its_own_writer_sets_a_flag():
@@ -57,3 +63,22 @@ def test_setting_a_flag_wakes_every_waiter(monkeypatch):
     for waiter in waiters:
         waiter.join(60)
     assert outcomes == [Outcome.SET] * 3
+
+
+def test_a_notice_is_sent_once_and_not_before_its_time_unless_it_was_cancelled():
+    stage, agent = socket.socketpair()
+    with stage, agent:
+        announcer = Announcer(stage.fileno())
+        announcer.send_at(b"cancelled", clock.now())
+        announcer.cancel()
+        thread = threading.Thread(target=announcer.run, daemon=True)
+        thread.start()
+        thread.join(0.02)
+        announcer.send_at(b"due", at := clock.now() + 0.02)
+        assert agent.recv(100) == b"due" and clock.now() >= at - 1e-6
+        with pytest.raises(ValueError, match="too long"):
+            announcer.send_at(bytes(65), at)
+        announcer.close()
+        thread.join(60)
+        stage.close()
+        assert not thread.is_alive() and agent.recv(100) == b""

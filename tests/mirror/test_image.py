@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from ringserve.backends.interface import Layout, Pin
 from ringserve.host.mirror.image import Images
 from ringserve.host.mirror.sender import offer_of, records_of
-from ringserve.host.net.records import MAX_RECORD_BYTES
+from ringserve.host.net._pump import MAX_RECORD_BYTES
 from ringserve.host.stage.blocks import Blocks, Touched, cache_bytes
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import Load, Staging

@@ -9,10 +9,11 @@ import pytest
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.host.agent.arrivals import Arrivals
 from ringserve.host.agent.buffer import Buffer
-from ringserve.host.agent.link import WINDOW_ROWS, Links
-from ringserve.host.net.records import ABORT, HEADER, LAST_ROWS, ROWS, Inbox, Outbox, Record
+from ringserve.host.agent.link import WINDOW_BATCHES, WINDOW_ROWS, Links
+from ringserve.host.net._pump import ABORT, HEADER, LAST_ROWS, ROWS
+from ringserve.host.net.records import ANNOUNCE_S, CLEAR_S, MIN_RUN_BYTES, Inbox, Outbox, Record
 from ringserve.host.stage.flags import PATIENCE_S, Outcome
-from ringserve.proof.simulator.data_plane import SimPool
+from ringserve.proof.simulator.data_plane import SimPool, first_record, receive
 from ringserve.proof.simulator.flags import Flags
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LinkError
@@ -21,11 +22,13 @@ from ringserve.rows import ENTRY, MAX_BATCH_ROWS
 
 RING, OTHER = RingId(1, 2, "east"), RingId(2, 3, "east")
 RECORD_BYTES = 100
+RATE = 2 * RECORD_BYTES / ANNOUNCE_S
 
 
 class Ends:
     def __init__(self):
         self.flags, self.core, self.pool = Flags(), Mock(), SimPool(Mock(), 64)
+        self.flags.due_at = lambda flag: 0
         self.pools = {RING: self.pool, OTHER: self.pool}
         self.outbox = Outbox(self.flags)
         self.arrivals = Arrivals("h1", self.core, self.pools, lambda event: event(0))
@@ -39,17 +42,14 @@ class Ends:
         self.frames[ticket] = random.randbytes(size)
         self.outbox.add(ticket, batch, memoryview(self.frames[ticket]), flag)
 
-    def receive(self, record):
-        self.inbox.destination(record.kind, record.ticket, len(record.body))[:] = record.body
-        self.inbox.received(record)
-
     def move(self, at_most=1000, *, has_room=True, now=0):
         moved = []
-        while len(moved) < at_most and (
-            record := self.outbox.next_record(RECORD_BYTES, 2 * RECORD_BYTES, has_room, now)
-        ):
-            self.receive(record)
-            moved.append(record)
+        while len(moved) < at_most and (turn := self.outbox.next_turn(RATE, 0, now)):
+            if turn.flag or (turn.yields and not has_room):
+                break
+            moved.append(first_record(turn.run, RECORD_BYTES))
+            self.outbox.wrote(turn.run, len(moved[-1].body), now)
+            receive(self.inbox, moved[-1])
         return moved
 
     @property
@@ -83,8 +83,19 @@ def test_the_wire_is_kept_free_for_a_decode_batch_that_is_due_but_not_for_long(e
     ends.add(1, Lane.PREFILL)
     ends.add(2, Lane.DECODE, flag := ends.flags.new())
     assert [record.kind for record in ends.move()] == [HEADER]
-    assert ends.outbox.due_flag == flag
+    assert ends.outbox.next_turn(RATE, 0, 0).flag == flag
     assert {record.ticket for record in ends.move(now=PATIENCE_S)} == {1}
+
+
+def test_prefill_goes_on_for_as_long_as_it_will_have_crossed_before_decode_is_due(ends):
+    ends.add(1, Lane.PREFILL, rows=MAX_BATCH_ROWS, attachment_bytes=MIN_RUN_BYTES)
+    ends.move(1)
+    ends.add(2, Lane.DECODE, flag := ends.flags.new())
+    ends.move(1)
+    ends.flags.due_at = lambda flag: CLEAR_S + 1
+    turn = ends.outbox.next_turn(MIN_RUN_BYTES + 1000.5, 400, 0)
+    assert (turn.run.kind, len(turn.run.body), turn.yields) == (ROWS, MIN_RUN_BYTES + 600, True)
+    assert ends.outbox.next_turn(MIN_RUN_BYTES + 1000.5, 1001, 0).flag == flag
 
 
 def test_a_batch_waits_behind_a_stuck_one_of_its_own_hop_alone(ends):
@@ -160,7 +171,7 @@ BAD_RECORDS = {
 def test_a_link_ends_at_a_bad(ends, bad):
     with pytest.raises(LinkError):
         for record in BAD_RECORDS[bad]:
-            ends.receive(record)
+            receive(ends.inbox, record)
     assert not ends.delivered
 
 
@@ -184,6 +195,16 @@ def test_a_lane_has_a_window_and_each_buffer_is_released_once():
     links.sent("h2", out[1].ticket)
     send(Lane.DECODE)
     assert sorted(buffer.index for buffer in released) == list(range(len(held)))
+
+
+def test_the_window_holds_only_so_many_small_batches():
+    links = Links(out := [], Mock())
+    links.opened("h2")
+    for index in range(WINDOW_BATCHES + 1):
+        links.send("h2", Buffer(Batch(RING, 1, Lane.DECODE, index, 1), index))
+    assert len(out) == WINDOW_BATCHES
+    links.sent("h2", out[0].ticket)
+    assert out[-1].index == WINDOW_BATCHES
 
 
 def test_a_links_cost_outlasts_a_redial():

@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import errno
-import fcntl
 import socket
 import threading
 import time
@@ -23,6 +21,7 @@ from ringserve.protocol.health import FULL_SIZE_BYTES
 from ringserve.protocol.ring import Lane
 from tests.net.hop import RING, ROW_BYTES, WAIT_S, Hop, Host, Proxy, new_cluster
 
+pytestmark = pytest.mark.native
 BOTH_WIRES = pytest.mark.parametrize("change", [None, bytes], ids=["local", "remote"])
 
 
@@ -243,17 +242,6 @@ def test_timing_a_link_disturbs_no_live_one_and_leaves_out_a_failure(connect):
     assert list(speeds) == ["h2"] and 0 < speeds["h2"].bytes_per_s < 40e6
     hop.send(1)
     assert hop.next().batch.rows == 1 and hop.far.changes.empty()
-
-
-def test_rows_cross_where_the_kernel_does_not_report_a_backlog(connect, monkeypatch):
-    def unsupported(*arguments):
-        raise OSError(errno.ENOTTY, "as under gVisor")
-
-    monkeypatch.setattr(fcntl, "ioctl", unsupported)
-    hop = connect(bytes)
-    for _ in range(3):
-        hop.send(200)
-        assert (hop.rows(hop.next()) == ord("r")).all()
 
 
 def test_a_socket_that_is_shut_does_not_wait_out_a_pause():

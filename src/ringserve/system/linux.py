@@ -19,14 +19,10 @@ _PR_SET_TIMERSLACK = 29
 _PR_SET_CHILD_SUBREAPER = 36
 _SYS_PIDFD_SEND_SIGNAL = 424
 _SYS_PIDFD_OPEN = 434
-_SYS_FUTEX = {"x86_64": 202, "ppc64le": 221, "s390x": 238}.get(os.uname().machine, 98)
 _SYS_SCHED_SETATTR = {"x86_64": 314, "ppc64le": 355, "s390x": 345}.get(os.uname().machine, 274)
 _SHORT_SLICE_NS = 300_000
-_FUTEX_WAIT, _FUTEX_WAKE = 0, 1
 _MFD_CLOEXEC = 1
 _libc = ctypes.CDLL(None, use_errno=True)
-_futex = ctypes.CFUNCTYPE(ctypes.c_long, *[ctypes.c_long] * 4, ctypes.c_char_p)(("syscall", _libc))
-_TIMESPEC = struct.Struct("ll")
 
 
 def _checked(result: int) -> int:
@@ -129,16 +125,6 @@ def open_pidfd(pid: int) -> int:
 
 def kill_pidfd(pidfd: int) -> None:
     _syscall(_SYS_PIDFD_SEND_SIGNAL, pidfd, signal.SIGKILL, 0, 0)
-
-
-def futex_wait(address: int, seen: int, within_s: float) -> None:
-    """Sleep until woken, if the shared word still holds `seen`. It may return for no reason."""
-    timeout = _TIMESPEC.pack(*divmod(int(within_s * 1e9), 10**9))
-    _futex(_SYS_FUTEX, address, _FUTEX_WAIT, seen, timeout)
-
-
-def futex_wake(address: int) -> None:
-    _futex(_SYS_FUTEX, address, _FUTEX_WAKE, 2**31 - 1, None)
 
 
 def close_all_but(keep: Collection[int]) -> None:

@@ -14,7 +14,7 @@ import msgspec
 
 from ringserve.host.keeper.messages import Born, Ended, Fork, Hold, Parcel, ToAgent, receive, send
 from ringserve.host.keeper.process import Keeper
-from ringserve.host.net.wire import backlog_bytes
+from ringserve.host.net._pump import backlog_bytes
 from ringserve.host.stage.messages import Failed, Job, StageMessage
 from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.system import clock

@@ -23,7 +23,6 @@ from ringserve.host.agent.pool import Pool
 from ringserve.host.agent.sender_process import SenderProcess
 from ringserve.host.health.links import goes_back
 from ringserve.host.net import joining, timing
-from ringserve.host.net.cipher import Decryptor
 from ringserve.host.net.meter import FRESH_S, Meter
 from ringserve.host.net.records import Inbox
 from ringserve.host.net.sender_main import Start
@@ -303,12 +302,8 @@ class DataPlane:
             return
         sockets, secret = await self.door.invite(link)
         arrivals = Arrivals(host, self._core, self._pools, self._feed_from_thread)
-        receiver = Receiver(
-            sockets,
-            Decryptor(secret, "dialler") if secret else None,
-            Inbox(self._flags, arrivals),
-            partial(self._wire_ended, link),
-        )
+        inbox = Inbox(self._flags, arrivals)
+        receiver = Receiver(sockets, secret, inbox, partial(self._wire_ended, link))
         receiver.start()
         if host in self._receivers:
             replaced_link, replaced, _ = self._receivers[host]

@@ -21,6 +21,8 @@ from ringserve.rows import ENTRY, MAX_BATCH_ROWS
 
 WINDOW_ROWS = 4 * MAX_BATCH_ROWS
 """Of each lane. It keeps the wire busy while the event loop is not listening."""
+WINDOW_BATCHES = 64
+"""Of each lane. The channel to a sender's process holds this many while the sender is writing."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,7 +47,8 @@ class _Lane:
 
     def has_room(self) -> bool:
         """A batch whose stage is still writing takes none, or one stuck stage could fill it."""
-        return sum(each.batch.rows for each in self.window.values() if not each.flag) < WINDOW_ROWS
+        rows = [each.batch.rows for each in self.window.values() if not each.flag]
+        return sum(rows) < WINDOW_ROWS and len(rows) < WINDOW_BATCHES
 
 
 class Links:

@@ -10,7 +10,8 @@ import threading
 import weakref
 from collections.abc import Iterable
 
-from ringserve.host.net.records import LAST_ROWS, MAX_RECORD_BYTES, PADDING, Record
+from ringserve.host.net._pump import LAST_ROWS, MAX_RECORD_BYTES, PADDING
+from ringserve.host.net.records import Record
 from ringserve.protocol.control import Staging
 from ringserve.protocol.fence import RingId, admits
 from ringserve.protocol.handshake import LinkError
@@ -122,6 +123,9 @@ class Filer:
         if self._filled + size > len(self._record):
             raise LinkError("a block is larger than its sender said")
         return self._record[self._filled : self._filled + size]
+
+    def nearly_whole(self, ticket: int) -> None:
+        """Nobody waits for a block."""
 
     def received(self, record: Record) -> None:
         if record.kind != PADDING:

@@ -13,9 +13,9 @@ import msgspec
 import numpy as np
 
 from ringserve.host.mirror.image import STAGE_SHIFT
-from ringserve.host.net.cipher import Encryptor
-from ringserve.host.net.records import LAST_ROWS, MAX_RECORD_BYTES, PADDING, ROWS, Record
-from ringserve.host.net.wire import Writer
+from ringserve.host.net._pump import LAST_ROWS, MAX_RECORD_BYTES, PADDING, ROWS, Writer
+from ringserve.host.net.cipher import encrypting
+from ringserve.host.net.records import Record
 from ringserve.host.stage.blocks import Blocks
 from ringserve.host.stage.loading import map_blocks
 from ringserve.host.stage.messages import Ready, SendBlocks
@@ -38,7 +38,7 @@ def main(job: SendBlocks, channel: socket.socket, descriptors: Sequence[int]) ->
     sockets = [socket.socket(fileno=each) for each in descriptors[len(stages) :]]
     for sock in sockets:
         sock.setblocking(True)
-    writer = Writer(sockets, Encryptor(job.secret, "dialler") if job.secret else None)
+    writer = Writer(tuple(sockets), encrypting(job.secret))
     block_bytes = sum(map(_wire_bytes, stages.values()))
     orders = channel.makefile("rb")
     while prefix := orders.read(LENGTH.size):

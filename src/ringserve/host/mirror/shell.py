@@ -16,7 +16,6 @@ from ringserve.host.mirror.feed import CopyBlocks, MirrorOrder, MirrorTo
 from ringserve.host.mirror.image import Images
 from ringserve.host.mirror.sender import offer_of
 from ringserve.host.net import joining
-from ringserve.host.net.cipher import Decryptor
 from ringserve.host.net.wire import Receiver, shut_down
 from ringserve.host.stage.messages import Ready, SendBlocks, StageMessage
 from ringserve.protocol.fence import RingId
@@ -120,9 +119,8 @@ class Mirrors:
                 return
             sockets, secret = await self._door.invite(link)
             loop = asyncio.get_running_loop()
-            decryptor = Decryptor(secret, "dialler") if secret else None
             receiver = Receiver(
-                sockets, decryptor, filer, lambda why: loop.call_soon_threadsafe(link.abort)
+                sockets, secret, filer, lambda why: loop.call_soon_threadsafe(link.abort)
             )
             receiver.start()
             try:

@@ -20,19 +20,13 @@ class Gaps:
 
     def __init__(self) -> None:
         self.stalled_s = 0.0
-        self._steady = False
-        self._came_at = 0.0
         self._gap_ended_at = 0.0
         self._in_a_row = 0
 
-    def record_came(self, steady: bool, now: float) -> None:
-        """`steady` says that the next record is due within `STEADY_S`."""
-        gap_s = now - self._came_at
-        if self._steady and gap_s > SHORT_S:
-            follows = self._came_at - self._gap_ended_at < STEADY_S / 2
-            self._in_a_row = self._in_a_row + 1 if follows else 1
-            self._gap_ended_at = now
-            if gap_s > LONG_S or self._in_a_row >= IN_A_ROW:
-                self.stalled_s += min(gap_s, LONGEST_S)
-        self._steady = steady
-        self._came_at = now
+    def waited(self, since: float, until: float) -> None:
+        """A record that was due within `STEADY_S` has taken longer than `SHORT_S`."""
+        follows = since - self._gap_ended_at < STEADY_S / 2
+        self._in_a_row = self._in_a_row + 1 if follows else 1
+        self._gap_ended_at = until
+        if until - since > LONG_S or self._in_a_row >= IN_A_ROW:
+            self.stalled_s += min(until - since, LONGEST_S)

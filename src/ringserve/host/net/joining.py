@@ -16,6 +16,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
+from ringserve.host.net._pump import MAX_SOCKETS
 from ringserve.host.net.cipher import SECRET_BYTES
 from ringserve.protocol import tcp
 from ringserve.protocol.handshake import HANDSHAKE_S, ROWS, LinkError, RejectedError
@@ -25,7 +26,6 @@ from ringserve.protocol.tcp import Path
 from ringserve.system import clock
 
 SOCKETS = 4
-MAX_SOCKETS = 16
 TICKET_BYTES = 16
 MAX_JOINING = 256
 """Connections that have not yet shown a ticket. The oldest makes room, if it has had its time."""

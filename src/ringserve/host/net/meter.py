@@ -13,7 +13,7 @@
 
 from collections import deque
 
-from ringserve.host.net.records import MAX_RECORD_BYTES
+from ringserve.host.net._pump import MAX_RECORD_BYTES, MIN_WINDOW_BYTES
 from ringserve.protocol.tcp import Path
 
 BURST_BYTES = 384 << 10
@@ -27,8 +27,6 @@ FRESH_S = 2.0
 """With no sample for this long, padding makes one. Samples count for twice as long."""
 QUEUE_S = 0.001
 """How much wire time prefill may queue beyond the sender. It covers the sender's own wake-up."""
-MIN_WINDOW_BYTES = 256 << 10
-"""Each socket may wait for the delayed acknowledgement of one packet of up to 64 KiB."""
 RECORD_S = 0.0005
 MIN_RECORD_BYTES = 64 << 10
 """A record costs both ends about 60 µs, so smaller ones would make a slow host slower still."""

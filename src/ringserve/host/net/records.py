@@ -1,7 +1,9 @@
-"""Cuts batches into records for one link, and puts them together again. There is no I/O here.
+"""What one link sends next, and where its other end puts it. There is no I/O here.
 
-- Decode goes first. A prefill record leaves only while no decode batch waits or is about to be
-  released, so a decode batch waits for one small record, however much prefill is queued.
+These decisions are made for a whole run of a batch's rows. `_pump.c` cuts a run into records.
+
+- Decode goes first. Prefill leaves only while no decode batch waits, and only as much as will have
+  crossed before the next is due. So a decode batch waits for one record and one window at most.
 - Each hop of a ring keeps its order in each lane, since the next stage takes a gap for a loss.
 - A batch whose stage has not set its ready flag holds up only its own hop, since the link is shared
   by other rings and generations. No row leaves before that flag is set.
@@ -16,16 +18,20 @@ from typing import Generic, NamedTuple, Protocol, TypeVar
 import msgspec
 
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
+from ringserve.host.net._pump import ABORT, HEADER, LAST_ROWS, PADDING, ROWS
 from ringserve.host.stage.flags import PATIENCE_S, Outcome
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.health import FULL_SIZE_BYTES
-from ringserve.protocol.ring import Batch, Lane
+from ringserve.protocol.ring import LEAD_S, Batch, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 
-MAX_RECORD_BYTES = 256 << 10
-HEADER, ROWS, LAST_ROWS, ABORT, PADDING = range(5)
-"""The kinds of record. `ABORT` ends a batch whose rows will never be whole."""
+ANNOUNCE_S = LEAD_S / 2
+"""How long before its last byte a batch is announced."""
+CLEAR_S = 0.0003
+"""Prefill is to be off the wire this long before a decode batch is due."""
+MIN_RUN_BYTES = 32 << 10
+"""Less prefill than this is not worth fitting in before a decode batch."""
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode = msgspec.msgpack.Decoder(Batch).decode
@@ -33,6 +39,8 @@ _EMPTY = memoryview(b"")
 
 
 class Record(NamedTuple):
+    """One record, or a run of a batch's rows that is described by its last record."""
+
     kind: int
     announces: bool
     """The receiver should now hand the batch on, with a ready flag."""
@@ -45,11 +53,23 @@ IDLE_PADDING = Record(PADDING, False, 0, memoryview(bytes(FULL_SIZE_BYTES)))
 """It shows the other end that an idle link would carry rows."""
 
 
+class Turn(NamedTuple):
+    """What a link is to send next."""
+
+    run: Record
+    yields: bool = False
+    """Its records wait for the link's window, and stop when the link is handed another batch."""
+    flag: int = 0
+    """If not 0, the wire is kept free, and the run may leave only once this ready flag is set."""
+
+
 class Flags(Protocol):
+    def due_at(self, flag: int, /) -> float: ...
+    def expect_soon(self, flag: int, /) -> None: ...
     def new(self) -> int: ...
-    def peek(self, flag: int) -> Outcome: ...
-    def set(self, flag: int) -> None: ...
-    def void(self, flag: int) -> None: ...
+    def peek(self, flag: int, /) -> Outcome: ...
+    def set(self, flag: int, /) -> None: ...
+    def void(self, flag: int, /) -> None: ...
 
 
 class Buffers(Protocol):
@@ -67,68 +87,87 @@ class _Outgoing:
     to_announce: bool
     header_sent_at: float | None = None
 
+    def rows(self, lead_bytes: int) -> Record:
+        """The run up to the batch's announcement, or else to its end."""
+        size = max(len(self.unsent) - lead_bytes, lead_bytes // 4, 1)
+        if self.to_announce and size < len(self.unsent):
+            return Record(ROWS, True, self.ticket, self.unsent[:size])
+        return Record(LAST_ROWS, False, self.ticket, self.unsent)
+
 
 class Outbox:
-    """The batches in a link's window, and the choice of its next record."""
+    """The batches in a link's window. The caller sends each `next_turn`, and calls `wrote`."""
 
     def __init__(self, flags: Flags) -> None:
-        self.due_flag = 0
-        """After `next_record` gave nothing: the ready flag for which the wire is kept free."""
         self._flags = flags
-        self._lanes: dict[Lane, list[_Outgoing]] = {lane: [] for lane in Lane}
+        self._decode: dict[int, _Outgoing] = {}
+        self._prefill: dict[int, _Outgoing] = {}
+
+    def __len__(self) -> int:
+        return len(self._decode) + len(self._prefill)
 
     def add(self, ticket: int, batch: Batch, frame: memoryview, flag: int) -> None:
-        self._lanes[batch.lane].append(_Outgoing(ticket, batch, frame, flag, bool(flag)))
+        lane = self._decode if batch.lane is Lane.DECODE else self._prefill
+        lane[ticket] = _Outgoing(ticket, batch, frame, flag, bool(flag))
 
-    def holds(self, lane: Lane) -> bool:
-        return bool(self._lanes[lane])
+    def next_turn(self, rate: float, backlog_bytes: int, now: float) -> Turn | None:
+        """`rate` is the link's bytes a second, and `backlog_bytes` have yet to cross it."""
+        lead_bytes = int(rate * ANNOUNCE_S)
+        decode = self._next_of(self._decode, lead_bytes, now)
+        if decode and not decode.flag:
+            return decode
+        prefill = self._next_of(self._prefill, lead_bytes, now)
+        if not prefill or prefill.flag:
+            return decode or prefill
+        run = prefill.run
+        has_rows = run.kind in (ROWS, LAST_ROWS)
+        if decode:
+            room = int(rate * (self._flags.due_at(decode.flag) - CLEAR_S - now)) - backlog_bytes
+            if room < MIN_RUN_BYTES:
+                return decode
+            if has_rows and room < len(run.body):
+                run = Record(ROWS, False, run.ticket, run.body[:room])
+        return Turn(run, yields=has_rows)
 
-    def next_record(
-        self, record_bytes: int, lead_bytes: int, has_room: bool, now: float
-    ) -> Record | None:
-        """A batch is announced `lead_bytes` before its end. Only prefill needs `has_room`."""
-        self.due_flag = 0
-        record = self._next_of(Lane.DECODE, record_bytes, lead_bytes, now)
-        if record or self.due_flag or not has_room:
-            return record
-        return self._next_of(Lane.PREFILL, record_bytes, lead_bytes, now)
+    def wrote(self, run: Record, size: int, now: float) -> bool:
+        """So many bytes of a turn's run have left. True if the link has finished with the batch."""
+        lane = self._decode if run.ticket in self._decode else self._prefill
+        each = lane[run.ticket]
+        if run.kind == HEADER:
+            each.header_sent_at = now
+        else:
+            each.unsent = each.unsent[size:]
+            each.flag = 0
+        if size < len(run.body):
+            return False
+        if run.announces:
+            each.to_announce = False
+        if finished := run.kind in (LAST_ROWS, ABORT):
+            del lane[run.ticket]
+        return finished
 
-    def _next_of(self, lane: Lane, record_bytes: int, lead_bytes: int, now: float) -> Record | None:
-        queue = self._lanes[lane]
+    def _next_of(self, lane: dict[int, _Outgoing], lead_bytes: int, now: float) -> Turn | None:
         held_up: list[tuple[RingId, int]] = []
-        for each in queue:
+        due = None
+        for each in lane.values():
             hop = each.batch.ring, each.batch.stage
             # Safeguard: a batch never overtakes another of its hop and lane
             if hop in held_up:
                 continue
             if each.header_sent_at is None:
-                each.header_sent_at = now
-                return self._record(each, HEADER, memoryview(_encode(each.batch)), lead_bytes)
+                announces = each.to_announce and len(each.unsent) <= lead_bytes
+                return Turn(Record(HEADER, announces, each.ticket, memoryview(_encode(each.batch))))
             # Safeguard: rows wait for their ready flag
             outcome = self._flags.peek(each.flag) if each.flag else Outcome.SET
-            if outcome is Outcome.PENDING:
-                held_up.append(hop)
-                if not self.due_flag and now < each.header_sent_at + PATIENCE_S:
-                    self.due_flag = each.flag
-                continue
             # Safeguard: rows with a void flag never leave
             if outcome is Outcome.VOID:
-                queue.remove(each)
-                return Record(ABORT, False, each.ticket, _EMPTY)
-            each.flag = 0
-            body = each.unsent[:record_bytes]
-            each.unsent = each.unsent[record_bytes:]
-            if each.unsent:
-                return self._record(each, ROWS, body, lead_bytes)
-            queue.remove(each)
-            return Record(LAST_ROWS, False, each.ticket, body)
-        return None
-
-    def _record(self, each: _Outgoing, kind: int, body: memoryview, lead_bytes: int) -> Record:
-        announces = each.to_announce and len(each.unsent) <= lead_bytes
-        if announces:
-            each.to_announce = False
-        return Record(kind, announces, each.ticket, body)
+                return Turn(Record(ABORT, False, each.ticket, _EMPTY))
+            if outcome is not Outcome.PENDING:
+                return Turn(each.rows(lead_bytes))
+            held_up.append(hop)
+            if not due and now < each.header_sent_at + PATIENCE_S:
+                due = Turn(each.rows(lead_bytes), flag=each.flag)
+        return due
 
 
 P = TypeVar("P", bound=Buffers)
@@ -158,7 +197,7 @@ class Listener(Protocol[P]):
 
 
 class Inbox(Generic[P]):
-    """For each record, the caller puts its body at `destination`, and then calls `received`."""
+    """For each run, the caller puts its body at `destination`, and then calls `received`."""
 
     def __init__(self, flags: Flags, listener: Listener[P]) -> None:
         self._flags = flags
@@ -167,15 +206,20 @@ class Inbox(Generic[P]):
         self._scratch = memoryview(bytearray())
 
     def destination(self, kind: int, ticket: int, size: int) -> memoryview:
+        """Room for a record of this size, and for the rest of its batch."""
         arrival = self._open.get(ticket) if kind in (ROWS, LAST_ROWS) else None
         if arrival is None:
             if size > len(self._scratch):
                 self._scratch = memoryview(bytearray(size))
             return self._scratch[:size]
-        # Safeguard: a batch's records fill its buffer exactly
-        if size > len(arrival.unfilled) or (kind == LAST_ROWS and size < len(arrival.unfilled)):
-            raise LinkError("a batch's rows do not match its header")
-        return arrival.unfilled[:size]
+        if size > len(arrival.unfilled):
+            raise LinkError("a batch has more rows than its header says")
+        return arrival.unfilled
+
+    def nearly_whole(self, ticket: int) -> None:
+        """One record of the batch is left, which is time enough to wake the stage that waits."""
+        if flag := self._open[ticket].flag:
+            self._flags.expect_soon(flag)
 
     def received(self, record: Record) -> None:
         if record.kind == HEADER:
@@ -185,6 +229,9 @@ class Inbox(Generic[P]):
             return
         if record.kind == ROWS:
             arrival.unfilled = arrival.unfilled[len(record.body) :]
+        # Safeguard: a batch's records fill its buffer exactly
+        if record.kind == LAST_ROWS and len(record.body) < len(arrival.unfilled):
+            raise LinkError("a batch has fewer rows than its header says")
         if record.kind in (LAST_ROWS, ABORT):
             self._end(self._open.pop(record.ticket), whole=record.kind == LAST_ROWS)
         elif record.announces and not arrival.flag:

@@ -6,15 +6,16 @@ import socket
 import msgspec
 from msgspec import Struct
 
-from ringserve.host.net.cipher import Encryptor
-from ringserve.host.net.joining import MAX_SOCKETS
+from ringserve.host.net._pump import MAX_SOCKETS
 from ringserve.host.net.meter import Meter
-from ringserve.host.net.wire import Sender
+from ringserve.host.net.wire import Handed, Sender
 from ringserve.host.stage.arena import Arena
 from ringserve.host.stage.flags import ReadyFlags
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.ring import Batch
 from ringserve.protocol.tcp import Path
+from ringserve.system.linux import has_hung_up
 
 MAX_MESSAGE_BYTES = 4096
 
@@ -59,37 +60,47 @@ _MESSAGE = msgspec.msgpack.Decoder(Map | Unmap | Order)
 
 
 def main(channel: socket.socket, flags: ReadyFlags) -> None:
+    """Return once the agent has closed the channel."""
     data, descriptors, _, _ = socket.recv_fds(channel, MAX_MESSAGE_BYTES, MAX_SOCKETS)
     start = _START.decode(data)
     sender = Sender(
         [socket.socket(fileno=descriptor) for descriptor in descriptors],
-        Encryptor(start.secret, "dialler"),
+        start.secret,
         flags,
         Meter(start.path),
-        sent=lambda ticket, byte_s: channel.send(_encode(Sent(ticket, byte_s))),
-        ended=lambda why: channel.send(_encode(Ended(why))),
+        lambda ticket, byte_s: channel.send(_encode(Sent(ticket, byte_s))),
+        lambda why: channel.send(_encode(Ended(why))),
+        _AgentsOrders(channel),
     )
     sender.start()
     try:
-        _take_orders(channel, sender)
+        # The sender's thread may be stuck in a write, and would then outlive its agent.
+        has_hung_up(channel.fileno(), within_s=-1)
     finally:
         sender.stop()
 
 
-def _take_orders(channel: socket.socket, sender: Sender) -> None:
-    arenas: dict[RingId, Arena] = {}
-    while True:
-        data, descriptors, _, _ = socket.recv_fds(channel, MAX_MESSAGE_BYTES, 1)
+class _AgentsOrders:
+    """Implements `Orders`, with the shared memory that the agent has passed on."""
+
+    def __init__(self, channel: socket.socket) -> None:
+        self._channel = channel
+        self._arenas: dict[RingId, Arena] = {}
+
+    def fileno(self) -> int:
+        return self._channel.fileno()
+
+    def take(self) -> Handed | None:
+        data, descriptors, _, _ = socket.recv_fds(self._channel, MAX_MESSAGE_BYTES, 1)
         if not data:
-            return
+            raise LinkError("its agent has gone")
         match _MESSAGE.decode(data):
             case Order(ticket, batch, index, flag):
-                arena = arenas[batch.ring.unplaced]
-                frame = arena.frame(index, batch.rows, batch.attachment_bytes)
-                sender.send(ticket, batch, frame, flag)
-                del arena, frame  # Or they would keep a closed ring's memory mapped.
+                arena = self._arenas[batch.ring.unplaced]
+                return ticket, batch, arena.frame(index, batch.rows, batch.attachment_bytes), flag
             case Map(ring, row_bytes):
-                arenas[ring] = Arena(descriptors[0], row_bytes)
+                self._arenas[ring] = Arena(descriptors[0], row_bytes)
                 os.close(descriptors[0])
             case Unmap(ring):
-                del arenas[ring]
+                del self._arenas[ring]
+        return None

@@ -5,7 +5,6 @@ import asyncio
 import msgspec
 
 from ringserve.host.net import joining
-from ringserve.host.net.cipher import Decryptor, Encryptor
 from ringserve.host.net.meter import Meter
 from ringserve.host.net.records import Arrival, Buffers, Inbox
 from ringserve.host.net.wire import Receiver, Sender
@@ -39,8 +38,7 @@ async def measure(
 
 async def _pad(joined: joining.Sockets, flags: ReadyFlags) -> float:
     meter = Meter(joined.path, SAMPLES)
-    encryptor = Encryptor(joined.secret, "dialler") if joined.secret else None
-    sender = Sender(joined.sockets, encryptor, flags, meter, lambda *sent: None, lambda why: None)
+    sender = Sender(*joined, flags, meter, lambda *sent: None, lambda why: None)
     sender.pads = True
     deadline = clock.now() + MAX_S
     try:
@@ -63,8 +61,7 @@ class _NoRings:
 
 async def take_padding(link: Link, joined: joining.Sockets, flags: ReadyFlags) -> None:
     """The other end of `measure`. Nothing that comes here reaches a ring."""
-    decryptor = Decryptor(joined.secret, "dialler") if joined.secret else None
-    receiver = Receiver(joined.sockets, decryptor, Inbox(flags, _NoRings()), lambda why: None)
+    receiver = Receiver(*joined, Inbox(flags, _NoRings()), lambda why: None)
     try:
         receiver.start()
         await link.receive(_ANYTHING, HANDSHAKE_S)

@@ -10,60 +10,38 @@
   other end, even if a thread was still reading it.
 """
 
-import fcntl
-import itertools
-import queue
+import os
 import socket
-import struct
-import termios
 import threading
+from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Protocol
 
-from ringserve.host.net.cipher import TAG_BYTES, Decryptor, Encryptor
-from ringserve.host.net.gaps import STEADY_S, Gaps
-from ringserve.host.net.meter import MIN_WINDOW_BYTES, Meter
-from ringserve.host.net.records import (
-    ABORT,
-    IDLE_PADDING,
-    LAST_ROWS,
-    MAX_RECORD_BYTES,
-    PADDING,
-    Outbox,
-    Record,
-)
-from ringserve.host.stage.flags import ReadyFlags
+from cryptography.exceptions import InvalidTag
+
+from ringserve.host.net._pump import MAX_RECORD_BYTES, PADDING, Reader, Writer
+from ringserve.host.net.cipher import decrypting, encrypting
+from ringserve.host.net.gaps import SHORT_S, STEADY_S, Gaps
+from ringserve.host.net.meter import Meter
+from ringserve.host.net.records import IDLE_PADDING, Outbox, Record, Turn
+from ringserve.host.stage.flags import Outcome, ReadyFlags
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.health import PAD_S, Intake
-from ringserve.protocol.ring import LEAD_S, Batch, Lane
+from ringserve.protocol.ring import Batch
 from ringserve.protocol.tcp import set_patience
 from ringserve.system import clock
-from ringserve.system.linux import wake_on_time
+from ringserve.system.linux import Descriptor, wake_on_time
 
-PREFIX = struct.Struct("<B??xIQ")
-"""Of each record: its kind, whether it announces, whether the next one follows within `STEADY_S`,
-the size of its body, and its ticket."""
 STEADY_FOR_S = 2.0
 """After the last batch that was no probe."""
-ANNOUNCE_S = LEAD_S / 2
-"""How long before its last byte a batch is announced."""
 POLL_S = 0.005
 """The longest sleep of a sender that has work which it cannot send."""
 LOCAL_BUFFER_BYTES = 4 << 20
-_INT = struct.Struct("i")
-_ZEROS = memoryview(bytes(MAX_RECORD_BYTES))
+_PADDING = Record(PADDING, False, 0, memoryview(bytes(MAX_RECORD_BYTES)))
 
-
-def backlog_bytes(sock: socket.socket) -> int:
-    """What was written, and is not yet acknowledged. On a Unix socket, not yet read.
-
-    gVisor does not say. There the socket's buffer is the window, and full buffers set the pace.
-    """
-    try:
-        return int(_INT.unpack(fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(_INT.size)))[0])
-    except OSError:
-        return 0
+Handed = tuple[int, Batch, memoryview, int]
+"""A batch's ticket, header, frame and ready flag."""
 
 
 def shut_down(sockets: Sequence[socket.socket]) -> None:
@@ -82,10 +60,8 @@ class _Thread:
         self._stopped = threading.Event()
 
     def start(self) -> None:
-        for sock in self.sockets:
-            sock.setblocking(True)
         try:
-            threading.Thread(target=self._main, daemon=True).start()
+            threading.Thread(target=self.run, daemon=True).start()
         except RuntimeError as error:  # At the limit on tasks, lose one link and not the host.
             raise LinkError(f"cannot start a thread: {error}") from error
 
@@ -94,12 +70,17 @@ class _Thread:
         shut_down(self.sockets)
         self._stopped.set()
 
-    def _main(self) -> None:
+    def run(self) -> None:
         why = "its thread failed"
         try:
+            for sock in self.sockets:
+                sock.setblocking(True)
             self._run()
         except (OSError, BufferError, LinkError) as error:
             why = str(error)
+        # Safeguard: a record that fails its tag ends the link
+        except InvalidTag:
+            why = "its bytes were changed on the way"
         finally:
             if not self._stopping:
                 with suppress(OSError):  # The agent may have hung up on a sender's process.
@@ -112,190 +93,143 @@ class _Thread:
         raise NotImplementedError
 
 
-class Writer:
-    """Puts records on a link's blocking sockets, one socket after the other."""
-
-    def __init__(self, sockets: Sequence[socket.socket], encryptor: Encryptor | None) -> None:
-        self._sockets = itertools.cycle(sockets)
-        self._encryptor = encryptor
-        size = PREFIX.size + MAX_RECORD_BYTES + TAG_BYTES if encryptor else 0
-        self._encrypted = memoryview(bytearray(size))
-
-    def write(self, record: Record, steady: bool = False) -> int:
-        """Return the record's size on the wire."""
-        body = record.body
-        prefix = PREFIX.pack(record.kind, record.announces, steady, len(body), record.ticket)
-        sock = next(self._sockets)
-        if self._encryptor:
-            whole = self._encrypted[: PREFIX.size + len(body) + TAG_BYTES]
-            whole[: PREFIX.size] = prefix
-            self._encryptor.encrypt(whole[: PREFIX.size], body, whole[PREFIX.size :])
-            sock.sendall(whole)
-            return len(whole)
-        size = PREFIX.size + len(body)
-        if (count := sock.sendmsg((prefix, body))) < size:  # A signal has cut it short.
-            sock.sendall((prefix + body)[count:])
-        return size
-
-
 class Destination(Protocol):
     """What a receiver fills. See `Inbox`."""
 
     def destination(self, kind: int, ticket: int, size: int) -> memoryview: ...
+    def nearly_whole(self, ticket: int) -> None: ...
     def received(self, record: Record) -> None: ...
     def close(self) -> None: ...
+
+
+class Orders(Protocol):
+    """Where a sender gets its batches."""
+
+    def fileno(self) -> int:
+        """It is readable while there is something to take."""
+
+    def take(self) -> Handed | None: ...
+
+
+class Handover:
+    """`Orders` from another thread of this process."""
+
+    def __init__(self) -> None:
+        self._bell, self._button = map(Descriptor, os.pipe())
+        self._handed: deque[Handed | None] = deque()
+
+    def fileno(self) -> int:
+        return self._bell.number
+
+    def put(self, handed: Handed | None) -> None:
+        self._handed.append(handed)
+        os.write(self._button.number, b"+")
+
+    def take(self) -> Handed | None:
+        os.read(self._bell.number, 1)
+        return self._handed.popleft()
 
 
 class Sender(_Thread):
     def __init__(
         self,
         sockets: Sequence[socket.socket],
-        encryptor: Encryptor | None,
+        secret: bytes | None,
         flags: ReadyFlags,
         meter: Meter,
         sent: Callable[[int, float], object],
         ended: Callable[[str], object],
+        orders: Orders | None = None,
     ) -> None:
+        """Without `orders`, it gets its batches from `send`."""
         super().__init__(sockets, ended)
-        self.meter = meter
-        self._encryptor = encryptor
+        self.pads = False
+        """It fills idle time with padding, until the meter wants no more."""
+        self._meter = meter
+        self._is_remote = bool(secret)
         self._flags = flags
         self._sent = sent
         self._outbox = Outbox(flags)
-        self._handed: queue.SimpleQueue[tuple[int, Batch, memoryview, int] | None]
-        self._handed = queue.SimpleQueue()
-        self._written = 0
+        self._handover = Handover()
+        self._orders = orders or self._handover
         self._pad_at = 0.0
         self._steady_until = 0.0
-        self._backlog = 0
-        """At most this many written bytes are unacknowledged."""
-        self._unlooked = 0
-        """Bytes written since the last look at the backlog."""
-        self.pads = False
-        """It fills idle time with padding, until the meter wants no more."""
-        self._writer = Writer(sockets, encryptor)
-        if not encryptor:
+        self._writer = Writer(tuple(sockets), encrypting(secret), self._orders.fileno())
+        if not secret:
             sockets[0].setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, LOCAL_BUFFER_BYTES)
 
     def send(self, ticket: int, batch: Batch, frame: memoryview, flag: int) -> None:
-        if not batch.probe:
-            self._steady_until = clock.now() + STEADY_FOR_S
-        self._handed.put((ticket, batch, frame, flag))
+        self._handover.put((ticket, batch, frame, flag))
 
     def stop(self) -> None:
         super().stop()
-        self._handed.put(None)
+        self._handover.put(None)
 
     def _run(self) -> None:
         wake_on_time()
-        meter = self.meter
-        while True:
-            while not self._handed.empty():
-                self._take(None)
-            has_room = self._backlog < meter.window_bytes
-            lead_bytes = int(meter.rate * ANNOUNCE_S)
-            record = self._outbox.next_record(meter.record_bytes, lead_bytes, has_room, clock.now())
-            if record is None and has_room and self._should_pad():
-                record = Record(PADDING, False, 0, _ZEROS[: meter.record_bytes])
-            if record is None and has_room and clock.now() >= self._pad_at:
-                record = IDLE_PADDING
-            if record is None:
-                self._rest()
-                continue
-            self._write(record)
-            if record.kind in (LAST_ROWS, ABORT):
-                self._sent(record.ticket, meter.byte_s)
-                # Only a link between machines that is in use is worth its padding.
-                self.pads = self._encryptor is not None
-            if self._unlooked >= meter.window_bytes // 2:
-                self._look(has_work=True)
+        meter, writer = self._meter, self._writer
+        while not self._stopping:
+            writer.pace(meter.record_bytes, meter.window_bytes, meter.rate)
+            self._take_orders()
+            self._take_turn(clock.now())
+            for reading in writer.take_readings():
+                meter.observe(*reading)
 
-    def _should_pad(self) -> bool:
-        self.pads = self.pads and self.meter.wants_padding(clock.now())
-        return self.pads and not self._outbox.due_flag
+    def _take_orders(self) -> None:
+        while self._writer.has_orders():
+            if handed := self._orders.take():
+                self._outbox.add(*handed)
+                if not handed[1].probe:
+                    self._steady_until = clock.now() + STEADY_FOR_S
 
-    def _rest(self) -> None:
-        """Nothing may be written now. Sleep until that may have changed."""
-        has_work = self.pads or self._outbox.holds(Lane.PREFILL)
-        if flag := self._outbox.due_flag:
-            self._flags.wait(flag)
-            self._look(has_work=False)
-        elif self._backlog >= MIN_WINDOW_BYTES:
-            if not self._unlooked:
-                excess = max(self._backlog - self.meter.window_bytes, self.meter.window_bytes / 2)
-                self._take(min(excess / self.meter.rate, POLL_S))
-            self._look(has_work or self._unlooked > 0)
-        else:
-            idle_s = max(self._pad_at - clock.now(), POLL_S)
-            self._take(POLL_S if has_work or self._outbox.holds(Lane.DECODE) else idle_s)
-            # Unacknowledged bytes are few, so they are not worth a system call on this path.
-            self.meter.observe(self._written, False, clock.now())
-            self._unlooked = 0
-
-    def _take(self, within_s: float | None) -> None:
-        with suppress(queue.Empty):
-            handed = self._handed.get(timeout=within_s)
-            if handed is None:
-                raise LinkError("this end closed it")
-            self._outbox.add(*handed)
-
-    def _look(self, has_work: bool) -> None:
-        """Ask the kernel how much is still unacknowledged."""
-        self._backlog = sum(map(backlog_bytes, self.sockets))
-        self._unlooked = 0
-        was_busy = has_work or self._backlog >= MIN_WINDOW_BYTES
-        self.meter.observe(self._written - self._backlog, was_busy, clock.now())
-
-    def _write(self, record: Record) -> None:
-        now = clock.now()
+    def _take_turn(self, now: float) -> None:
+        writer = self._writer
+        turn = self._outbox.next_turn(self._meter.rate, writer.backlog(), now) or self._padding(now)
+        if turn is None:
+            writer.rest(now + POLL_S if self._outbox else self._pad_at)
+            return
+        run, yields, flag = turn
         steady = now < self._steady_until
-        self._pad_at = now + (STEADY_S if steady else PAD_S)
-        size = self._writer.write(record, steady)
-        self._written += size
-        self._backlog += size
-        self._unlooked += size
+        # Safeguard: a sender waits for the flag of a batch that is due
+        if flag and self._flags.wait(flag) is not Outcome.SET:
+            return
+        size = writer.write(run, steady, yields, flag != 0)
+        if size:
+            self._pad_at = now + (STEADY_S if steady else PAD_S)
+        if run.kind != PADDING and self._outbox.wrote(run, size, now):
+            self._sent(run.ticket, self._meter.byte_s)
+            # Only a link between machines that is in use is worth its padding.
+            self.pads = self._is_remote
+
+    def _padding(self, now: float) -> Turn | None:
+        self.pads = self.pads and self._meter.wants_padding(now)
+        if self.pads or now >= self._pad_at:
+            return Turn(_PADDING if self.pads else IDLE_PADDING, yields=True)
+        return None
 
 
 class Receiver(_Thread):
     def __init__(
         self,
         sockets: Sequence[socket.socket],
-        decryptor: Decryptor | None,
+        secret: bytes | None,
         inbox: Destination,
         ended: Callable[[str], object],
     ) -> None:
         super().__init__(sockets, ended)
-        self._decryptor = decryptor
+        self._reader = Reader(tuple(sockets), decrypting(secret), SHORT_S)
         self._inbox = inbox
-        self.intake = Intake()
+        self._gaps = Gaps()
+
+    @property
+    def intake(self) -> Intake:
+        return Intake(self._reader.records(), self._gaps.stalled_s)
 
     def _run(self) -> None:
-        prefix = memoryview(bytearray(PREFIX.size))
-        encrypted = memoryview(bytearray(MAX_RECORD_BYTES + TAG_BYTES if self._decryptor else 0))
-        gaps = Gaps()
+        inbox = self._inbox
+        calls = inbox.destination, inbox.nearly_whole, self._gaps.waited
         try:
-            for sock in itertools.cycle(self.sockets):
-                _fill(sock, prefix)
-                kind, announces, steady, size, ticket = PREFIX.unpack(prefix)
-                gaps.record_came(steady, clock.now())
-                if size > MAX_RECORD_BYTES:
-                    raise LinkError(f"a record of {size} bytes is over the limit")
-                body = self._inbox.destination(kind, ticket, size)
-                if self._decryptor:
-                    _fill(sock, encrypted[: size + TAG_BYTES])
-                    self._decryptor.decrypt(prefix, encrypted[: size + TAG_BYTES], body)
-                else:
-                    _fill(sock, body)
-                self._inbox.received(Record(kind, announces, ticket, body))
-                self.intake = Intake(self.intake.records + 1, gaps.stalled_s)
-                del body  # On an idle link it would keep a closed ring's memory mapped.
+            while True:
+                inbox.received(Record(*self._reader.read(*calls)))
         finally:
-            self._inbox.close()
-
-
-def _fill(sock: socket.socket, view: memoryview) -> None:
-    while view:
-        count = sock.recv_into(view, 0, socket.MSG_WAITALL)
-        if not count:
-            raise LinkError("the other end closed it")
-        view = view[count:]
+            inbox.close()

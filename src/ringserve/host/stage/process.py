@@ -10,7 +10,6 @@
 
 import hashlib
 import os
-import queue
 import socket
 import threading
 import time
@@ -27,6 +26,7 @@ from ringserve.backends.registry import backend_named, footprint
 from ringserve.host.mirror import sender as mirror_sender
 from ringserve.host.net import sender_main
 from ringserve.host.stage import loading
+from ringserve.host.stage._handover import Announcer
 from ringserve.host.stage.arena import Arena
 from ringserve.host.stage.core import StageCore
 from ringserve.host.stage.flags import Outcome, ReadyFlags
@@ -183,13 +183,11 @@ class _BlockingIO:
         self._layers = loaded.layers
         self._room = loaded.room
         self._record = record
-        self._announcements: queue.SimpleQueue[tuple[int, float]] = queue.SimpleQueue()
-        self._unannounced = 0
-        self._lock = threading.Lock()
-        threading.Thread(target=self._time_announcements, daemon=True).start()
+        self._announcer = Announcer(channel.fileno())
+        threading.Thread(target=self._announcer.run, daemon=True).start()
 
     def close(self) -> None:
-        self._announcements.put((0, 0))
+        self._announcer.close()
         self._incoming.close()
         del self._record  # Which frees its lock, so that the next agent can close it.
 
@@ -220,24 +218,10 @@ class _BlockingIO:
 
     def announce(self, flag: int, at: float) -> None:
         self._flags.expect(flag, at + LEAD_S)
-        self._unannounced = flag
-        self._announcements.put((flag, at))
+        self._announcer.send_at(frame(NearlyDone(flag)), at)
 
     def cancel_announcement(self) -> None:
-        """After this the timer's thread says nothing, so the channel is the loop's again."""
-        with self._lock:
-            self._unannounced = 0
-
-    def _time_announcements(self) -> None:
-        while True:
-            flag, at = self._announcements.get()
-            if not flag:
-                return
-            notice = frame(NearlyDone(flag))
-            time.sleep(max(0, at - clock.now()))
-            with self._lock, suppress(OSError):  # The loop will find the agent gone.
-                if flag == self._unannounced:
-                    self._channel.sendall(notice)
+        self._announcer.cancel()
 
     async def next_step(self) -> Run | Resize | None:
         try:

@@ -11,15 +11,8 @@ from ringserve.host.agent.arrivals import Arrivals
 from ringserve.host.agent.core import AgentCore
 from ringserve.host.agent.link import LinkOrder
 from ringserve.host.health.links import goes_back
-from ringserve.host.net.records import (
-    ABORT,
-    IDLE_PADDING,
-    LAST_ROWS,
-    MAX_RECORD_BYTES,
-    Inbox,
-    Outbox,
-    Record,
-)
+from ringserve.host.net._pump import ABORT, MAX_RECORD_BYTES, ROWS
+from ringserve.host.net.records import ANNOUNCE_S, IDLE_PADDING, Inbox, Outbox, Record
 from ringserve.host.stage.arena import BUFFERS, frame_bytes, rows_offset, write_table
 from ringserve.host.stage.flags import PATIENCE_S
 from ringserve.proof.simulator.flags import Flags
@@ -69,6 +62,19 @@ class SimPool:
         return bytes(self.frame(index, rows, size)[frame_bytes(rows, self._row_bytes) :])
 
 
+def first_record(run: Record, record_bytes: int) -> Record:
+    """A copy of the start of a run, as it would cross a socket."""
+    body = memoryview(bytes(run.body[:record_bytes]))
+    is_whole = len(body) == len(run.body)
+    return run._replace(body=body) if is_whole else Record(ROWS, False, run.ticket, body)
+
+
+def receive(inbox: Inbox[SimPool], record: Record) -> None:
+    size = len(record.body)
+    inbox.destination(record.kind, record.ticket, size)[:size] = record.body
+    inbox.received(record)
+
+
 class _Wire:
     """Writes records of a size, and at a speed, that are drawn for each connection."""
 
@@ -82,7 +88,7 @@ class _Wire:
         self._looks_again = False
         draw = end.process.world.random.choice
         self._record_bytes = draw([MAX_RECORD_BYTES // 7, MAX_RECORD_BYTES])
-        self._lead_bytes = draw([0, 1, 4]) * self._record_bytes
+        self._rate = draw([0.1, 1, 4]) * self._record_bytes / ANNOUNCE_S
         self._record_s = draw([0.00002, 0.0002])
         self._pad()
 
@@ -95,15 +101,17 @@ class _Wire:
         process = self._end.process
         if self._busy or not self._end.open:
             return
-        record = self.outbox.next_record(self._record_bytes, self._lead_bytes, True, process.clock)
-        if record:
+        turn = self.outbox.next_turn(self._rate, 0, process.clock)
+        if turn and not turn.flag:
             self._busy = True
-            self._end.send(record._replace(body=memoryview(bytes(record.body))))
+            record = first_record(turn.run, self._record_bytes)
+            self._end.send(record)
+            finished = self.outbox.wrote(turn.run, len(record.body), process.clock)
             record_s = self._record_s * self._slowness.get(process.machine, 1)
-            process.after(record_s, partial(self._written, record))
-        elif any(map(self.outbox.holds, Lane)):
-            if flag := self.outbox.due_flag:
-                self._flags.when_done(flag, lambda outcome: process.after(0, self.write))
+            process.after(record_s, partial(self._written, record, finished))
+        elif self.outbox:
+            if turn:
+                self._flags.when_done(turn.flag, lambda outcome: process.after(0, self.write))
             self._look_again()
 
     def _look_again(self) -> None:
@@ -115,11 +123,11 @@ class _Wire:
             self._looks_again = True
             self._end.process.after(PATIENCE_S, look)
 
-    def _written(self, record: Record) -> None:
+    def _written(self, record: Record, finished: bool) -> None:
         self._busy = False
         if record.kind == ABORT:
             self._end.process.world.reached["rows that never came"] += 1
-        if record.kind in (LAST_ROWS, ABORT):
+        if finished:
             self._sent(record.ticket)
         self.write()
 
@@ -256,8 +264,7 @@ class SimDataPlane:
         self._records[host] = 0
 
         def read(record: Record) -> None:
-            inbox.destination(record.kind, record.ticket, len(record.body))[:] = record.body
-            inbox.received(record)
+            receive(inbox, record)
             self._records[host] += 1
 
         def closed() -> None:

@@ -17,6 +17,13 @@ class Flags:
         self._pending[flag] = []
         return flag
 
+    def due_at(self, flag: int) -> float:
+        """A forecast may be wrong either way, and a link must then lose only time."""
+        return 0 if flag % 2 else 1e12
+
+    def expect_soon(self, flag: int) -> None:
+        """Simulated waiters wake at once."""
+
     def set(self, flag: int) -> None:
         for then in self._pending.pop(flag, ()):
             then(self.peek(flag))

@@ -1,0 +1,162 @@
+"""Records on real sockets: how runs are cut and paced, and what a receiver does with any bytes."""
+
+import os
+import random
+import socket
+import struct
+import time
+from unittest.mock import Mock
+
+import msgspec
+import pytest
+
+from ringserve.host.agent.arrivals import Arrivals
+from ringserve.host.net._pump import (
+    HEADER,
+    LAST_ROWS,
+    MAX_RECORD_BYTES,
+    MAX_SOCKETS,
+    PADDING,
+    Reader,
+    Writer,
+    backlog_bytes,
+)
+from ringserve.host.net.cipher import encrypting
+from ringserve.host.net.records import Inbox
+from ringserve.host.net.wire import Receiver
+from ringserve.host.stage.arena import frame_bytes
+from ringserve.host.stage.flags import Outcome
+from ringserve.proof.simulator.data_plane import SimPool
+from ringserve.proof.simulator.flags import Flags
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.ring import Batch, Lane
+
+pytestmark = pytest.mark.native
+RING, ROW_BYTES, SECRET = RingId(1, 2, "east"), 64, bytes(range(32))
+PREFIX = struct.Struct("<B??xIQ")
+CLOSED = "the other end closed it"
+
+
+@pytest.fixture
+def pair():
+    near, far = socket.socketpair()
+    with near, far:
+        yield near, far
+
+
+def recorded(draw, secret):
+    """The bytes of a link that carries three batches, and those batches' frames."""
+    near, far = socket.socketpair()
+    writer, frames = Writer((near,), encrypting(secret)), []
+    writer.pace(draw.randint(80, 500), 1 << 30, 1e9)
+    with near, far:
+        for ticket in range(3):
+            batch = Batch(RING, 1, Lane.DECODE, ticket, draw.randint(1, 3))
+            frames.append(draw.randbytes(frame_bytes(batch.rows, ROW_BYTES)))
+            writer.write((HEADER, draw.random() < 0.5, ticket, msgspec.msgpack.encode(batch)))
+            writer.write((PADDING, False, 0, bytes(draw.randrange(20))))
+            left = frames[-1]
+            while left:
+                left = left[writer.write((LAST_ROWS, False, ticket, left)) :]
+        return bytearray(far.recv(1 << 20)), frames
+
+
+def received(data, secret):
+    """The frames that a receiver delivers whole from these bytes, and why its link ended."""
+    near, far = socket.socketpair()
+    with near:
+        near.sendall(data)
+    flags, core, pool, reasons = Flags(), Mock(), SimPool(Mock(), ROW_BYTES), []
+    inbox = Inbox(flags, Arrivals("h1", core, {RING: pool}, lambda event, **_: event(0)))
+    receiver = Receiver([far], secret, inbox, lambda why: (reasons.append(why), receiver.stop()))
+    receiver.run()
+    buffers = [call.args[1] for call in core.batch_arrived.call_args_list]
+    assert sorted(pool.held) == sorted(buffer.index for buffer in buffers), "a buffer leaked"
+    assert Outcome.PENDING not in [flags.peek(buffer.flag) for buffer in buffers]
+    whole = [buffer for buffer in buffers if flags.peek(buffer.flag) is Outcome.SET]
+    return [bytes(pool.frame(each.index, each.batch.rows, 0)) for each in whole], reasons
+
+
+def mutate(draw, data):
+    for _ in range(draw.randint(1, 3)):
+        starts = [0]
+        while (at := starts[-1]) + PREFIX.size < len(data):
+            starts.append(at + PREFIX.size + PREFIX.unpack_from(data, at)[3])
+        in_a_prefix = draw.choice(starts) + draw.randrange(PREFIX.size)
+        at = draw.choice([in_a_prefix, draw.randrange(len(data) + 1)])
+        elsewhere = data[draw.choice(starts) :][: draw.randrange(600)]
+        new = draw.choice([draw.randbytes(1), bytes([draw.randrange(5)]), b"", elsewhere])
+        data[at : at + draw.choice([0, 1, 1, 1, 300])] = new
+
+
+@pytest.mark.parametrize("secret", [None, SECRET], ids=["plain", "encrypted"])
+def test_mutated_bytes_end_a_link_in_good_order(secret):
+    reasons = set()
+    for seed in range(600):
+        draw = random.Random(seed)
+        data, frames = recorded(draw, secret)
+        if seed < 20:
+            assert received(data, secret) == (frames, [CLOSED])
+        mutate(draw, data)
+        delivered, [reason] = received(data, secret)
+        reasons.add(reason[:20])
+        assert not secret or delivered == frames[: len(delivered)], f"seed {seed}"
+    assert len(reasons) >= (3 if secret else 6), reasons
+
+
+def test_a_changed_record_ends_the_link_and_delivers_nothing():
+    data, frames = recorded(random.Random(0), SECRET)
+    data[-20] ^= 1
+    assert received(data, SECRET) == (frames[:2], ["its bytes were changed on the way"])
+
+
+@pytest.mark.parametrize(("size", "room"), [(MAX_RECORD_BYTES + 1, 1 << 20), (11, 10)])
+def test_a_record_is_never_larger_than_the_limit_or_its_destination(pair, size, room):
+    pair[0].sendall(PREFIX.pack(LAST_ROWS, False, False, size, 1) + bytes(11))
+    with pytest.raises(OSError, match="too long"):
+        Reader(pair[1:], None, 1).read(lambda *_: memoryview(bytearray(room)), None, None)
+
+
+@pytest.mark.parametrize("count", [0, MAX_SOCKETS + 1])
+def test_a_link_has_a_bounded_number_of_sockets(pair, count):
+    with pytest.raises(ValueError, match="sockets"):
+        Writer(pair[:1] * count, None)
+
+
+def test_prefill_stops_at_the_window_and_at_an_order_and_decode_at_neither(pair):
+    bell, button = socket.socketpair()
+    with bell, button:
+        writer, run = Writer(pair[:1], None, bell.fileno()), (LAST_ROWS, False, 1, bytes(80_000))
+        writer.pace(10_000, 20_000, 1e9)
+        assert sum(writer.write(run, False, True) for _ in range(3)) == 20_000
+        pair[1].recv(1 << 20)
+        assert writer.write(run, False, True)
+        pair[1].recv(1 << 20)
+        button.send(b"+")
+        assert writer.write(run, False, True) == 0
+        assert writer.write(run) > 0
+
+
+def test_a_receiver_hears_when_one_record_is_left(pair):
+    writer, nearly_whole, left = Writer(pair[:1], None), Mock(), 1001
+    writer.pace(100, 1 << 30, 1e9)
+    while left:
+        left -= writer.write((LAST_ROWS, False, 7, bytes(left)))
+    run = Reader(pair[1:], None, 1).read(lambda *_: memoryview(bytearray(1001)), nearly_whole, None)
+    assert run == (LAST_ROWS, False, 7, bytes(1001))
+    nearly_whole.assert_called_once_with(7)
+
+
+@pytest.mark.parametrize("steady", [False, True])
+def test_a_wait_counts_only_if_the_record_was_due(pair, steady):
+    writer, reader, waited = Writer(pair[:1], None), Reader(pair[1:], None, 0.001), Mock()
+    for _ in range(2):
+        writer.write((PADDING, False, 0, b"x"), steady)
+        reader.read(lambda *_: memoryview(bytearray(1)), None, waited)
+        time.sleep(0.002)
+    assert (waited.call_count, reader.records()) == (steady, 2)
+
+
+def test_a_backlog_that_the_kernel_does_not_report_counts_as_none():
+    with open(os.devnull) as refuses_like_gvisor:
+        assert backlog_bytes(refuses_like_gvisor) == 0
