@@ -68,6 +68,9 @@ class HexTokenizer:
     def ids(self, ids):
         return ids
 
+    def text(self, text):
+        return range(len(text) // len(ANSWER_WORD))  # Only to count the tokens of a long chat.
+
     def chat(self, messages):
         text = "".join(f"ffffff{content}" for _, content in [*messages, ("assistant", "")])
         try:

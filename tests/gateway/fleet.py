@@ -18,7 +18,7 @@ from ringserve.gateway.core import TICK_S
 from ringserve.gateway.instructions import ToHead
 from ringserve.gateway.requests import Arrival
 from ringserve.protocol.sessions import Open, RingReport, Tokens
-from tests.gateway.rig import DRAINING, SERVING, Rig, load, ring_id
+from tests.gateway.rig import DRAINING, LIMITS, SERVING, Rig, load, ring_id
 
 ROWS_PER_S = 12_000
 GAP_S = 0.18
@@ -82,6 +82,7 @@ class Fleet:
             report = RingReport(ring.id, self.now, True, running=ring.running, wait_s=wait_s)
             news = tuple(ring.news) if self._reports_conversations else ()
             report = replace(report, lap_s=GAP_S, rows_per_s=ROWS_PER_S, conversations=news)
+            report = replace(report, free_cache_rows=LIMITS.cache_rows)
             ring.news = []
             for gateway in self.gateways:
                 gateway.core.from_head(self.now, ring.id.ring, report)

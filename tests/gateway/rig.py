@@ -43,6 +43,7 @@ from ringserve.protocol.usage import Delivered, Delivery
 
 WAITING, PLACING, SERVING, DRAINING = (RingState(number) for number in range(4))
 LIMITS = Limits()
+IDLE = {"rows_per_s": 1e4, "spare_rows_per_s": 1e4, "free_cache_rows": LIMITS.cache_rows}
 
 
 def ring_id(generation, name):
@@ -164,7 +165,7 @@ class Rig:
     def report(self, generation, name, healthy=True, **figures):
         """Report now, and the same at every tick."""
         ring = ring_id(generation, name)
-        self.reports[ring] = RingReport(ring, self.now, healthy, **{"rows_per_s": 1e4, **figures})
+        self.reports[ring] = RingReport(ring, self.now, healthy, **{**IDLE, **figures})
         self.hear(self.reports[ring])
 
     def silence(self, generation, name):

@@ -3,7 +3,7 @@
 import pytest
 
 from ringserve.backends.answer import Finish
-from ringserve.gateway.draining import LINGER_S
+from ringserve.gateway.draining import DRAIN_S
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import Tombstones
 from tests.gateway.rig import DRAINING, SERVING, SIGNER, WAITING, Rig, load, ring_id
@@ -55,7 +55,7 @@ def test_resends_keep_a_dead_ring_draining_only_for_a_while(other_rings):
         rig.report(1, name, healthy=False)
     rig.ask("Hi", key=key)
     rig.assign(load(1, a=DRAINING, **other_rings), load(2, b=SERVING))
-    for _ in range(int(LINGER_S) + 1):
+    for _ in range(int(DRAIN_S) + 1):
         rig.ask("Hi", key=key)
         rig.wait(1)
     assert rig.status.drained == (OLD,)
@@ -65,7 +65,7 @@ def test_a_late_resend_gets_410_though_a_stream_still_waits_for_the_broken_ring(
     rig, key = answered()
     stream = rig.ask()
     rig.assign(load(1, a=DRAINING), load(2, b=SERVING))
-    for index in range(int(LINGER_S) + 1):
+    for index in range(int(DRAIN_S) + 1):
         rig.give(rig.opens[0], index)
         rig.wait(1)
     rig.report(1, "a", healthy=False, recovering=True)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from ringserve.backends.answer import Finish
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.balance import Homes
-from ringserve.gateway.draining import LINGER_S
+from ringserve.gateway.draining import DRAIN_S, LONG_ANSWER_S
 from ringserve.gateway.rings import Rings
 from ringserve.protocol.control import Bind, Bound
 from tests.gateway.fleet import Fleet, many_short_prompts, one_long_prompt
@@ -127,11 +127,10 @@ def test_a_conversation_stays_on_a_draining_ring_only_while_the_new_one_is_busy(
     assert route(rig, "a new conversation").generation == 2
 
 
-def test_a_conversation_stays_on_a_draining_ring_while_gaps_near_their_aim_show_no_wait():
+def test_a_conversation_stays_on_a_draining_ring_while_the_new_one_has_no_wait_and_no_spare_time():
     rig = reloading()
-    rig.report(2, "a", lap_s=0.1)
     assert route(rig, "w" + LONG, "answer", "more").generation == 2
-    rig.report(2, "a", lap_s=0.18)
+    rig.report(2, "a", spare_rows_per_s=0)
     assert route(rig, "x" + LONG, "answer", "more").generation == 1
     rig.report(1, "a", wait_s=8)
     assert route(rig, "y" + LONG, "answer", "more").generation == 2
@@ -152,6 +151,7 @@ def test_a_busy_draining_ring_is_kept_for_later_turns_until_it_is_empty_or_time_
         route(rig, "w" + LONG)
         rig.report(1, "a", lap_s=0.18, running=50)
         rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
+        rig.report(2, "a", spare_rows_per_s=0)
         assert route(rig, "w" + LONG, "answer", "more").generation == 1
         assert not rig.status.drained
         end(rig)
@@ -163,6 +163,7 @@ def test_only_the_last_of_several_draining_generations_keeps_its_conversations()
     rig = reloading()
     rig.report(1, "a", lap_s=0.18, running=50)
     rig.assign(load(1, a=DRAINING), load(2, a=DRAINING), load(3, a=SERVING))
+    rig.report(3, "a", spare_rows_per_s=0)
     assert route(rig, "w" + LONG, "answer", "more").generation == 3
 
 
@@ -200,8 +201,9 @@ def test_during_a_swap_a_draining_ring_takes_what_will_not_prolong_the_drain():
     assert route(rig, max_tokens=100).generation == 1
     for max_tokens in (200, None):
         rig.ask(max_tokens=max_tokens)
-    assert len(rig.opens) == 2 and not rig.status.drained
+    assert len(rig.opens) == 2 and not rig.status.drained and rig.core.healthy
     rig.assign(load(1, a=DRAINING))
+    assert not rig.core.healthy
     assert rig.ask(max_tokens=5).code == "no_ring"
 
 
@@ -248,9 +250,14 @@ def test_with_no_limit_on_a_drain_any_turn_may_stay_but_only_for_a_while():
         route(rig, topic + LONG)
     rig.report(1, "a", lap_s=0.18, running=50)
     rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=SERVING, drain_s=None))
-    for index in range(int(LINGER_S) + 1):
-        if index == LINGER_S - 2:
+    rig.report(2, "a", spare_rows_per_s=0)
+    for index in range(int(DRAIN_S) + 1):
+        if index == DRAIN_S - LONG_ANSWER_S - 2:
             assert route(rig, "w" + LONG, "answer", "more", max_tokens=None).generation == 1
+        if index == DRAIN_S - 12:
+            assert route(rig, "w" + LONG, "answer", "more", max_tokens=50).generation == 1
+            assert route(rig, "w" + LONG, "answer", "more", max_tokens=70).generation == 2
+        if index == DRAIN_S - 2:
             assert rig.ask("a long stream", key=str(first.heading.id)).code is None
         rig.give(rig.opens[0], index)
         rig.wait(1)

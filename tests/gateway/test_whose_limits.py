@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.answer import Finish
 from ringserve.gateway.api.request import parse
-from ringserve.gateway.draining import LINGER_S
+from ringserve.gateway.draining import DRAIN_S
 from ringserve.gateway.requests import Arrival
 from ringserve.head.closing import ROLLED_BACK, WHY
 from ringserve.protocol.control import Current
@@ -132,7 +132,7 @@ def test_a_gateway_that_stays_for_resends_lets_the_drain_end(why):
     rig.wait(5)
     assert not rig.status.drained
     if why == "it has lingered":
-        rig.wait(LINGER_S)
+        rig.wait(DRAIN_S)
     elif why == "a rollback":
         rig.assign(*loads, rollback=2)
     else:

@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from ringserve.proof.plans import ring
+from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import NEVER, Closed
 from ringserve.system.sql import Database, StoreError
@@ -458,3 +459,18 @@ def test_a_table_that_a_dump_has_yet_to_index_takes_no_row_twice(postgres, table
         with suppress(StoreError):
             write()
         assert Books(db, nodes=()).size(table) == 1
+
+
+@pytest.mark.parametrize("period", [{}, {"since": NOW - 1, "until": NOW + 1}])
+def test_rows_that_warm_a_cache_show_on_their_stages_and_in_no_bill(books, period):
+    warming = part("east", 1, (2, 2, 0, 70, NOW), tenant=OWN_TENANT)
+    books.report("h1", warming)
+    books.report("h1", warming)
+    books.report("h3", part("east", 3, (2, 2, 0, 30, NOW), tenant=OWN_TENANT))
+    books.report("h3", part("east", 3, (1, 1, 0, 5, NOW)))
+    stages = [each for each in books.ask(**period)[0] if each["ring"] == "east"]
+    assert [each["warming_rows"] for each in stages] == [70, 70, 30, 30]
+    assert {(each["rows"], each["repeated_rows"]) for each in stages} == {(5, 0)}
+    for by in "tenant", "generation", "day", "request":
+        assert [each["rows"] for each in books.ask(by=by, **period)[0]] == [5]
+    assert {each["warming_rows"] for each in books.ask(tenant="acme", **period)[0]} == {0}

@@ -81,7 +81,10 @@ def test_the_command_adds_a_column_and_moves_none_but_complete(cluster):
     cluster.up(cluster.plan(ring("east", "h1", 12)))
     ask(cluster, 2)
     header, line = rows()
-    assert ",".join(header) == "generation,ring,index,host,layers,rows,repeated_rows,model,complete"
+    assert (
+        ",".join(header)
+        == "generation,ring,index,host,layers,rows,repeated_rows,warming_rows,model,complete"
+    )
     assert line[-2:] == ["m", "true"]
     header, line = rows("--by", "tenant,model", "--model", "m")
     assert (header[:3], line[1], line[-1]) == (["tenant", "model", "rows"], "m", "true")

@@ -59,6 +59,7 @@ def test_a_ledger_and_logs_of_the_second_format_open_whole(db, tmp_path, ledger_
         for by, lines in wanted.items():
             for line, old in zip(books.ask(by)[0], lines, strict=True):
                 line.pop("model", None)
+                assert line.pop("warming_rows", 0) == 0
                 assert line | {key: old[key] for key in ignored if key in old} == old
 
     books = Books(db, nodes=())

@@ -33,7 +33,7 @@ from ringserve.protocol.usage import (
     Unanswerable,
 )
 from ringserve.system.errors import OptionError, RingserveError
-from ringserve.usage.accounting import REPEATED, RESULTS, ROWS, TOKENS
+from ringserve.usage.accounting import REPEATED, RESULTS, ROWS, TOKENS, WARMING
 from ringserve.usage.search import CHANGED, utc
 
 UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
@@ -141,6 +141,8 @@ def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: A
         show_result(True, {**result, "since": answer.since, "until": answer.until})
         return
     columns = _columns(query.by)
+    if answer.names_models and "stage" in query.by:
+        columns += (WARMING,)
     if answer.names_models and "generation" in columns and "model" not in columns:
         columns += ("model",)
     cells = [[line[column] for column in columns] for line in lines]

@@ -158,8 +158,7 @@ class Answers:
             if finish:
                 draft.finish = finish
                 self.waiting.pop(request.arrival.client, None)
-                rows = len(draft.prompt.tokens) + index
-                self._router.homes.note(request.conversation.key, ring_id, rows)
+                self._router.turn_ended(now, request, draft)
                 self._detach(request)
             if is_known:
                 self._catch_up(now, request, draft)

@@ -12,6 +12,7 @@
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from ringserve.gateway.conversation import Conversation
 from ringserve.gateway.recent import Recent
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import RingView
@@ -40,6 +41,12 @@ class Home(NamedTuple):
     other: RingId | None = None
     """Its last ring in another generation. A canary or another model may get the same text, and
     must not cost the conversation its cache."""
+    other_rows: int = 0
+
+    def rows_on(self, ring: RingId) -> int:
+        if self.ring.unplaced == ring.unplaced:
+            return self.rows
+        return self.other_rows if self.other and self.other.unplaced == ring.unplaced else 0
 
 
 class Homes(Recent[Home]):
@@ -47,13 +54,15 @@ class Homes(Recent[Home]):
 
     def note(self, key: int, ring: RingId, rows: int) -> None:
         known = self.find(key)
-        if known is None or known.ring.generation == ring.generation:
-            home = Home(ring, rows, known.other if known else None)
+        if known is None:
+            home = Home(ring, rows)
+        elif known.ring.generation == ring.generation:
+            home = Home(ring, rows, known.other, known.other_rows)
         elif known.ring.generation > ring.generation and known.rows >= rows:
             # A draining ring's late report must not call back a conversation that has moved on.
-            home = known._replace(other=ring)
+            home = known._replace(other=ring, other_rows=rows)
         else:
-            home = Home(ring, rows, known.ring)
+            home = Home(ring, rows, known.ring, known.rows)
         self.put(key, home)
 
 
@@ -68,8 +77,7 @@ class Pool:
         self._homes: dict[int, RingView] = {}
         self._turn = turn
 
-    def pick(self, request: Request, homes: Homes) -> RingView:
-        conversation = request.conversation
+    def pick(self, conversation: Conversation, homes: Homes) -> RingView:
         known = homes.find(conversation.key)
         cached_on = self._members.get(known.ring.unplaced) if known else None
         if known and known.other and not cached_on:

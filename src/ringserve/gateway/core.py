@@ -86,9 +86,9 @@ class Gateway:
         self.tally = Tally()
         self.router = Router(self.rings, random, conversations)
         self.trials = Trials(self.rings, random, self.out)
-        self.warming = Warming(self.rings, random, self.out)
         self.answers = Answers(self.rings, self.router, self.tally, random, self.out)
         self.saturation = Saturation()
+        self.warming = Warming(self.rings, self.router, self.answers.births, random, self.out)
         self.stopping = False
         self.left = False
         self.api_keys: KeysFile | None = None
@@ -188,10 +188,9 @@ class Gateway:
             self._refuse(host, message)
         elif isinstance(message, Tokens):
             self.answers.tokens(now, message)
-            if view.on_trial:
-                has_verdict = self.trials.tokens(now, message)
-                if self.warming.tokens(view, message) or has_verdict:
-                    self._send_status(now, only_news=True)
+            has_verdict = view.on_trial and self.trials.tokens(now, message)
+            if self.warming.tokens(now, view, message) or has_verdict:
+                self._send_status(now, only_news=True)
         elif isinstance(message, RingReport):
             self._hear_report(now, view, message)
         elif isinstance(message, Held):
@@ -381,7 +380,7 @@ class Gateway:
         self.router.reset()
         self.answers.place_waiting(now)
         self.trials.review(now)
-        self.warming.review(now, self.router.can_answer)
+        self.warming.review(now)
         self.answers.emptied = True
         self._note_drains(now)
 
@@ -469,7 +468,7 @@ class Gateway:
         self.answers.expire(now)
         self.answers.questions.ask_again(now)
         self.trials.review(now)
-        self.warming.review(now, self.router.can_answer)
+        self.warming.review(now)
         if self.stopping:
             self._end_ringless(now)
         for number, due_at in list(self._tokenizer_due.items()):

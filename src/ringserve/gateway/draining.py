@@ -1,27 +1,35 @@
 """Which new requests a draining ring still takes. Its running answers always go on.
 
-- Beside a successor, it keeps a conversation whose history would be costly to compute again just
-  now, and takes resends of its own answers. Both stop after `LINGER_S`, so every drain ends.
-- With no successor up, as in a swap, it takes what will end before its longest running answer does.
-  That holds for resends too, so nothing prolongs the drain.
-- Under a plan's `drain_s`, it takes only what will end before that cuts it.
-- Weights that were rolled back take no new request at all.
+A conversation moves when the new ring has room to read it again. The less room there is, the
+shorter a history must be to fit, so the cheapest move first. A draining ring takes the turns for
+which there is no room, and resends of its own answers, as long as they will end by its deadline:
+
+- Beside a successor, that is `DRAIN_S` after the drain began.
+- While the successor needs the ring's memory, as in a swap or when both caches are nearly full, it
+  is the end of the ring's longest running answer. So nothing prolongs the shortage.
+- A plan's `drain_s` can only bring it nearer.
+
+Weights that were rolled back take no new request at all. `journal/moves.md` has the measurements.
 """
 
 import math
 
 from ringserve.gateway.backlog import likely_rows
-from ringserve.gateway.balance import WAIT_SHARE
+from ringserve.gateway.balance import Home
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
 
-LINGER_S = 120.0
-"""About four turns of a conversation, which few outlast."""
+DRAIN_S = 265.0
+"""With the time to place a ring, a reload then takes at most 5 minutes."""
+LONG_ANSWER_S = 150.0
+"""Few answers take longer, however many tokens they are allowed. One that does is not cut."""
+ROOM_SHARE = 0.5
+"""A move may take this share of the target for its turn's first token."""
+RESERVE = 0.2
+"""The share of a ring's time for prompts, and of its cache, that moves leave for bursts."""
 FIRST_WORD_S = 10.0
 """How long a gateway that starts in a drain may take to hear the head and load the tokenizer."""
-BUSY_SHARE = 0.7
-"""A ring whose gap between tokens is this near its target has no time to spare for moves."""
 
 
 class Drains:
@@ -31,27 +39,20 @@ class Drains:
         self._rings = rings
 
     def keeps_turn(
-        self, now: float, request: Request, cached_rows: int, old: RingView, new: RingView
+        self, now: float, request: Request, home: Home, old: RingView, new: RingView
     ) -> bool:
         """Whether a later turn stays on `old`, which has its cache, and does not move to `new`."""
-        if not (self._is_open(old) and _lingers(now, old)):
+        if not (self.is_open(old) and self._ends_in_time(now, request, home.rows, old)):
             return False
-        target_s = new.generation.first_token_target_s(cached_rows)
-        tokens = request.arrival.ask.max_tokens or math.inf
-        # The ring may have filled its queue by the time that the turn arrives.
-        longest_s = old.generation.limits.queue_s + target_s + tokens * old.slow_gap_s
-        if now + longest_s > self._cut_at(old):
+        is_short = max(_spare_cache_rows(old), _spare_cache_rows(new)) < 0
+        if is_short and not self.fits_in_drain(now, request, old):
             return False
-        move_s = new.wait_s + new.seconds_for(cached_rows)
-        # A busy ring shows no wait until it tips over, and a move nearly doubles a turn's rows.
-        if _is_busy(old) or _is_busy(new):
-            return old.wait_s < move_s + target_s
-        return move_s > max(old.wait_s, WAIT_SHARE * target_s)
+        return not _has_room(home, old, new)
 
     def fits_in_drain(self, now: float, request: Request, ring: RingView) -> bool:
         """Whether the answer would end before the ring's longest one does."""
         max_tokens = request.arrival.ask.max_tokens
-        if not (max_tokens and self._is_open(ring)):
+        if not (max_tokens and self.is_open(ring)):
             return False
         tokens = max_tokens + _tokens_until_start(ring)
         ends_at = now + tokens * ring.slow_gap_s
@@ -98,7 +99,7 @@ class Drains:
         if is_replaced and in_use and in_time and _lingers(now, ring):
             return True
         has_time = now < ring.ends_by and ring.report.tokens_left > _tokens_until_start(ring)
-        return has_time and not successor_up and self._is_open(ring)
+        return has_time and not successor_up and self.is_open(ring)
 
     def is_awaited(self, now: float, ring: RingView, *, successor_up: bool) -> bool:
         """Whether the ring is kept for resends that wait for it to come back.
@@ -107,10 +108,21 @@ class Drains:
         """
         return self._is_replaced(ring, successor_up=successor_up) and _lingers(now, ring)
 
+    def _ends_in_time(self, now: float, request: Request, rows: int, ring: RingView) -> bool:
+        """`drain_s` would cut the answer, so that is judged by the worst case."""
+        limits = ring.generation.limits
+        tokens = request.arrival.ask.max_tokens or math.inf
+        likely_s = min(tokens * max(ring.report.lap_s, limits.token_gap_s), LONG_ANSWER_S)
+        # The ring may have filled its queue by the time that the turn arrives.
+        start_s = limits.queue_s + ring.generation.first_token_target_s(rows)
+        longest_s = start_s + tokens * ring.slow_gap_s
+        return _lingers(now + likely_s, ring) and now + longest_s <= self._cut_at(ring)
+
     def _is_replaced(self, ring: RingView, *, successor_up: bool) -> bool:
         return successor_up or any(each.begun for each in self._newer(ring))
 
-    def _is_open(self, ring: RingView) -> bool:
+    def is_open(self, ring: RingView) -> bool:
+        """Whether the ring drains, and still takes some new requests."""
         if not _is_serving_out(ring) or ring.generation.is_canary:
             return False
         # Every generation costs each device a step of its own, so only the last one lingers.
@@ -123,6 +135,13 @@ class Drains:
     def _cut_at(self, ring: RingView) -> float:
         plans = (each.load.plan for each in self._rings.peers(ring.generation))
         return ring.draining_since + min(plan.reload.drain_limit_s for plan in plans)
+
+
+def room_rows(ring: RingView, within_s: float) -> float:
+    """How many rows the ring could read in that time, and hold, at no cost to any client."""
+    report = ring.report
+    rows_per_s = max(0, report.spare_rows_per_s - RESERVE * report.rows_per_s)
+    return max(0, min(rows_per_s * (within_s - ring.wait_s), _spare_cache_rows(ring)))
 
 
 def has_lingered(now: float, generation: Generation) -> bool:
@@ -144,7 +163,7 @@ def _is_unknown(now: float, ring: RingView) -> bool:
 
 
 def _lingers(now: float, ring: RingView) -> bool:
-    return now < ring.draining_since + LINGER_S
+    return now < ring.draining_since + DRAIN_S
 
 
 def _tokens_until_start(ring: RingView) -> float:
@@ -153,5 +172,13 @@ def _tokens_until_start(ring: RingView) -> float:
     return (ring.wait_s + limits.first_token_s / 2) / limits.token_gap_s
 
 
-def _is_busy(ring: RingView) -> bool:
-    return ring.report.lap_s > BUSY_SHARE * ring.generation.limits.token_gap_s
+def _spare_cache_rows(ring: RingView) -> float:
+    return ring.report.free_cache_rows - RESERVE * ring.generation.limits.cache_rows
+
+
+def _has_room(home: Home, old: RingView, new: RingView) -> bool:
+    """Whether `new` can read what it lacks in its spare time, or would be far sooner even so."""
+    rows = home.rows - home.rows_on(new.id)
+    target_s = new.generation.first_token_target_s(home.rows)
+    room = room_rows(new, ROOM_SHARE * target_s)
+    return rows <= room or new.wait_s + new.seconds_for(rows) + target_s <= old.wait_s

@@ -18,7 +18,8 @@ from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.balance import Homes, Pool, soonest
 from ringserve.gateway.canaries import Canaries
 from ringserve.gateway.draining import Drains, has_lingered
-from ringserve.gateway.requests import Request
+from ringserve.gateway.histories import Histories, History
+from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
 
@@ -35,6 +36,7 @@ class Router:
         """By generation, by model, and under None those that drain."""
         self._drains = Drains(rings)
         self.homes = Homes(conversations)
+        self.histories = Histories()
         self.canaries = Canaries(rings, random, conversations)
 
     def reset(self) -> None:
@@ -48,11 +50,13 @@ class Router:
         return model in self._rings.names and bool(self._main_pool(model).rings)
 
     def is_open(self, model: str) -> bool:
-        """Like `can_answer`, but not by rings that have closed before this gateway was told."""
+        """Whether some ring takes the model's new requests, if only those that fit in its drain."""
         known = self._rings.assignment
-        return self.can_answer(model) and not all(
+        draining = filter(self._drains.is_open, self._draining(model))
+        # A head may have closed before this gateway was told.
+        return model in self._rings.names and not all(
             ring.rejected or (known and ring.shut_at == known.sequence and ring.report.closed)
-            for ring in self._main_pool(model).rings
+            for ring in self._main_pool(model).rings or draining
         )
 
     def choose(self, now: float, request: Request) -> RingView | None:
@@ -64,6 +68,19 @@ class Router:
             if home.expected and now < home.broken_at + HOLD_S:
                 return None
         return self._any_ring(now, request)
+
+    def turn_ended(self, now: float, request: Request, draft: Draft) -> None:
+        # An answer's last token has not been run, so the cache lacks its row.
+        self.homes.note(request.conversation.key, draft.last_ring.id, request.rows - 1)
+        own = draft.generation
+        if any(each.number > own.number and each.is_default for each in self._rings.of(own.model)):
+            self.histories.keep(now, request, draft)
+
+    def next_home(self, history: History) -> RingView | None:
+        """The ring of a newer generation to which the conversation would move now, if any."""
+        pool = self._main_pool(history.load.plan.name)
+        ring = pool.pick(history.conversation, self.homes) if pool.rings else None
+        return ring if ring and ring.id.generation > history.load.generation else None
 
     def may_use(self, now: float, ring: RingView) -> bool:
         """Whether a leaving ring, on which this gateway has no session, may yet be sent one."""
@@ -108,13 +125,12 @@ class Router:
             return ring
         pool = self._pool_for(request)
         if not pool.rings:
-            model = self.model_of(request)
-            draining = (r for r in self._draining_pool().rings if r.generation.model == model)
+            draining = self._draining(self.model_of(request))
             fitting = (each for each in draining if self._drains.fits_in_drain(now, request, each))
             return soonest(now, request, fitting)
         if draft:
             return soonest(now, request, pool.rings)
-        ring = pool.pick(request, self.homes)
+        ring = pool.pick(request.conversation, self.homes)
         return self._draining_home(now, request, ring) or ring
 
     def _draining_home(self, now: float, request: Request, new: RingView) -> RingView | None:
@@ -122,7 +138,7 @@ class Router:
         known = self.homes.find(conversation.key) if conversation.earlier_rows else None
         old = self._rings.views.get(known.ring) if known else None
         if known and old and old.generation.model == new.generation.model:
-            return old if self._drains.keeps_turn(now, request, known.rows, old, new) else None
+            return old if self._drains.keeps_turn(now, request, known, old, new) else None
         return None
 
     def _fixed_ring(self, now: float, request: Request, number: int) -> RingView | None:
@@ -172,7 +188,7 @@ class Router:
             return None
         pool = self._generation_pool(generation)
         if pool.rings and not request.draft:
-            return pool.pick(request, self.homes)
+            return pool.pick(request.conversation, self.homes)
         ring = soonest(now, request, pool.rings)
         if ring is None and request.begun:
             leaving = [each for each in generation.rings if each.usable and each.leaving]
@@ -214,9 +230,10 @@ class Router:
             lambda: [ring for ring in generation.rings if ring.usable and not ring.leaving],
         )
 
-    def _draining_pool(self) -> Pool:
+    def _draining(self, model: str) -> list[RingView]:
         views = self._rings.views.values()
-        return self._pool(None, lambda: [v for v in views if v.state == RingState.DRAINING])
+        pool = self._pool(None, lambda: [v for v in views if v.state == RingState.DRAINING])
+        return [ring for ring in pool.rings if ring.generation.model == model]
 
     def _pool(self, key: int | str | None, rings: Callable[[], list[RingView]]) -> Pool:
         if key not in self._pools:

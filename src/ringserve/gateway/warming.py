@@ -1,15 +1,17 @@
-"""Fills a new generation's KV cache with popular system prompts, before traffic moves to it.
+"""Fills a new generation's KV cache with what later requests will need, in the ring's spare time.
 
-Without this, every chat that arrives during the first trip round the ring prefills the same long
-system prompt again. `journal/reload-warming.md` has the figures.
+- Popular system prompts go before traffic moves. Otherwise every chat that arrives during the
+  first trip round the ring would prefill the same one again. That holds a load back by at most
+  `WARM_S`, and only while an older ring of its model answers.
+- Long `histories` go once traffic has moved, while their users are thinking. The head then reports
+  that it holds the conversation, so its next turn moves from any gateway.
+- Rows are warmed for their own model, tenant and salt, so warming shares nothing between them.
+- Heads give this work only what no client wants. Usage has its rows as `warming_rows`.
 
-- A prefix is warmed for its own model, tenant and salt, so warming shares nothing between them.
-- Heads take this work only when idle, and count its rows in no tenant's usage.
-- It holds a load back by at most `WARM_S`, and only while an older ring of its model answers.
+`journal/reload-warming.md` and `journal/moves.md` have the figures.
 """
 
 from collections import deque
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
 
@@ -17,21 +19,30 @@ from msgspec.json import encode
 from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
+from ringserve.backends.answer import Options
+from ringserve.backends.interface import Pin, PromptError
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.ids import ID_BYTES
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import PLAIN, Ask, Extras
+from ringserve.gateway.births import Births
+from ringserve.gateway.draining import room_rows
+from ringserve.gateway.histories import History
 from ringserve.gateway.instructions import Instruction, ToHead
-from ringserve.gateway.rings import Rings, RingView
+from ringserve.gateway.rings import Generation, Rings, RingView
+from ringserve.gateway.routing import Router
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.sessions import Cancel, Ended, Open, Tokens
+from ringserve.rows import TokenIds
 
 WARM_S = 10.0
 PLACE_SHARE = 0.15
 """Warming also takes no more than this share of the time in which the load must be placed."""
 WINDOW_ROWS = 2048
-"""No more prefixes are sent to a ring while it has this many rows of them to do."""
+"""A gateway sends a ring no more while this many of the rows that it has sent are still to do."""
+PAUSE_S = 30.0
+"""A history is sent only to a ring that has room to read it within this time."""
 LEAST_BYTES = 256
 MOST_BYTES = 128 << 10
 """A prefix is tokenized among the streams, so a longer one would stall them."""
@@ -52,15 +63,26 @@ class Prefix:
 
 @dataclass(eq=False, slots=True)
 class _Job:
-    until: float
-    unsent: deque[Prefix]
-    sent: dict[int, tuple[Prefix, int]] = field(default_factory=dict)
+    """The warming of one ring."""
+
+    until: float = 0
+    """When it gives up its prefixes. It is 0 until they have been chosen."""
+    unsent: deque[Prefix] = field(default_factory=deque)
+    sent: dict[int, tuple[Prefix | History, int]] = field(default_factory=dict)
     """By session, with its rows."""
+
+    @property
+    def is_full(self) -> bool:
+        return sum(rows for _, rows in self.sent.values()) >= WINDOW_ROWS
 
 
 class Warming:
-    def __init__(self, rings: Rings, random: Random, out: list[Instruction]) -> None:
+    def __init__(
+        self, rings: Rings, router: Router, births: Births, random: Random, out: list[Instruction]
+    ) -> None:
         self._rings = rings
+        self._router = router
+        self._births = births
         self._random = random
         self._out = out
         self._prefixes: dict[int, Prefix] = {}
@@ -94,70 +116,135 @@ class Warming:
             self._prefixes = {key: each for key, each in self._prefixes.items() if each.uses > 1}
 
     def holds(self, ring: RingId) -> bool:
-        job = self._jobs.get(ring)
-        return bool(job and (job.unsent or job.sent))
+        """Whether the ring is to take no traffic yet."""
+        job = self._jobs.get(ring, _Job())
+        return bool(job.unsent) or any(isinstance(each, Prefix) for each, _ in job.sent.values())
 
-    def review(self, now: float, can_answer: Callable[[str], bool]) -> None:
-        """Begin, go on with or end the warming of each ring that is healthy but not serving yet."""
+    def review(self, now: float) -> None:
+        """Begin, go on with or end the warming of each ring."""
         views = self._rings.views
-        self._jobs = {ring: job for ring, job in self._jobs.items() if ring in views}
-        for view in views.values():
+        self._jobs = {ring: self._jobs.get(ring) or _Job() for ring in views}
+        for ring, job in self._jobs.items():
+            view = views[ring]
             placed = view.on_trial and view.healthy and view.state == RingState.PLACING
-            wanted = placed and can_answer(view.generation.model)
-            job = self._jobs.get(view.id)
-            if wanted and job is None and view.generation.tokenizer:
-                job = self._jobs[view.id] = self._plan(now, view)
-            if job and wanted and now < job.until:
-                self._send(view, job)
-            elif job:
-                self._out += (ToHead(view.head, Cancel(view.id, session)) for session in job.sent)
-                job.sent.clear()
+            wanted = placed and self._router.can_answer(view.generation.model)
+            if wanted and not job.until and view.generation.tokenizer:
+                self._plan(now, view, job)
+            wanted &= now < job.until
+            for session, (each, _) in list(job.sent.items()):
+                goes_on = wanted if isinstance(each, Prefix) else self._is_needed(each, view)
+                if not goes_on:
+                    self._out.append(ToHead(view.head, Cancel(ring, session)))
+                    del job.sent[session]
+            if wanted:
+                self._send_prefixes(now, view, job)
+            else:
                 job.unsent.clear()
+        self._router.histories.trim(now)
+        self._send_histories(now)
 
-    def tokens(self, view: RingView, message: Tokens) -> bool:
-        """Return whether this has ended the ring's warming."""
+    def tokens(self, now: float, view: RingView, message: Tokens) -> bool:
+        """Return whether this has ended the hold on the ring."""
         job = self._jobs.get(view.id)
-        if not (job and job.sent):
+        if not job or job.sent.keys().isdisjoint(message.cached):
             return False
-        for session, *_ in message.tokens:
-            if sent := job.sent.pop(session, None):
-                self.rows += sent[1] - message.cached.get(session, 0)
-                self._send(view, job)
-        return not self.holds(view.id)
+        was_held = self.holds(view.id)
+        for session in job.sent.keys() & message.cached:
+            done, rows = job.sent.pop(session)
+            self.rows += rows - message.cached[session]
+            if isinstance(done, History):
+                self._router.histories.drop(done)
+        self._send_prefixes(now, view, job)
+        self._send_histories(now)
+        return was_held and not self.holds(view.id)
 
     def ended(self, message: Ended) -> None:
-        job = self._jobs.get(message.ring)
-        sent = job.sent.pop(message.session, None) if job else None
-        if job and sent and message.reason != "too_large":
-            job.unsent.appendleft(sent[0])
+        job = self._jobs.get(message.ring, _Job())
+        refused, _ = job.sent.pop(message.session, (None, 0))
+        if isinstance(refused, Prefix) and message.reason != "too_large":
+            job.unsent.appendleft(refused)
+        elif isinstance(refused, History):
+            self._router.histories.drop(refused)
 
-    def _plan(self, now: float, view: RingView) -> _Job:
+    def _plan(self, now: float, view: RingView, job: _Job) -> None:
         plan = view.generation.load.plan
         least = USES_A_RING * len(plan.rings)
         own = (each for each in self._prefixes.values() if each.model == plan.name)
         popular = [each for each in own if each.uses >= least]
         popular.sort(key=lambda prefix: prefix.uses, reverse=True)
-        return _Job(now + min(WARM_S, PLACE_SHARE * plan.reload.place_s), deque(popular))
+        job.until = now + min(WARM_S, PLACE_SHARE * plan.reload.place_s)
+        job.unsent += popular
 
-    def _send(self, view: RingView, job: _Job) -> None:
+    def _send_prefixes(self, now: float, view: RingView, job: _Job) -> None:
         generation = view.generation
-        assert generation.tokenizer
-        while job.unsent and sum(rows for _, rows in job.sent.values()) < WINDOW_ROWS:
+        while job.unsent and generation.tokenizer and not job.is_full:
             prefix = job.unsent.popleft()
-            request = self._random.randbytes(ID_BYTES)
             try:
                 prompt = prepare(
-                    prefix.ask, generation.tokenizer, generation.context_tokens, request
+                    prefix.ask, generation.tokenizer, generation.context_tokens, bytes(ID_BYTES)
                 )
             except ApiError:
                 continue  # Its clients will be told.
-            session = self._random.randrange(1, 1 << 63)
-            job.sent[session] = prefix, len(prompt.tokens)
-            tokens = prompt.tokens.tobytes()
-            message = Open(
-                view.id, session, request, prefix.tenant, tokens, prompt.options, purpose="warm"
-            )
-            self._out.append(ToHead(view.head, message))
+            self._open(now, view, prefix, prompt.tokens, prompt.options)
+
+    def _send_histories(self, now: float) -> None:
+        router = self._router
+        for history in router.histories:
+            key, rows = history.conversation.key, len(history.tokens)
+            home = router.homes.find(key)
+            if not home or home.ring.generation != history.load.generation or home.rows > rows:
+                router.histories.drop(history)  # Its next turn has come, here or elsewhere.
+                continue
+            view = router.next_home(history)
+            job = self._jobs.get(view.id) if view else None
+            if not (view and job) or job.is_full or self._is_sent(history):
+                continue
+            if not _can_read(view.generation, history):
+                router.histories.drop(history)
+            elif rows - home.rows_on(view.id) <= room_rows(view, PAUSE_S):
+                options = Options(max_tokens=1, cache_salt=history.cache_salt)
+                self._open(now, view, history, history.tokens, options)
+
+    def _is_sent(self, history: History) -> bool:
+        return any(each is history for job in self._jobs.values() for each, _ in job.sent.values())
+
+    def _is_needed(self, history: History, view: RingView) -> bool:
+        """False once a turn has moved, since that reads the rest itself."""
+        home = self._router.homes.find(history.conversation.key)
+        has_moved = not home or home.ring.generation != history.load.generation
+        return view.usable and not (view.leaving or has_moved)
+
+    def _open(
+        self, now: float, view: RingView, what: Prefix | History, tokens: TokenIds, options: Options
+    ) -> None:
+        session = self._random.randrange(1, 1 << 63)
+        self._jobs[view.id].sent[session] = what, len(tokens)
+        work = self._random.randbytes(ID_BYTES), what.tenant, tokens.tobytes(), options
+        began = max(0, now + self._births.loader_clock[0])
+        message = Open(view.id, session, *work, purpose="warm", began=began)
+        if isinstance(what, History):
+            message = replace(message, share=what.share, conversation=what.conversation.key)
+        self._out.append(ToHead(view.head, message))
+
+
+def _can_read(generation: Generation, history: History) -> bool:
+    """Whether the generation would make the same tokens of the same text, and can take them."""
+    if not generation.tokenizer or len(history.tokens) >= generation.context_tokens:
+        return False
+    try:
+        # Safeguard: a history has only tokens that the new model knows
+        generation.tokenizer.ids([int(history.tokens.max())])
+    except PromptError:
+        return False
+    return _tokenizer_files(generation.load.pin) == _tokenizer_files(history.load.pin)
+
+
+def _tokenizer_files(pin: Pin) -> dict[str, str]:
+    return {
+        name: digest
+        for name, digest in pin.digests.items()
+        if name.endswith(".jinja") or (name.endswith(".json") and "token" in name)
+    }
 
 
 def _opening(ask: Ask) -> Ask:

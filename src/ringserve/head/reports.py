@@ -9,6 +9,7 @@ from ringserve.head.schedule.capacity import Use, use
 from ringserve.head.service import Service
 from ringserve.head.session import Priority
 from ringserve.protocol.sessions import RingReport
+from ringserve.rows import BLOCK_ROWS
 
 
 def with_load(report: RingReport, service: Service, row_bytes: int, now: float) -> RingReport:
@@ -36,11 +37,13 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
         wait_s=work.waiting.rows / work.capacity.prefill_rows_per_s,
         lap_s=totals.trip_s,
         rows_per_s=work.capacity.prefill_rows_per_s,
+        spare_rows_per_s=work.capacity.spare_rows_per_s,
         cache_used=cache_used,
         tokens_per_s=tokens_per_s,
         capacity_used=most_used.share,
         bottleneck=most_used.bottleneck,
         link_bytes_per_s=tuple((i, row_bytes / s) for i, s in link_rows_s if s),
+        free_cache_rows=BLOCK_ROWS * max(0, work.cache.most_quota - work.cache.held),
         mirrored=service.mirror.share(work.sessions.values()),
         resumable=service.holding.is_needed,
         slow_stages=costs.slow_stages,

@@ -19,6 +19,7 @@ from xxhash import xxh3_64_intdigest
 from ringserve.backends.answer import Ending
 from ringserve.backends.attachments import attachment
 from ringserve.head.states import State
+from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
 from ringserve.rows import BLOCK_ROWS, HAS_SAMPLER, PROBE, SAMPLE, tenant_id
@@ -126,7 +127,7 @@ class Session:
         self.began = 0.0
         self.seat = NO_SEAT
         self.entry_prefix = b""
-        self.flags = 0 if request.purpose == "client" else PROBE
+        self.flags = PROBE if request.purpose == "trial" else 0
         """Those of every row."""
         self.sample_flags = SAMPLE | HAS_SAMPLER if request.options.sampler else SAMPLE
         self.attachment = _attachment(self)
@@ -233,7 +234,7 @@ class Session:
         self.entry_prefix = _CONSTANT.pack(
             request.request,
             self.attempt,
-            tenant_id(request.tenant),
+            tenant_id(OWN_TENANT if request.purpose == "warm" else request.tenant),
             self.began,
             request.ring.placement,
             options.seed,

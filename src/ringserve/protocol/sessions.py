@@ -68,7 +68,7 @@ class Open(Struct, frozen=True, tag=True):
     """The conversation's key, below 2**64, for `RingReport.conversations`. 0 is none."""
     purpose: Literal["client", "trial", "warm"] = "client"
     """A `trial` proves a load. `warm` fills the prefix cache in time that nobody else wants. The
-    rows of both are flagged as probes, so they count in no tenant's usage."""
+    rows of both count in no tenant's usage."""
     resumed: bool = False
     """The request was accepted before, and lost its session. It is not refused for load."""
     waited_s: Annotated[float, Meta(ge=0)] = 0
@@ -193,8 +193,12 @@ class RingReport(Struct, frozen=True, tag=True):
     """The recent gap between a session's tokens."""
     rows_per_s: float = 0
     """How many prompt rows a second the ring could run, by its stages' measured costs."""
+    spare_rows_per_s: float = 0
+    """The part of that which no client wants, of any generation on the ring's devices."""
     cache_used: float = 0
     """The share of the cache that running sessions hold."""
+    free_cache_rows: int = 0
+    """What this generation could hold now, beyond what its sessions hold."""
     slow_stages: tuple[int, ...] = ()
     conversations: tuple[tuple[int, int], ...] = ()
     """The key and cached rows of each conversation whose turn has begun or ended since the last

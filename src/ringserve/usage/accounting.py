@@ -25,6 +25,7 @@ from ringserve.protocol.usage import Delivery, Result
 
 ROWS = "rows"
 REPEATED = "repeated_rows"
+WARMING = "warming_rows"
 RESULTS = ("completed", "cancelled", "failed")
 TOKENS = ("prompt_tokens", "cached_tokens", "completion_tokens")
 RANKED: tuple[Result, ...] = get_args(Result)

@@ -3,6 +3,8 @@
 A period that has no gap is closed before it is read, so nothing is booked into it meanwhile or
 later. Whole hours come from the totals. The ragged ends of a time range, and anything about
 single requests, come from the details.
+
+Rows that warm a cache are booked like any others, under `OWN_TENANT`. Only stages show them.
 """
 
 import math
@@ -11,6 +13,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
+from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.usage import Answer, Gap, Line, Query
 from ringserve.rows import tenant_id
@@ -22,7 +25,9 @@ from ringserve.usage.accounting import (
     RESULTS,
     ROWS,
     TOKENS,
+    WARMING,
     Counts,
+    Measure,
     Request,
     by_stage,
 )
@@ -50,6 +55,7 @@ UNSURE = "the loader cannot tell whether its store has lost anything; see `rings
 CHANGED = "this was once reported complete with other counts, which the ledger no longer has"
 """Only of a period that a release before 0.8.0 exported, and then rebuilt."""
 
+_OWN = tenant_id(OWN_TENANT)
 _Group = tuple[int, int, str, int]
 """Day, tenant, model and generation. Each is 0 or empty unless the query is by it."""
 _Cursor = tuple[float, bytes, int]
@@ -225,7 +231,7 @@ class Search:
         filters = {"generation": self._query.generation, "tenant": self._tenant}
         wanted = {name: value for name, value in filters.items() if value is not None}
         day = "hour / 24" if "day" in by else "0"
-        tenant = "tenant" if "tenant" in by else "0"
+        tenant = "tenant" if "tenant" in by else f"CASE WHEN tenant = {_OWN} THEN tenant ELSE 0 END"
         place = "ring, layer" if "stage" in by else "CAST('' AS TEXT), 0"
         with transaction(self._db):
             for *group, ring, layer, measure, amount, damaged in self._db.execute(
@@ -237,7 +243,7 @@ class Search:
                 if damaged or measure not in (ROWS, REPEATED, *TOKENS, *RANKED):
                     raise ValueError(f"a total of {measure} does not match its stamp")
                 if self._is_of_model(group[-1]):
-                    self._sums[self._group(*group)][ring, layer, measure] += int(amount)
+                    self._sum(group[0], group[1], group[2], {(ring, layer, measure): int(amount)})
             following = self._db.execute(
                 "SELECT MIN(hour) FROM usage_totals WHERE hour >= ? AND hour < ?", (stop, end)
             )
@@ -284,17 +290,22 @@ class Search:
             read_repeats(self._db, (key, generation), request)
         if "request" in query.by:
             counts = request.counts(since, until)
-            if request.first >= since or any(counts.values()):
+            if request.tenant != _OWN and (request.first >= since or any(counts.values())):
                 self._requests.append((key, generation, request, counts))
             return
         first_day = int(max(since, request.first) // DAY_S)
         for day in range(first_day, int(min(until, request.counts_until) // DAY_S) + 1):
-            sums = self._sums[self._group(day, request.tenant, generation)]
-            request.count_into(sums, min(until, (day + 1) * DAY_S), 1)
-            request.count_into(sums, max(since, day * DAY_S), -1)
+            counts = request.counts(max(since, day * DAY_S), min(until, (day + 1) * DAY_S))
+            self._sum(day, request.tenant, generation, counts)
+
+    def _sum(self, day: int, tenant: int, generation: int, counts: dict[Measure, int]) -> None:
+        sums = self._sums[self._group(day, tenant, generation)]
+        for (ring, layer, measure), amount in counts.items():
+            # Safeguard: warming rows are in no bill
+            sums[ring, layer, WARMING if tenant == _OWN else measure] += amount
 
     def _named(self, tenant: int) -> str:
-        name = self._names.get(tenant)
+        name = OWN_TENANT.encode() if tenant == _OWN else self._names.get(tenant)
         return f"#{tenant:016x}" if name is None else decode_tenant(tenant, name)
 
     def _lines(self) -> list[Line]:
@@ -309,6 +320,7 @@ class Search:
                 rings[generation][name] = stages
         idle_too = self._query == Query(generation=self._query.generation)
         shown = ROWS, REPEATED, *TOKENS, *RESULTS
+        measures = (ROWS, REPEATED, WARMING) if self._names_models else (ROWS, REPEATED)
         groups = set(self._sums)
         if idle_too:
             groups.update(
@@ -325,7 +337,7 @@ class Search:
             }
             line: Line = {key: labels[key] for key in by if key != "stage"}
             if "stage" in by:
-                stages = _stage_lines(rings[generation], sums, idle_too=idle_too)
+                stages = _stage_lines(rings[generation], sums, measures, idle_too=idle_too)
                 lines += ({**line, "generation": generation, **each} for each in stages)
             elif any((counts := _summary(sums, *shown)).values()):
                 lines.append({**line, **counts})
@@ -345,7 +357,9 @@ class Search:
         }
 
 
-def _stage_lines(rings: dict[str, bytes], sums: Counts, *, idle_too: bool) -> list[Line]:
+def _stage_lines(
+    rings: dict[str, bytes], sums: Counts, measures: tuple[str, ...], *, idle_too: bool
+) -> list[Line]:
     """A stage that has moved has a line for each of its hosts."""
     ended: defaultdict[tuple[str, str], dict[int, int]] = defaultdict(dict)
     for (name, layer, measure), amount in sums.items():
@@ -354,14 +368,14 @@ def _stage_lines(rings: dict[str, bytes], sums: Counts, *, idle_too: bool) -> li
     for name, stored in rings.items():
         ring = decode_ring(stored)
         shown = written_name(ring.name) + "".join(name.partition("#")[1:])
-        for measure in ROWS, REPEATED:
+        for measure in measures:
             counts = by_stage((each.last_layer for each in ring.stages), ended[name, measure])
             if idle_too or any(counts):
                 for index, stage in enumerate(ring.stages):
                     totals[shown, index, stage.host, stage.layers_text][measure] += counts[index]
     columns = "ring", "index", "host", "layers"
     return [
-        {**dict(zip(columns, place, strict=True)), ROWS: own[ROWS], REPEATED: own[REPEATED]}
+        {**dict(zip(columns, place, strict=True)), **{name: own[name] for name in measures}}
         for place, own in sorted(totals.items())
     ]
 

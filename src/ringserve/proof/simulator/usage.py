@@ -8,10 +8,11 @@ import numpy as np
 from ringserve.gateway.instructions import Passed, Text
 from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.world import Process, World
+from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import Delivery
-from ringserve.rows import PROBE, Table
+from ringserve.rows import PROBE, Table, tenant_id
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage
 from ringserve.usage.record import Label
 
@@ -47,7 +48,7 @@ class Usage:
             self._recorders[table.tobytes()] = {stage.host}
         self.on_rows(machine, Label(ring_id.unplaced, stage.last_layer), table)
         self.hosts.add((generation, stage.host))
-        table = table[table["flags"] & PROBE == 0]
+        table = table[(table["flags"] & PROBE == 0) & (table["tenant"] != tenant_id(OWN_TENANT))]
         requests = np.ascontiguousarray(table["request"]).view("V16").ravel().tolist()
         positions = table["position"].tolist()
         self._runs[generation, stage.layers] += zip(requests, positions, strict=True)
