@@ -21,6 +21,7 @@ def native(path, libraries=(), options=()):
         depends=sorted(map(str, SOURCE.rglob("*.h"))),
         libraries=list(libraries),
         extra_compile_args=[*OPTIONS, *options],
+        extra_link_args=OPTIONS,
         py_limited_api=True,
     )
 
