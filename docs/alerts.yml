@@ -171,7 +171,7 @@ groups:
 
       - alert: RingserveProblem
         expr: >-
-          ringserve_problems{kind=~"ledger_down|keys_down|keys_awaited|usage_disk|usage_gap|clock_stepped|host_problem|name_in_use|unsigned_news|tokenizer_failed|host_unreachable|standby_unfit|store_unsafe"}
+          ringserve_problems{kind=~"ledger_down|keys_down|keys_awaited|usage_disk|usage_gap|clock_stepped|fetch_failing|host_problem|name_in_use|unsigned_news|tokenizer_failed|host_unreachable|standby_unfit|store_unsafe"}
         for: 2m
         labels: { severity: ticket }
         annotations:

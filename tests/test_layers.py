@@ -10,7 +10,7 @@ import pytest
 import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
-LAYERS = "system rows backends protocol usage head host gateway loader migrate proof cli"
+LAYERS = "system rows backends protocol weights usage head host gateway loader migrate proof cli"
 """Each imports only from those before it. `migrate` has a test of its own below."""
 SHELLS = {
     "gateway": "key_keeper key_log parse_pool metrics reply shell site tenants",
@@ -25,6 +25,7 @@ SHELLS = {
     "host/stage": "arena flags loading process",
     "loader": "backup key_store keys reserve shell store usage_service",
     "protocol": "cluster credentials handshake link lobby node state_file tcp trust",
+    "weights": "arrival courier depot fetch messages peers process supply window",
 }
 """Every other module of these packages is part of a core."""
 IO = {

@@ -35,9 +35,7 @@ def test_separate_folders_serve_and_rotate_their_credentials_one_by_one(cluster)
         plan = cluster.plan(ring("east", "h1 h2", 12))
         for name in ("h1", "gw1"):
             shutil.copytree(plan.model, cluster.root / name / plan.model.name)
-        assert "this plan: h2\n" in cluster.run("check", plan, "--hosts", check=False).stderr
-        shutil.copytree(plan.model, cluster.root / "h2" / plan.model.name)
-        cluster.run("check", plan, "--hosts")
+        assert "node h2 will first fetch" in cluster.run("check", plan, "--hosts").stdout
         cluster.load(plan)
 
         with unharmed_traffic(cluster):

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pytest
 
+from ringserve.backends.stand_in.weights import read_tensors
 from ringserve.proof.history import LoadCommand, now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
@@ -121,7 +122,10 @@ def test_a_host_with_missing_cut_or_different_weights_fails_the_load_by_name(
     run.load_up()
     serving = cluster.stages()
     for seed, damage in enumerate(["missing", "cut", "different"], start=2):
-        model = cluster.model(seed)
+        model = shutil.copytree(cluster.model(seed), cluster.root / damage)
+        plan = cluster.plan(EAST, model=model, **tables)
+        manifest = cluster.root / "manifest.json"
+        manifest.write_text(cluster.run("plan", "manifest", plan).stdout)
         if damage != "missing":
             copy = shutil.copytree(
                 cluster.model(9) if damage == "different" else model, root / model.name
@@ -129,7 +133,11 @@ def test_a_host_with_missing_cut_or_different_weights_fails_the_load_by_name(
         if damage == "cut":
             weights = copy / "model.safetensors"
             weights.write_bytes(weights.read_bytes()[:50_000])
-        error = cluster.load(cluster.plan(EAST, model=model, **tables), check=False).error
+        # The other hosts have their own layers, but nobody can give h2 all of its.
+        whole = model / "model.safetensors"
+        layer = read_tensors(model, ["layers.7"]).tobytes()
+        whole.write_bytes(whole.read_bytes().replace(layer, layer[::-1]))
+        error = cluster.load(plan, "--manifest", manifest, check=False).error
         assert "h2" in error and model.name in error, damage
         run.answers(generation=1)
     run.judge()

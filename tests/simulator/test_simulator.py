@@ -14,6 +14,11 @@ from ringserve.usage.search import Search
 pytestmark = pytest.mark.slow
 RUNS_A_TEST = 50
 MUST_BE_REACHED = [
+    "piece from a host",
+    "piece from a loader",
+    "round of fetching failed",
+    "stage waited for its weights",
+    "weights pruned",
     "pause",
     "pause with a frozen clock",
     "pause of an agent alone",

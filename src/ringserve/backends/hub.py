@@ -45,6 +45,11 @@ def download(text: str, base: Path) -> Path:
         raise ModelError(f"{problem}: {cause}; {advice}") from error
 
 
+def commit_url(text: str, snapshot: Path) -> str:
+    """Where hosts can get the files that `download` has put in that folder."""
+    return f"hf://{text.partition('@')[0]}/resolve/{snapshot.name}"
+
+
 def _matches(file: str, patterns: list[str]) -> bool:
     return any(fnmatchcase(file, pattern) for pattern in patterns)
 

@@ -16,6 +16,7 @@ from msgspec import UNSET, Struct, UnsetType
 from msgspec.structs import replace
 
 from ringserve.backends.features import Features
+from ringserve.backends.inventory import Inventory
 from ringserve.rows import Rows, Table, TokenIds
 from ringserve.system.errors import RingserveError
 
@@ -31,6 +32,9 @@ Plane = npt.NDArray[np.uint8]
 """One part of every block of a KV cache, such as one layer's, of shape (blocks, bytes)."""
 Numbers = npt.NDArray[np.integer]
 """Of blocks."""
+Parts = Mapping[str, Mapping[str, Sequence[int]]]
+"""Each file that nodes read. For a safetensors file, each tensor in use and the layers that need
+it. Any other file has no tensors, and every node gets it whole."""
 
 
 class ModelError(RingserveError):
@@ -91,6 +95,14 @@ class Pin(Struct, frozen=True):
     """The day that a chat template takes for today, as YYYY-MM-DD, if the template asks."""
     rules: int | UnsetType = UNSET
     """`features.RULES` when it was made. The stand-in follows none of those rules."""
+    inventory: Inventory | UnsetType = UNSET
+    """Where those bytes lay in the model's files. It decides no answer, and ringserve adds it."""
+
+    @property
+    def bare(self) -> "Pin":
+        """Without the inventory, and so equal for the same weights in any files."""
+        return replace(self, inventory=UNSET)
+
     sizes: Sizes | UnsetType = UNSET
     """If the plan says how large a device is. See `Backend.sized`."""
 
@@ -226,6 +238,13 @@ class Backend(Protocol):
         weights = tuple(each.weight_bytes for each in layouts)
         blocks = tuple(each.block_bytes for each in layouts)
         return replace(pin, sizes=Sizes(math.ceil(device_gb * 1e9), weights, blocks))
+
+    def parts(self, folder: Path, pin: Pin) -> Parts | None:
+        """Say who needs which bytes of the folder that was just pinned.
+
+        With None, every host gets the whole folder, and a gateway all but its safetensors files.
+        """
+        return None
 
     def check_device(self, device: str) -> None:
         """Raise `ModelError` if `open_slice` would refuse this device on this host."""

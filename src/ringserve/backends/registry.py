@@ -14,6 +14,7 @@ from ringserve.backends.folder import CONFIG, check_rules, read_config
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Slice, Tokenizer
+from ringserve.backends.remote import Source, is_url
 
 ENTRY_POINTS = "ringserve.backends"
 """Other packages register a `Backend` class here, under each `model_type` that it serves."""
@@ -79,8 +80,10 @@ def renewed(pin: Pin) -> Pin:
 def resolve_model(text: str, base: Path) -> Path:
     """Return the absolute folder that a plan's `model` value means. It need not exist here.
 
-    A Hugging Face name is downloaded first.
+    A Hugging Face name or a URL is downloaded first.
     """
+    if is_url(text):
+        return Source(text).download()
     if is_name(text, base):
         return download(text, base)
     return (base / Path(text).expanduser()).resolve()

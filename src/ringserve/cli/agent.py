@@ -16,6 +16,7 @@ from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
 from ringserve.protocol.node import raise_file_limit, run_node
 from ringserve.system.linux import Descriptor, open_pidfd, take_short_time_slices
+from ringserve.weights.courier import Courier
 
 SWITCH_INTERVAL_S = 0.0005
 """How long a thread that carries rows may wait for the event loop to yield the interpreter."""
@@ -44,10 +45,11 @@ def run(args: argparse.Namespace) -> None:
     children = Children(keeper, keeper.fork(inherited))
     identity.cluster.tls("agent", server=True)  # A missing credential fails here, by name.
     address = advertised(listener, args.advertise)
+    courier = Courier(identity, state_dir, args.model_root, args.old_weights_gb)
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     run_node(
         identity,
         lambda stop: shell.run(
-            identity, listener, address, state_dir, args.model_root, children, inherited, stop
+            identity, listener, address, state_dir, courier, children, inherited, stop
         ),
     )

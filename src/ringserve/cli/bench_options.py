@@ -22,6 +22,7 @@ from ringserve.proof.bench.run import Settings
 from ringserve.proof.bench.shape import SPARE, Shape, even_split, fleet_splits, place
 from ringserve.proof.bench.target import Setup
 from ringserve.proof.bench.trace import TraceTraffic
+from ringserve.proof.bench.weights import FAST, Shipment
 from ringserve.protocol.plan.file import read_file, read_plan
 from ringserve.protocol.plan.parse import parse_toml
 from ringserve.system.errors import RingserveError
@@ -136,6 +137,8 @@ def add_hosts_and_faults(parser: argparse.ArgumentParser) -> None:
         metavar="S=SPEED[,SPEED...]",
         help="other speeds, from S seconds into the window; may be repeated",
     )
+    add("--source-link", type=speeds, metavar="SPEED", help="weights: that of their source")
+    add("--layer-mb", type=_positive, metavar="N", help="weights: the size of each new layer")
     add("--noisy", action="store_true", help="stop each host for 15 ms, twice a second on average")
     add("--fault", choices=faults.KINDS, help="what goes wrong during the window")
     add(
@@ -237,12 +240,17 @@ def _check(args: argparse.Namespace) -> None:
     placed = args.rings or args.stages or args.layers or args.split or args.stages_per_host
     shaped = any(vars(args)[name] is not None for name in (*_DELAYS, "gateways", "plan", "link"))
     shaped = shaped or placed or args.set or args.tenants > 1 or args.encrypt_rows or args.noisy
-    linked = args.link or args.workload in ("fault", "swap")
-    own_only = ("failover", "fault", "swap", "fleet")
+    linked = args.link or args.workload in ("fault", "swap", "weights")
+    own_only = ("weights", "weights-fleet", "failover", "fault", "swap", "fleet")
     for wrong, message in (
         (args.rate and args.sessions, "give --rate or --sessions, not both"),
         (args.trace and args.sessions, "give --trace or --sessions, not both"),
         (args.deep and args.workload != "fleet", "--deep belongs to the fleet workload"),
+        (
+            (args.layer_mb or args.source_link) and not args.workload.startswith("weights"),
+            "--layer-mb and --source-link belong to the weights workloads",
+        ),
+        (args.reload and args.workload.startswith("weights"), "it reloads anyway; drop --reload"),
         (args.plan and placed, "--plan places the stages; drop the other options that do"),
         (
             (args.link_delay_ms or args.link_change) and not linked,
@@ -274,7 +282,10 @@ def _setup(args: argparse.Namespace) -> Setup:
     links = args.link and Links(args.link, args.link_delay_ms / 1000, args.link_change)
     spares = (SPARE,) if args.fault == "replace" and not args.standby else ()
     tenants = args.tenants + bool(args.small_tenant)
-    return Setup(_shape(args), links, args.gateways, tenants, args.encrypt_rows, spares)
+    shipment = args.layer_mb and Shipment(args.layer_mb, args.source_link[0], args.link)
+    if args.workload == "weights-fleet":
+        links = Links(FAST, 0, ())
+    return Setup(_shape(args), links, args.gateways, tenants, args.encrypt_rows, spares, shipment)
 
 
 def _shape(args: argparse.Namespace) -> Shape:

@@ -129,9 +129,10 @@ def _needs(
 ) -> dict[str, memory.Need]:
     if checked:
         return memory.needs(plan, memory.reported(checked.memory), checked.memory)
-    if not has_weights:
+    folder = Path((pin.inventory and pin.inventory.copy) or plan.model)
+    if not (has_weights and folder.is_dir()):
         return {}
-    here = cache(partial(footprint, Path(plan.model), pin))
+    here = cache(partial(footprint, folder, pin))
     return memory.needs(plan, lambda _, stage: here(stage.layers, stage.device), {})
 
 
@@ -162,7 +163,7 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
         for ring in load.plan.rings
         if (placement := load.placements.get(ring.name))
     ]
-    if not differences or (plan, pin) == (found.written, load.pin):
+    if not differences or (plan, pin.bare) == (found.written, load.pin.bare):
         summary = f"It is the same as generation {load.generation}, which `load` would join."
         return Comparison(summary, load.generation, advice=moves)
     cause = diff.outage(load.plan, plan)

@@ -19,6 +19,7 @@ from ringserve.protocol.link import advertised, bind
 from ringserve.protocol.node import run_node
 from ringserve.protocol.state_file import StateFile
 from ringserve.system.errors import OptionError, RingserveError
+from ringserve.weights.courier import Courier
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -72,9 +73,10 @@ def run(args: argparse.Namespace) -> None:
         raise RingserveError(f"{args.listen} is beyond loopback, so it needs --api-keys FILE")
     state_dir = options.state_dir(args, "gateway")
     stored = StateFile(state_dir, identity.cluster.id), KeyLog(state_dir), state_dir
+    courier = Courier(identity, state_dir, args.model_root, args.old_weights_gb)
     with bind(args.listen) as listener:
         address = f"{'https' if tls else 'http'}://{advertised(listener, args.advertise)}"
-        settings = Settings(listener, address, access, tls, args.model_root, args.grace_s, *stored)
+        settings = Settings(listener, address, access, tls, courier, args.grace_s, *stored)
 
         async def main(stop: asyncio.Event) -> None:
             await Shell(identity, settings).run(stop)

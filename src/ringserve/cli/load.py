@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from ringserve.cli import changes
 from ringserve.cli.client import Client
 from ringserve.protocol.operator import Amend, Saved
+from ringserve.protocol.plan.file import private_url
 from ringserve.system.errors import OptionError
 
 
@@ -47,6 +48,7 @@ def run(args: argparse.Namespace) -> None:
         done = "is amended"
     else:
         save = changes.new_save(client, plan, pin, signed, force=args.force, share=args.hold)
+        save = replace(save, private_url=private_url(args.plan))
         saved = client.call(replace(save, beside=args.beside, replaces=args.replace), Saved)
         done = "is saved"
     if saved.joined:

@@ -11,6 +11,7 @@ from ringserve.protocol.handshake import split_address
 from ringserve.protocol.plan.values import read_name
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder
+from ringserve.weights import OLD_WEIGHTS_GB
 
 
 def whole_number(low: int, high: int) -> Callable[[str], int]:
@@ -78,7 +79,16 @@ def add_model_root(parser: argparse.ArgumentParser) -> None:
         "--model-root",
         type=Path,
         metavar="DIR",
-        help="look for a plan's model folder by its name in DIR, instead of at the plan's path",
+        help="look for a plan's model folder by its name in DIR, instead of at the plan's path, "
+        "and keep fetched weights there, instead of in the state folder",
+    )
+    parser.add_argument(
+        "--old-weights-gb",
+        type=whole_number(0, 10**9),
+        default=OLD_WEIGHTS_GB,
+        metavar="N",
+        help="keep at most this much of fetched weights that neither a live generation nor the "
+        "default rollback needs (default: %(default)s)",
     )
 
 

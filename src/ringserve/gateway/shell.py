@@ -17,8 +17,10 @@ from random import Random
 from typing import Any
 
 from msgspec.msgpack import Decoder
+from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin, Tokenizer
+from ringserve.backends.pieces import lacks
 from ringserve.backends.registry import backend_named
 from ringserve.gateway.balance import CONVERSATIONS
 from ringserve.gateway.bills import Bills
@@ -51,6 +53,7 @@ from ringserve.protocol.control import (
     Assignment,
     Bound,
     Current,
+    GatewayStatus,
     Hold,
     Load,
     LoaderToGateway,
@@ -71,15 +74,16 @@ from ringserve.protocol.link import (
 )
 from ringserve.protocol.marks import Marked
 from ringserve.protocol.node import raise_file_limit
-from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.sessions import HeadToGateway
 from ringserve.protocol.state_file import StateFile
 from ringserve.protocol.tcp import keep_alive
 from ringserve.protocol.usage import Delivered
+from ringserve.protocol.weights import Shares
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import LOOK_S, keep_reading
 from ringserve.usage.reporter import Reporter
+from ringserve.weights.courier import Courier
 
 MAX_CONNECTIONS = 32_768
 SPARE_FILES = 256
@@ -89,7 +93,7 @@ FLUSH_S = 2.0
 """How long a gateway that is leaving waits for its last words to be sent."""
 
 _FROM_HEAD: Decoder[HeadToGateway] = Decoder(HeadToGateway)
-_FromLoader = LoaderToGateway | Marked | SendKeys | Verify
+_FromLoader = LoaderToGateway | Marked | SendKeys | Verify | Shares
 _FROM_LOADER: Decoder[_FromLoader] = Decoder(_FromLoader)
 log = logging.getLogger(__name__)
 
@@ -100,7 +104,7 @@ class Settings:
     address: str
     access: Access
     tls: ssl.SSLContext | None
-    model_root: Path | None
+    courier: Courier
     grace_s: float
     state: StateFile
     key_log: KeyLog
@@ -160,6 +164,7 @@ class Shell:
         self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
         self._start(self._keeper.run(self._from_loader))
         self._start(self._reporter.run())
+        self._start(settings.courier.run())
         self._start(self._site.parse_pool.run())
         self._start(self._keep_time())
         self._start(settings.state.run(_stored))
@@ -273,6 +278,8 @@ class Shell:
             case Fail():
                 self._site.fail(instruction)
             case ToLoader(message):
+                if isinstance(message, GatewayStatus):
+                    message = replace(message, fetching=self._settings.courier.stock.status)
                 if self._loader:
                     self._loader.send(message)
             case Dial(host, address):
@@ -304,6 +311,8 @@ class Shell:
                     self._settings.state.keep_mark(message.mark)
                 elif isinstance(message, SendKeys):
                     self._keeper.send_page(link.send, message)
+                elif isinstance(message, Shares):
+                    self._settings.courier.assign(message)
                 elif isinstance(message, Verify):
                     self._start(self._verify(link, message))
                 else:
@@ -368,15 +377,18 @@ class Shell:
             self._act()
 
     async def _load_tokenizer(self, load: Load) -> None:
-        result = await asyncio.to_thread(self._read_tokenizer, load.plan, load.pin)
+        courier = self._settings.courier
+        folder = await courier.folder(load.plan, load.pin, ())
+        result = await asyncio.to_thread(self._read_tokenizer, folder, load.pin)
         if isinstance(result, str):
+            result = courier.stock.failure(load.plan.model, load.pin, ()) or result
+            courier.doubt(load.pin)
             log.error("no tokenizer: %s", result, extra={"generation": load.generation})
         self._core.tokenizer_loaded(clock.now(), load, result)
         self._act()
 
-    def _read_tokenizer(self, plan: Plan, pin: Pin) -> Tokenizer | str:
+    def _read_tokenizer(self, folder: Path, pin: Pin) -> Tokenizer | str:
         try:
-            folder = plan.model_folder(self._settings.model_root)
             return backend_named(pin.backend).tokenizer(folder, pin)
         except BaseException as error:  # A Rust library's panic is no `Exception`.
             return str(error) or type(error).__name__
@@ -384,11 +396,13 @@ class Shell:
     async def _verify(self, link: Link, question: Verify) -> None:
         plan = question.plan
         must_chat = self._core.trials.must_chat(plan.name)
+        courier = self._settings.courier
+        folder = await courier.folder(plan, question.pin, ()) if plan.rings else Path()
 
         def problem() -> str:
             if not plan.rings:
                 return ""  # It asks only for the dials.
-            tokenizer = self._read_tokenizer(plan, question.pin)
+            tokenizer = self._read_tokenizer(folder, question.pin)
             if isinstance(tokenizer, str):
                 return f"cannot load the tokenizer: {tokenizer}"
             prompt = trial_prompt(
@@ -399,4 +413,5 @@ class Shell:
         error, unreachable = await asyncio.gather(
             asyncio.to_thread(problem), try_dials(self._identity, question.dial)
         )
-        link.send(Verified(question.question, error, unreachable))
+        lacks_files = bool(error) and await asyncio.to_thread(lacks, folder, question.pin, ())
+        link.send(Verified(question.question, error, unreachable, lacks_files=lacks_files))

@@ -15,7 +15,7 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from ringserve.loader import preflight, trials
+from ringserve.loader import fetching, preflight, trials
 from ringserve.loader.intent import Intent, Target
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, cannot_start, listed, place, placement_s, trouble
@@ -97,7 +97,8 @@ class LoadChecks:
     def wait(self, why: str, step: str, ring: RingId | None = None) -> None:
         """Note what holds the load up, which becomes an error at the placement deadline."""
         self.waits.append(why := f"{ring}: {why}" if ring else why)
-        if min(self.review.waited(self.live.generation, step, ring), self._tried_s) >= self.limit_s:
+        waited_s = self.review.waited(self.live.generation, step, ring)
+        if min(waited_s, self._tried_s) >= self.limit_s and self._stalled_s >= self.limit_s:
             limit = f"{self.limit_s:g} s (reload.place_s plus twice the load time)"
             self.errors.setdefault(ring, f"gave up after {limit}: {why}")
 
@@ -109,7 +110,26 @@ class LoadChecks:
         else:
             self.waits.append(error)
 
+    @cached_property
+    def _stalled_s(self) -> float:
+        return fetching.stalled_s(self.review, self.live.load, self.fleet.joined())
+
+    @cached_property
+    def _fetched(self) -> bool:
+        """A load with no way back starts what it can, and each stage waits for its own bytes."""
+        hosts = dict.fromkeys(host for ring in self.live.planned() for host in ring.hosts)
+        agents = [self.fleet.agents[host] for host in hosts if host in self.fleet.agents]
+        gateways = (g for g in self.fleet.gateways.values() if self.live.generation in g.fetching)
+        lag = fetching.lag(self.live.load, [*agents, *(gateways if self._others else ())])
+        if lag.final:
+            self._fail(lag.why, None, "fetch")
+        elif lag.why:
+            self.wait(lag.why, "fetch")
+        return not (lag.why and self.can_fail)
+
     def cleared(self, ring: LiveRing) -> bool:
+        if not self._fetched:
+            return False
         leftovers, generation = self.state.leftovers, self.live.generation
         former = (r for r in self.live.rings.values() if r.name == ring.name and r is not ring)
         crowded = [host for each in former for host in each.hosts if host in self.fleet.agents]
@@ -152,6 +172,8 @@ class LoadChecks:
         return all([self._standbys_ready(ring), not unstaged, not standbys])
 
     def verified(self, ring: LiveRing) -> bool:
+        if not self._fetched:
+            return False
         load = self.live.load
         plan = replace(load.plan, rings=(ring.ring,))
         findings = preflight.ask(self.review, ring.id, plan, load.pin, weights=True)

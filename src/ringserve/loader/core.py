@@ -40,6 +40,7 @@ from ringserve.loader.journal import Journal
 from ringserve.loader.outlook import Outlook
 from ringserve.loader.records import Entry
 from ringserve.loader.review import Review
+from ringserve.loader.shares import Sharing
 from ringserve.loader.state import State
 from ringserve.protocol import control, operator
 from ringserve.protocol.control import SILENT_S, STATUS_S
@@ -146,6 +147,7 @@ class Loader:
         self._unix_offset = unix_time - now
         self._journal = Journal(state, term, unix_time)
         self.fleet = Fleet()
+        self.sharing = Sharing()
         self._review = Review(self._journal, self.fleet, now)
         self._nodes: dict[int, Node] = {}
         self._requests: dict[int, _Request] = {}
@@ -460,6 +462,7 @@ class Loader:
         fresh = review.state.sequence != self._assigned
         if due := [node for node in nodes if fresh or node.sent is None]:
             self._assign(due)
+        review.messages[:0] = self.sharing.due(review)
         recovering = moves.recovering(review)
         unix_time = self.unix_time(review.now)
         for node in nodes:

@@ -1,5 +1,6 @@
 """What the connected nodes have said. None of it is journaled: they say it again after a crash."""
 
+import math
 from collections import Counter
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
@@ -24,6 +25,7 @@ from ringserve.protocol.handshake import Hello
 from ringserve.protocol.health import Neighbour
 from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
+from ringserve.protocol.weights import Shares
 
 UNSIGNED = (
     "remembers changes that the journal lacks, and that this loader's keys did not sign; if its "
@@ -75,6 +77,10 @@ class Node:
     fetching: dict[int, Fetching] = field(default_factory=dict)
     """Both are by generation."""
     devices: tuple[DeviceStatus, ...] = ()
+    shares: Shares = field(default_factory=Shares)
+    """As they were last sent."""
+    fetched: dict[int, tuple[int, float]] = field(default_factory=dict)
+    """By generation: the most bytes that the present fetch has had, and when it last grew."""
     device_bytes: int = 0
     host_bytes: int = 0
     drained: frozenset[RingId] = frozenset()
@@ -101,6 +107,24 @@ class Node:
 
     def __str__(self) -> str:
         return f"{'host' if self.role == 'agent' else self.role} {self.name}"
+
+    def has_fetched(self, generation: int) -> bool:
+        report = self.fetching.get(generation)
+        return report is not None and report.done_bytes == report.total_bytes
+
+    @property
+    def fetching_news(self) -> object:
+        return [(g, self.has_fetched(g), each.has_folder) for g, each in self.fetching.items()]
+
+    def _note_fetches(self) -> None:
+        before, self.fetched = self.fetched, {}
+        for generation, report in self.fetching.items():
+            most, at = before.get(generation, (0, -math.inf))
+            if self.has_fetched(generation):
+                most = 0
+            elif report.done_bytes > most:
+                most, at = report.done_bytes, self.heard_at
+            self.fetched[generation] = most, at
 
     def failed_dial(self, host: str) -> Unreachable | None:
         return next((failed for failed in self.unreachable if failed.host == host), None)
@@ -141,6 +165,7 @@ class Node:
             self.trials = {trial.ring: trial for trial in status.trials}
         self.unreachable = status.unreachable
         self.fetching = {each.generation: each for each in status.fetching}
+        self._note_fetches()
         return self._news() != before
 
     def _news(self) -> object:
@@ -148,7 +173,7 @@ class Node:
         health = [report.healthy for report in self.reports.values()]
         heard = [each.state for each in self.neighbours.values()]
         of_gateway = self.drained, self.unready, self.trials
-        return self.sequence, states, health, heard, self.staged, of_gateway
+        return self.sequence, states, health, heard, self.staged, self.fetching_news, of_gateway
 
 
 class Fleet:

@@ -33,6 +33,8 @@ NO_SWAP_FOR_CANARIES = 'a held load runs beside the old one: use strategy "overl
 
 def save(review: Review, request: operator.Save, link: int) -> Saved | Progress:
     state = review.state
+    if request.private_url:
+        review.private_urls[request.plan.model] = request.private_url
     # Safeguard: a repeated save makes one load
     if saved := _saved_as(state, request.load_id):
         return Saved(saved)
@@ -79,7 +81,7 @@ def examine(
     intent = state.intents.get(lineage, Intent())
     newest = intent.newest
     same = newest and state.live[newest.generation]
-    if request.force or not (newest and same and same.load.pin == request.pin):
+    if request.force or not (newest and same and same.load.pin.bare == request.pin.bare):
         same = None
     plan = request.plan
     notes: tuple[str, ...] = ()
@@ -261,7 +263,7 @@ def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:
             raise RingserveError(f"generation {earlier.generation} is of model {earlier.model!r}")
         return lineage, earlier
     lineage = models.chosen(state, request.model)
-    if (earlier := _way_back(state, lineage)) is None:
+    if (earlier := way_back(state, lineage)) is None:
         raise RingserveError(
             "the journal has no earlier load that served, and was not rolled back or unloaded; "
             f"name a generation ({cure}), or load the plan from its file"
@@ -273,7 +275,7 @@ def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:
     return lineage, earlier
 
 
-def _way_back(state: State, lineage: int) -> LiveLoad | None:
+def way_back(state: State, lineage: int) -> LiveLoad | None:
     intent = state.intents.get(lineage, Intent())
     earlier = state.load(intents.way_back(intent))
     if earlier and state.is_wanted(earlier):  # The default is the current rollback: repeat it.
@@ -471,7 +473,7 @@ def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
         lineage = models.chosen(state, request.model)
         intent = state.intents.get(lineage, Intent())
         if request.which == "previous":
-            load = _way_back(state, lineage)
+            load = way_back(state, lineage)
         elif target := intent.newest if request.which == "newest" else intent.layout or intent.want:
             load = state.load(target.generation)
         elif serving := state.answering(lineage):  # It was given up, with nothing in its place.

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
+from ringserve.backends.remote import is_url
 from ringserve.loader import drains, loads, models, preflight, records, trials
 from ringserve.loader.assignments import slot_host
 from ringserve.loader.generations import note
@@ -217,12 +218,18 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
     for node in findings.unanswered:
         errors[node.role][node.name] = f"did not answer within {limit_s:g} s"
     for node, answer in findings.answers:
-        faults = [answer.error, *(cannot_reach(node, failed) for failed in answer.unreachable)]
+        faults = [
+            "" if answer.lacks_files else answer.error,
+            *(cannot_reach(node, failed) for failed in answer.unreachable),
+        ]
         if node.role == "agent":
             faults.append(failed_dials.get(node.name, ""))
         if fault := "; ".join(filter(None, faults)):
             errors[node.role][node.name] = fault
         errors[node.role].setdefault(node.name, "")
+    if lacking := sorted({node.name for node, answer in findings.answers if answer.lacks_files}):
+        where = "" if is_url(plan.model) else ", which the loader's machine or a host must have"
+        notes = *notes, f"{listed('node', lacking)} will first fetch from {plan.model}{where}"
     memory = {
         node.name: HostMemory.of(answer)
         for node, answer in findings.answers
@@ -240,7 +247,7 @@ def _layer_costs(review: Review, plan: Plan, pin: Pin) -> dict[str, tuple[float,
         load = review.state.live[ring.id.generation].load
         # An upgrade changes the arithmetic's version, and this is only a forecast.
         as_new = replace(load.pin, digests=pin.digests, date=pin.date, arithmetic=pin.arithmetic)
-        if as_new != pin or load.plan.settings != plan.settings:
+        if as_new.bare != pin.bare or load.plan.settings != plan.settings:
             continue
         for stage, seen in zip(ring.ring.stages, review.fleet.stages(ring), strict=True):
             if seen and seen.row_s:

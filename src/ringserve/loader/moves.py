@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from ringserve.host.health.links import links
-from ringserve.loader import drains, preflight, records, recovered, suspects
+from ringserve.loader import drains, fetching, preflight, records, recovered, suspects
 from ringserve.loader.fleet import Fleet, StandbyFailure
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, cannot_start, listed, placement_s
@@ -204,7 +204,11 @@ def _follow_operator(
             if word and word.state == "unheard":
                 obstacle = f"host {host} gets no full-size probes from host {other}"
     limit_s = placement_s(load.plan, load.pin)
-    if obstacle and not error and review.waited(*purpose) >= limit_s:
+    new = [review.fleet.agents[host] for host in ring.substitutions().values() if host not in lost]
+    lag = fetching.lag(load, new)
+    obstacle, error = lag.why or obstacle, lag.why if lag.final else error
+    stalled_s = fetching.stalled_s(review, load, new)
+    if obstacle and not error and min(review.waited(*purpose), stalled_s) >= limit_s:
         error = f"gave up after {limit_s:g} s (place_s, and twice the load time): {obstacle}"
     if error:
         review.journal.write(records.MoveCalledOff(live.generation, ring.id.ring, error))

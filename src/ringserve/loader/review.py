@@ -59,6 +59,8 @@ class Review:
         """When a command last asked for each generation. Its deadlines count from then."""
         self.phases: dict[int, dict[Phase, float]] = {}
         """When each phase of each load under way began."""
+        self.private_urls: dict[str, str] = {}
+        """Each model's URL with the credentials that an operator gave in it."""
         self.left_busy: dict[str, float] = {}
         """When each gateway's link last ended while it had requests."""
         self.move_progress: dict[RingId, str] = {}

@@ -31,6 +31,7 @@ from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import LOSES_COMMITS, PATIENT_MS, Database, FileGoneError, StoreError
 from ringserve.system.sql_worker import Worker
+from ringserve.weights.courier import Courier
 
 RESIGN_S = 1.0
 REPLAY_S = 600.0
@@ -167,13 +168,28 @@ class LoaderNode:
         self._signer = credentials.signer(identity.cluster)
         self._leadership: Leadership | None = None
         self._isolation = Isolation()
+        self._courier = Courier(identity, identity.cluster.folder)  # It only ever supplies.
         self._mark: Mark | None = None
         """The last of its own, which shows a store that went back under this very process."""
         self._excuse = "is waiting for its store"
 
     async def run(self, listener: socket.socket, stop: asyncio.Event) -> None:
-        links = serve(self._identity, listener, self._converse, objection=self._objection)
-        await _until_one_ends(links, self._stand(), self._follow_rotations(), stop.wait())
+        links = serve(
+            self._identity,
+            listener,
+            self._converse,
+            objection=self._objection,
+            take_weights=self._supply,
+        )
+        jobs = links, self._stand(), self._follow_rotations(), self._courier.run()
+        await _until_one_ends(*jobs, stop.wait())
+
+    def _supply(self, caller: socket.socket) -> None:
+        if self._leadership:
+            self._courier.assign(self._leadership.core.sharing.own)
+            self._courier.take(caller)
+        else:
+            caller.close()
 
     async def _follow_rotations(self) -> NoReturn:
         read = partial(credentials.signer, self._identity.cluster)

@@ -343,6 +343,10 @@ def _node_problems(review: Review) -> Iterator[Problem]:
             versions.setdefault(node.hello.software, []).append(name)
         if node.problem:
             yield Problem("host_problem", f"host {name}: {node.problem}")
+        for fetch in node.fetching.values():
+            if fetch.error:
+                text = f"host {name} cannot fetch generation {fetch.generation}: {fetch.error}"
+                yield Problem("fetch_failing", text, name)
         for generation, error in node.unready.items():
             if error:
                 text = f"gateway {name} cannot load generation {generation}'s tokenizer: {error}"

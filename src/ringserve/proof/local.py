@@ -195,6 +195,7 @@ class LocalCluster:
         self.start("loader", "loader", loader)
         for host in hosts:
             self.start("agent", host, f"{network.add(host)}:7401")
+        network.introduce()
         for number in range(gateways):
             gateway = self.start(
                 "gateway", f"gw{number + 1}", f"127.0.0.1:{8000 + number}", *options

@@ -120,6 +120,17 @@ class Network:
         _batch("tc", f"qdisc add dev {port} clsact")
         return str(SUBNET[number])
 
+    def introduce(self) -> None:
+        """Tell each machine all hardware addresses. Linux learns at most 1,024 for them all."""
+        for machine in "", *self._numbers:
+            device = "eth0" if machine else "bridge"
+            commands = (
+                f"neigh replace {SUBNET[number]} lladdr {self._mac(other)} dev {device}"
+                for other, number in self._numbers.items()
+            )
+            with self.on(machine):
+                _batch("ip", *commands)
+
     def _port(self, machine: str) -> str:
         return f"port{self._numbers[machine]}"
 

@@ -19,6 +19,7 @@ from ringserve.protocol.marks import Mark
 from ringserve.protocol.plan.schema import Plan, Ring
 from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
+from ringserve.protocol.weights import Shares
 
 STATUS_S = 1.0
 SILENT_S = 3.0
@@ -203,6 +204,10 @@ class Fetching(Struct, frozen=True):
     """The node has its share when the two are equal. Bytes that it had before count as done."""
     error: str = ""
     """Why the last try failed. The node goes on trying."""
+    final: bool = False
+    """Waiting will not mend that: no source has the pinned bytes, or the disk is full."""
+    has_folder: bool = False
+    """The host had a folder for this model when it heard of it, so others may ask it for bytes."""
 
 
 class Unreachable(Struct, frozen=True):
@@ -329,6 +334,8 @@ class Verified(Struct, frozen=True, tag=True):
     """Of each of the host's stages in the plan."""
     total_bytes: int = 0
     """All the memory that the host, or its container, may use."""
+    lacks_files: bool = False
+    """The error is only that the node lacks pinned bytes, which a load would have it fetch."""
 
 
 class Bind(Struct, frozen=True, tag=True):
@@ -378,6 +385,6 @@ class KeyPage(Struct, frozen=True, tag=True):
 
 
 AgentToLoader = Join | AgentStatus | Verified
-LoaderToAgent = Assignment | Current | Hold | Verify
+LoaderToAgent = Assignment | Shares | Current | Hold | Verify
 GatewayToLoader = Join | GatewayStatus | Verified | Bind | KeyPage | Leave
 LoaderToGateway = Assignment | Current | Hold | Bound

@@ -1,8 +1,8 @@
 """How every link begins.
 
-The dialler sends one byte that says whether messages or rows follow. Both ends then prove their
-role by mutual TLS. The dialler sends `Hello`, and the listener answers with its own or `Rejected`.
-A message is a 32-bit little-endian length and then MessagePack.
+The dialler sends one byte that says whether messages, rows or weights follow. Both ends then prove
+their role by mutual TLS. The dialler sends `Hello`, and the listener answers with its own or
+`Rejected`. A message is a 32-bit little-endian length and then MessagePack.
 """
 
 import secrets
@@ -18,12 +18,16 @@ from ringserve.system.errors import RingserveError
 
 WIRE_VERSION = 4
 """Raise it whenever a message changes. No cluster mixes versions, so no code allows for one."""
-MESSAGES, ROWS = b"M", b"R"
+MESSAGES, ROWS, WEIGHTS = b"M", b"R", b"W"
 HANDSHAKE_S = 10.0
 MAX_HELLO_BYTES = 4096
 LENGTH = struct.Struct("<I")
 
-Purpose = Literal["control", "operator", "usage", "sessions", "ring", "rows", "mirror"]
+Purpose = Literal[
+    "control", "operator", "usage", "sessions", "ring", "rows", "mirror", "weights", "source"
+]
+FOR_WEIGHTS = "weights", "source"
+"""From an agent, and from a loader."""
 DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "control": ("agent", "gateway"),
     "operator": ("operator",),
@@ -32,6 +36,8 @@ DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "ring": ("agent",),
     "rows": ("agent",),
     "mirror": ("agent",),
+    "weights": ("agent", "gateway"),
+    "source": ("agent", "gateway"),
 }
 LISTENERS: dict[Purpose, Role] = {
     "control": "loader",
@@ -41,6 +47,8 @@ LISTENERS: dict[Purpose, Role] = {
     "ring": "agent",
     "rows": "agent",
     "mirror": "agent",
+    "weights": "agent",
+    "source": "loader",
 }
 
 

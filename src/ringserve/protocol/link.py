@@ -29,12 +29,14 @@ from ringserve.protocol import tcp
 from ringserve.protocol.cluster import Standing
 from ringserve.protocol.control import Unreachable
 from ringserve.protocol.handshake import (
+    FOR_WEIGHTS,
     GREETING,
     HANDSHAKE_S,
     LENGTH,
     MAX_HELLO_BYTES,
     MESSAGES,
     ROWS,
+    WEIGHTS,
     Hello,
     Identity,
     LinkError,
@@ -305,7 +307,7 @@ async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
             link = Link(reader, writer)
             try:
                 tcp.tune(link.socket)
-                writer.write(MESSAGES)
+                writer.write(WEIGHTS if hello.purpose in FOR_WEIGHTS else MESSAGES)
                 await writer.start_tls(tls)
                 link.send(hello)
                 await link._greet(identity, hello.purpose)
@@ -430,7 +432,7 @@ def advertised(listener: socket.socket, advertise: str | None) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-async def _accept(
+async def accept(
     identity: Identity,
     sock: socket.socket,
     objection: Callable[[Hello], str | None],
@@ -470,6 +472,23 @@ async def _accept(
     return link
 
 
+async def attend_to(
+    identity: Identity,
+    link: Link,
+    converse: Callable[[Link], Awaitable[None]],
+    links: dict[Hello, Link],
+) -> None:
+    """Run `converse` on a link from `accept`, which is among `links` meanwhile."""
+    links[link.peer] = link
+    _watch(identity, link)
+    try:
+        with suppress(LinkError):
+            await converse(link)
+    finally:
+        links.pop(link.peer, None)
+        link.close()
+
+
 async def serve(
     identity: Identity,
     listener: socket.socket,
@@ -477,11 +496,12 @@ async def serve(
     *,
     objection: Callable[[Hello], str | None] = lambda hello: None,
     take_rows: Callable[[socket.socket], None] = socket.socket.close,
+    take_weights: Callable[[socket.socket], None] = socket.socket.close,
 ) -> NoReturn:
     """Run `converse` on each link that is dialled, unless `objection` gives a reason not to.
 
     A link ends when `converse` returns or raises `LinkError`. Any other exception is a bug, and
-    ends `serve`. A connection for rows goes to `take_rows` before its TLS handshake.
+    ends `serve`. A connection for rows or weights is handed over before its TLS handshake.
     """
     loop = asyncio.get_running_loop()
     lobby = Lobby(MAX_HANDSHAKES)
@@ -492,8 +512,8 @@ async def serve(
         kind = await loop.sock_recv(sock, 1)
         if kind == MESSAGES:
             lobby.spoke(sock, clock.now())
-            return await _accept(identity, sock, objection, links)
-        (take_rows if kind == ROWS else socket.socket.close)(sock)
+            return await accept(identity, sock, objection, links)
+        {ROWS: take_rows, WEIGHTS: take_weights}.get(kind, socket.socket.close)(sock)
         return None
 
     async def attend(sock: socket.socket) -> None:
@@ -507,14 +527,7 @@ async def serve(
         finally:
             lobby.leave(sock)
         if link:
-            links[link.peer] = link
-            _watch(identity, link)
-            try:
-                with suppress(LinkError):
-                    await converse(link)
-            finally:
-                links.pop(link.peer, None)
-                link.close()
+            await attend_to(identity, link, converse, links)
 
     listener.setblocking(False)
     async with asyncio.TaskGroup() as group:

@@ -49,6 +49,8 @@ class Save(Change, frozen=True):
     """It may share hosts with another model."""
     replaces: bool = False
     """A new name takes the place of another model."""
+    private_url: str = ""
+    """The plan's model with its credentials. The loader passes them on, and stores them nowhere."""
 
 
 class Rollback(Change, frozen=True):

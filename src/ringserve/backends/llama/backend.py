@@ -16,6 +16,7 @@ from ringserve.backends.interface import (
     Backend,
     Layout,
     ModelError,
+    Parts,
     Pin,
     Plane,
 )
@@ -66,6 +67,9 @@ class Llama(Backend):
             rules=RULES,
         )
         return self.sized(folder, pin, device_gb)
+
+    def parts(self, folder: Path, pin: Pin) -> Parts:
+        return Checkpoint(folder, pin).parts()
 
     def layout(self, folder: Path, pin: Pin, layers: range) -> Layout:
         checkpoint = Checkpoint(folder, pin)

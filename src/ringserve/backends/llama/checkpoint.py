@@ -7,6 +7,7 @@
 """
 
 import functools
+import os
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -149,6 +150,19 @@ class Checkpoint:
         """The size of one of a tensor's numbers in the native engine, which widens all but BF16."""
         with files.open_tensors(self._path_of(name), "numpy") as file:
             return 2 if file.get_slice(_stored_name(file, name)).get_dtype() == "BF16" else 4
+
+    def parts(self) -> dict[str, dict[str, list[int]]]:
+        assert self.pin
+        parts: dict[str, dict[str, list[int]]] = {}
+        small = set(self.pin.digests)
+        for layer in range(self.pin.layers):
+            for name in self.shapes(range(layer, layer + 1)):
+                small.discard(name)
+                with files.open_tensors(self._path_of(name), "numpy") as file:
+                    stored = _stored_name(file, name)
+                shard = parts.setdefault(os.path.normpath(self._shards.get(name, WEIGHTS)), {})
+                shard.setdefault(stored, []).append(layer)
+        return parts | {name: {} for name in small | ({INDEX} if self._shards else set())}
 
     def layer(self, index: int) -> Layer:
         return join_layer(

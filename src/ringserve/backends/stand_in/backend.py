@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from ringserve.backends import folder as files
-from ringserve.backends.interface import Array, Backend, Charges, Layout, Pin, Plane, Token
+from ringserve.backends.interface import Array, Backend, Charges, Layout, Parts, Pin, Plane, Token
 from ringserve.backends.memory import DeviceGb
 from ringserve.backends.stand_in.layers import run_layers
 from ringserve.backends.stand_in.tokens import StandInTokenizer, next_tokens
@@ -18,6 +18,7 @@ from ringserve.backends.stand_in.weights import (
     MODEL_TYPE,
     ROW_BYTES,
     Lanes,
+    padding_digests,
     read_tensors,
     tensor_names,
 )
@@ -101,11 +102,16 @@ class StandIn(Backend):
             arithmetic=ARITHMETIC,
             layers=config.num_hidden_layers,
             row_bytes=ROW_BYTES,
-            digests={n: files.digest(row.data) for n, row in zip(names, tensors, strict=True)},
+            digests={n: files.digest(row.data) for n, row in zip(names, tensors, strict=True)}
+            | padding_digests(folder, range(config.num_hidden_layers)),
             load_s=delay.load_s,
             can_slow=True,
         )
         return self.sized(folder, pin, delay.device_gb)
+
+    def parts(self, folder: Path, pin: Pin) -> Parts:
+        layers = {name: [int(name.partition(".")[2] or 0)] for name in pin.digests}
+        return {files.WEIGHTS: layers}
 
     def check_device(self, device: str) -> None:
         """The stand-in plays any device."""
@@ -161,6 +167,10 @@ def _read_pinned(folder: Path, pin: Pin, layers: range) -> Lanes:
     for name, row in zip(names, tensors, strict=True):
         # Safeguard: the digest check (backends stand_in backend)
         files.check_digest(pin, folder / files.WEIGHTS, name, files.digest(row.data))
+    padded = [layer for layer in layers if f"padding.{layer}" in pin.digests]
+    found = padding_digests(folder, padded) if padded else {}
+    for name in (f"padding.{layer}" for layer in padded):
+        files.check_digest(pin, folder / files.WEIGHTS, name, found.get(name, "none"))
     return tensors
 
 

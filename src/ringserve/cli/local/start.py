@@ -15,6 +15,7 @@ import msgspec
 from ringserve.backends.folder import has_arithmetic
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import renewed
+from ringserve.backends.remote import is_url
 from ringserve.cli.changes import new_save
 from ringserve.cli.client import Client, whoami
 from ringserve.cli.init import create_cluster
@@ -179,7 +180,7 @@ def _stays(live: Load, memory: Memory, plan: Plan, pin: Pin) -> bool:
 
 
 def _has_moved(load: Load) -> bool:
-    return not Path(load.plan.model).exists()
+    return not (is_url(load.plan.model) or Path(load.plan.model).exists())
 
 
 async def _has_other_pin(client: Client, memory: Memory, plan: Plan, pin: Pin, live: Load) -> bool:
@@ -207,7 +208,7 @@ def _digests(plan: Plan, pin: Pin) -> Iterator[str]:
 
     They leave out the date, and optional settings that are not in use.
     """
-    plan_fields, pin_fields = msgspec.to_builtins((plan, pin))
+    plan_fields, pin_fields = msgspec.to_builtins((plan, pin.bare))
     pin_fields.pop("date", None)
     for ring in plan_fields["rings"]:
         if not ring["standby"]:

@@ -51,7 +51,11 @@ class Host:
 
     def usual(self, load: Load, ring: Ring, index: int) -> Usual:
         """Other weights of the same shape and settings cost the same, so a past outlasts them."""
-        work = replace(load.pin, digests={}, date=UNSET), load.plan.settings, ring.stages[index]
+        work = (
+            replace(load.pin.bare, digests={}, date=UNSET),
+            load.plan.settings,
+            ring.stages[index],
+        )
         before, past = self.pasts.get((written_name(ring.name), index), (None, Usual()))
         usual = Usual(past.least, past.age_s) if before == work else Usual()
         self.pasts[written_name(ring.name), index] = work, usual

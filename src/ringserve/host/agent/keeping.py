@@ -25,6 +25,7 @@ from ringserve.protocol.control import Load, Staging
 from ringserve.protocol.fence import RingId, written_name
 from ringserve.system import clock
 from ringserve.system.linux import Descriptor, memory_file
+from ringserve.weights.courier import Courier
 
 _NOTE = msgspec.msgpack.Decoder(StageNote | WeightsNote)
 
@@ -53,7 +54,7 @@ class Keeping:
         self,
         host: str,
         children: Children,
-        model_root: Path | None,
+        courier: Courier,
         inherited: Sequence[Parcel],
         staging_changed: Callable[[], None],
     ) -> None:
@@ -61,7 +62,7 @@ class Keeping:
         self.shelf: Shelf[Descriptor] = Shelf()
         self._host = host
         self._children = children
-        self._model_root = model_root
+        self._courier = courier
         self._staging_changed = staging_changed
         self._readers: dict[WeightsId, Child] = {}
         self._claimed: dict[Memory, StageId] = {}
@@ -185,11 +186,15 @@ class Keeping:
         return self._children.fork()
 
     def _read_more(self) -> None:
-        while weights := self.shelf.next_read(clock.now()):
+        while weights := self.shelf.next_read(clock.now(), self._folder):
             try:
                 self._read(weights, self.shelf.wanted[weights])
             except OSError as error:
                 self.shelf.read_ended(weights, Failed(f"cannot read ahead: {error}"), clock.now())
+
+    def _folder(self, weights: WeightsId, load: Load) -> Path | None:
+        first, last = weights.layers
+        return self._courier.folder_now(load.plan, load.pin, range(first, last + 1))
 
     def _read(self, weights: WeightsId, load: Load) -> None:
         memory = Descriptor(memory_file("ringserve-weights"))
@@ -203,11 +208,13 @@ class Keeping:
             else:
                 why = word if isinstance(word, Failed) else Failed("the reader was stopped")
                 self.shelf.read_ended(weights, why, clock.now())
+                if why.bad_model:
+                    self._courier.doubt(load.pin)
             self._read_more()
             self.deposit()
             asyncio.get_running_loop().call_soon(self._staging_changed)
 
-        folder = str(load.plan.model_folder(self._model_root))
+        folder = str(self._folder(weights, load))
         job = ReadAhead(folder, load.pin, weights.layers, load.plan.settings)
         self._readers[weights] = self._children.spawn(
             job, [memory.number], lambda pid: None, said.append, exited

@@ -9,7 +9,7 @@ import logging
 import os
 import signal
 import socket
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -30,6 +30,7 @@ from ringserve.host.keeper.messages import Parcel
 from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.host.mirror.shell import Mirrors
 from ringserve.host.stage.flags import ReadyFlags
+from ringserve.host.stage.messages import MoveWeights
 from ringserve.protocol.control import (
     SILENT_S,
     AgentStatus,
@@ -47,9 +48,11 @@ from ringserve.protocol.marks import Marked
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.state_file import StateFile
 from ringserve.protocol.usage import Delivered
+from ringserve.protocol.weights import Shares
 from ringserve.system import clock
 from ringserve.system.linux import memory_file
 from ringserve.usage.reporter import Reporter
+from ringserve.weights.courier import Courier
 
 LAST_WORD_S = 0.005
 """The event loop writes what is sent only on a later turn."""
@@ -64,7 +67,7 @@ async def run(
     listener: socket.socket,
     address: str,
     state_dir: Path,
-    model_root: Path | None,
+    courier: Courier,
     children: Children,
     inherited: list[Parcel],
     stop: asyncio.Event,
@@ -76,19 +79,24 @@ async def run(
     core = AgentCore(identity.name, identity.incarnation, state.read())
     reporter = Reporter(identity, state_dir)
     async with asyncio.TaskGroup() as tasks:
-        shell = Shell(
-            identity, address, core, state, tasks, children, reporter, model_root, inherited
-        )
+        shell = Shell(identity, address, core, state, tasks, children, reporter, courier, inherited)
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, shell.restart)
         inherited.clear()  # Or this list would keep the memory.
         ticking = tasks.create_task(shell.tick())
         for work in (
-            serve(identity, listener, shell.converse, take_rows=shell.data_plane.take),
+            serve(
+                identity,
+                listener,
+                shell.converse,
+                take_rows=shell.data_plane.take,
+                take_weights=courier.take,
+            ),
             stay_with_loader(identity, "control", shell.obey, shell.name_taken),
             state.run(shell.stored),
             state.store_marks(),
             shell.data_plane.run(),
             children.run(),
+            courier.run(shell.start_weights_helper),
             reporter.run(),
         ):
             tasks.create_task(work)
@@ -121,7 +129,7 @@ class Shell:
         tasks: asyncio.TaskGroup,
         children: Children,
         reporter: Reporter,
-        model_root: Path | None,
+        courier: Courier,
         inherited: Sequence[Parcel],
     ) -> None:
         self._address = address
@@ -130,7 +138,9 @@ class Shell:
         self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, children)
         self._reporter = reporter
         self._children = children
-        self._keeping = Keeping(identity.name, children, model_root, inherited, self._send_status)
+        self._courier = courier
+        courier.changed = self._weights_changed
+        self._keeping = Keeping(identity.name, children, courier, inherited, self._send_status)
         self.stages = Stages(
             identity,
             core,
@@ -138,7 +148,7 @@ class Shell:
             tasks,
             self._keeping,
             reporter,
-            model_root,
+            courier,
             self._flags,
             self.data_plane,
         )
@@ -149,7 +159,7 @@ class Shell:
         self._gateway_numbers = itertools.count()
         self._state = state
         self._tasks = tasks
-        self._verify = partial(verify, identity=identity, children=children, model_root=model_root)
+        self._verify = partial(verify, identity=identity, children=children, courier=courier)
 
     async def tick(self) -> None:
         while True:
@@ -175,6 +185,20 @@ class Shell:
         self._restarting = True
         self._send_status()
 
+    def start_weights_helper(self, descriptors: list[int]) -> Callable[[], None]:
+        """The courier learns of its end from those descriptors."""
+        if self.stages.stopping:
+            raise OSError("the agent is stopping")
+        child = self._children.spawn(
+            MoveWeights(), descriptors, lambda pid: None, lambda said: None, lambda: None
+        )
+        return child.kill
+
+    def _weights_changed(self) -> None:
+        if not self.stages.stopping:
+            self._keeping.tick()
+            self._send_status()
+
     def _send_status(self) -> None:
         self._core.send_status(clock.now())
         self._drain()
@@ -182,7 +206,7 @@ class Shell:
     def _with_memory(self, status: AgentStatus) -> AgentStatus:
         shelf = self._keeping.shelf
         host_bytes = shelf.host_bytes + self._mirrors.images.counted_bytes
-        status = replace(status, restarting=self._restarting)
+        status = replace(status, restarting=self._restarting, fetching=self._courier.stock.status)
         return replace(status, staged=shelf.status, host_bytes=host_bytes)
 
     def stored(self, known: Assignment, problem: str) -> None:
@@ -204,6 +228,8 @@ class Shell:
                 self._state.keep_mark(message.mark)
             elif isinstance(message, Marked):
                 self._state.keep_mark(message.mark)
+            elif isinstance(message, Shares):
+                self._courier.assign(message)
             elif isinstance(message, Hold):
                 self._core.held(message.notices, clock.now())
             else:

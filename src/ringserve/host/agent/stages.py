@@ -26,6 +26,7 @@ from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.handshake import Identity
 from ringserve.system import clock
 from ringserve.usage.reporter import Reporter
+from ringserve.weights.courier import Courier
 
 _HOW = {
     Source.DISK: "it read its weights",
@@ -63,7 +64,7 @@ class Stages:
         tasks: asyncio.TaskGroup,
         keeping: Keeping,
         reporter: Reporter,
-        model_root: Path | None,
+        courier: Courier,
         flags: ReadyFlags,
         data_plane: DataPlane,
     ) -> None:
@@ -79,7 +80,7 @@ class Stages:
         self._keeping = keeping
         core.use_kept(keeping.holdings.usable)
         self._reporter = reporter
-        self._model_root = model_root
+        self._courier = courier
         self._flags = flags
         self._data_plane = data_plane
         self._started: dict[tuple[RingId, int], _Started] = {}
@@ -148,6 +149,11 @@ class Stages:
 
     async def _launch(self, order: StartStage, started: _Started) -> None:
         stage = started.id
+        plan, layers = order.load.plan, order.ring.stages[order.index].layers
+        if started.source is Source.DISK:
+            await self._courier.folder(plan, order.load.pin, layers)
+            if not self._is_current(started):
+                return
         record: Path | None = None
         try:
             record = await self._reporter.new_record(stage.ring, order.ring, stage.index)
@@ -166,12 +172,14 @@ class Stages:
         stage = started.id
         plan = order.load.plan
         memory = started.memory
+        layers = order.ring.stages[order.index].layers
+        folder = self._courier.folder_now(plan, order.load.pin, layers)
         job = Launch(
             self._identity.cluster.id,
             self._identity.name,
             stage.ring,
             stage.index,
-            str(plan.model_folder(self._model_root)),
+            str(folder or self._courier.own_folder(plan)),
             order.load.pin,
             stage.weights.layers,
             stage.device,
@@ -191,11 +199,16 @@ class Stages:
             job,
             shared,
             lambda pid: self._core.stage_spawned(stage.ring, stage.index, pid, seals),
-            lambda message: self._said(started, message),
+            lambda message: self._said(started, self._heed(order, message)),
             lambda: self._exited(started),
         )
         if started.source is Source.ORPHAN:
             asyncio.get_running_loop().call_later(ADOPT_S, started.process.kill_if_deaf)
+
+    def _heed(self, order: StartStage, message: StageMessage) -> StageMessage:
+        if isinstance(message, Failed) and message.bad_model:
+            self._courier.doubt(order.load.pin)
+        return message
 
     def _is_current(self, started: _Started) -> bool:
         return self._started.get((started.id.ring, started.id.index)) is started

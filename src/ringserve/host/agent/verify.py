@@ -5,7 +5,6 @@ The weights are read in a process of their own, so that a bad file cannot stop t
 
 import asyncio
 from contextlib import suppress
-from pathlib import Path
 
 from ringserve.host.agent.children import Children
 from ringserve.host.stage.messages import Failed, Inspect, Ready, StageMessage
@@ -13,10 +12,11 @@ from ringserve.protocol.control import Verified, Verify
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import try_dials
 from ringserve.system import host_memory
+from ringserve.weights.courier import Courier
 
 
 async def verify(
-    question: Verify, identity: Identity, children: Children, model_root: Path | None
+    question: Verify, identity: Identity, children: Children, courier: Courier
 ) -> Verified:
     plan = question.plan
     slices = [
@@ -25,12 +25,17 @@ async def verify(
         for stage in ring.stages
         if stage.host == identity.name
     ]
-    folder = str(plan.model_folder(model_root))
-    job = Inspect(folder, question.pin, slices)
+    layers = {layer for first, last, _ in slices for layer in range(first, last + 1)}
+    folder = await courier.folder(plan, question.pin, layers) if layers else ""
+    job = Inspect(str(folder), question.pin, slices)
     result, unreachable = await asyncio.gather(
         _inspect(job, children), try_dials(identity, question.dial)
     )
     error = result.error if isinstance(result, Failed) else ""
+    lacks_files = isinstance(result, Failed) and result.lacks_files
+    if lacks_files:
+        error = courier.stock.failure(plan.model, question.pin, layers) or error
+        courier.doubt(question.pin)
     footprints = result.footprints if isinstance(result, Ready) else ()
     available_bytes = total_bytes = 0
     with suppress(OSError):  # A host that is out of descriptors must still answer, to say so.
@@ -42,6 +47,7 @@ async def verify(
         available_bytes=available_bytes,
         total_bytes=total_bytes,
         footprints=footprints,
+        lacks_files=lacks_files,
     )
 
 

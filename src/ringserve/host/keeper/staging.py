@@ -8,7 +8,7 @@
 """
 
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Callable, Collection, Sequence
 
 from msgspec import Struct
 
@@ -58,12 +58,15 @@ class Shelf(Inheritable[WeightsId, WeightsNote, Memory]):
             if self.wanted.get(weights) == earlier[weights]
         }
 
-    def next_read(self, now: float) -> WeightsId | None:
+    def next_read(
+        self, now: float, on_disk: Callable[[WeightsId, Load], object] = lambda *_: True
+    ) -> WeightsId | None:
         """Return a slice to read now. One `read_ended` must follow."""
         if len(self._reading) < READERS:
             for weights, load in self.wanted.items():
                 resting = weights in self._failed and now < self._failed[weights][1] + RETRY_S
-                if not (resting or weights in self.kept or weights in self._reading):
+                is_due = not (resting or weights in self.kept or weights in self._reading)
+                if is_due and on_disk(weights, load):
                     self._reading[weights] = load
                     return weights
         return None

@@ -70,6 +70,10 @@ class Inspect(Struct, frozen=True, tag=True):
     """First layer, last layer and device."""
 
 
+class MoveWeights(Struct, frozen=True, tag=True):
+    """Be the host's helper for weights (see `weights.process`)."""
+
+
 class SendRows(Struct, frozen=True, tag=True):
     """Be the sender of a link between machines (see `agent.sender_process`)."""
 
@@ -82,7 +86,7 @@ class SendBlocks(Struct, frozen=True, tag=True):
     """The index, number of blocks and layout of each."""
 
 
-Job = Launch | ReadAhead | Inspect | SendRows | SendBlocks
+Job = Launch | ReadAhead | Inspect | MoveWeights | SendRows | SendBlocks
 
 
 class Run(Struct, frozen=True, tag=0, array_like=True):
@@ -147,6 +151,8 @@ class Done(Struct, frozen=True, tag=True, array_like=True):
 class Failed(Struct, frozen=True, tag=True, array_like=True):
     error: str
     bad_model: bool = False
+    lacks_files: bool = False
+    """An `Inspect` has found that fetching would mend it."""
 
 
 StageMessage = Ready | NotStarted | NearlyDone | Held | Done | Resized | Failed

@@ -22,6 +22,7 @@ import msgspec
 from setproctitle import setproctitle
 
 from ringserve.backends.interface import ModelError
+from ringserve.backends.pieces import lacks
 from ringserve.backends.registry import backend_named, footprint
 from ringserve.host.mirror import sender as mirror_sender
 from ringserve.host.net import sender_main
@@ -35,6 +36,7 @@ from ringserve.host.stage.messages import (
     Inspect,
     Job,
     Launch,
+    MoveWeights,
     NearlyDone,
     ReadAhead,
     Ready,
@@ -52,6 +54,7 @@ from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.linux import die_without, has_hung_up, wake_on_time
 from ringserve.usage.record import Record
+from ringserve.weights import process as weights_helper
 
 LOCK_WAIT_S = 5.0
 POLL_S = 0.005
@@ -105,7 +108,9 @@ def _last_word(channel: socket.socket) -> Iterator[None]:
 
 
 def _do_errand(
-    job: ReadAhead | Inspect | SendRows | SendBlocks, channel: socket.socket, shared: list[int]
+    job: ReadAhead | Inspect | MoveWeights | SendRows | SendBlocks,
+    channel: socket.socket,
+    shared: list[int],
 ) -> None:
     if isinstance(job, ReadAhead):
         setproctitle("ringserve reader")
@@ -113,6 +118,8 @@ def _do_errand(
     elif isinstance(job, Inspect):
         setproctitle("ringserve verify")
         channel.sendall(frame(_inspect(job)))
+    elif isinstance(job, MoveWeights):
+        weights_helper.main(*shared)
     elif isinstance(job, SendBlocks):
         setproctitle("ringserve mirror")
         mirror_sender.main(job, channel, shared)
@@ -121,13 +128,17 @@ def _do_errand(
         sender_main.main(socket.socket(fileno=shared[0]), ReadyFlags(shared[1]))
 
 
-def _inspect(job: Inspect) -> Ready:
+def _inspect(job: Inspect) -> Ready | Failed:
     backend = backend_named(job.pin.backend)
     folder = Path(job.folder)
     slices = [(range(first, last + 1), device) for first, last, device in job.slices]
-    for layers, device in dict.fromkeys(slices):
+    for _, device in slices:
         backend.check_device(device)
-        backend.verify(folder, job.pin, layers)
+    for layers in dict(slices):
+        try:
+            backend.verify(folder, job.pin, layers)
+        except (ModelError, OSError) as error:
+            return Failed(str(error)[:MAX_ERROR_CHARS], True, lacks(folder, job.pin, layers))
     return Ready(footprints=tuple(footprint(folder, job.pin, *each) for each in slices))
 
 

@@ -20,6 +20,7 @@ _FAULT = (
     *("fault.longest_gap_ms.p50", "fault.longest_gap_ms.p99", "fault.refused", "fault.lost"),
     *("fault.trouble_s", "fault.named_after_s", "moves", *_COUNTED),
 )
+_WEIGHTS = ("weights.took_s", "weights.floor_s", "weights.times_floor", "weights.source_copies")
 _HEADLINES = {
     "chat": (*_CHAT, "good_tokens_per_s", "worst_10_s.good_share", *_RELOAD),
     "saturate": ("tokens_per_s", "rows_per_s", "cpu_us_per_row.total"),
@@ -31,6 +32,8 @@ _HEADLINES = {
         *("offered_tokens_per_s", "swap.good_share", "swap.silence_s", "swap.refused", "swap.lost"),
         *("reload.took_s", *_COUNTED),
     ),
+    "weights": (*_WEIGHTS, *_CHAT),
+    "weights-fleet": ("hosts", *_WEIGHTS),
     "overload": ("rows_per_s", "possible_share", "refusal_ms.p99", "memory_mib.total"),
     "tenant": ("small_tenant.good_share", "small_tenant.misses.refused", "rows_per_s"),
     "fleet": (

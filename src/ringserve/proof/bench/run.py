@@ -78,6 +78,8 @@ class Run:
             self._prepare(settings.setup.shape)
         if settings.workload == "fleet":
             self._measure_idle()
+        if settings.workload == "weights-fleet" and self._target.delivery:
+            self._cluster["weights"] = self._target.delivery.measure_idle()
         with self._lasting:
             self._loads = self._play()
             if settings.setup:
@@ -217,6 +219,8 @@ class Run:
     def _events(self) -> list[Callable[[], None]]:
         settings = self._settings
         events: list[Callable[[], None]] = [self._meter_window]
+        if settings.workload == "weights":
+            events.append(self._deliver)
         if settings.reload:
             events.append(self._reload)
         if settings.fault:
@@ -278,6 +282,14 @@ class Run:
             self._cluster["reload"] |= {"whole": True, "prepared_s": prepared_s}
         elif self._settings.workload == "swap":
             self._abandoned.wait(min(AFTER_RELOAD_S, traffic.window_s))
+
+    def _deliver(self) -> None:
+        """The window lasts while the weights arrive."""
+        assert self._target.delivery
+        self._wait_for(self._settings.event_s)
+        self._cluster["weights"] = self._target.delivery.measure()
+        window_s = min(self._traffic.window_s, now() - self._start_at - self._traffic.warm_s)
+        self._traffic = replace(self._traffic, window_s=window_s)
 
     def _strike(self, fault: faults.Fault) -> None:
         settings = self._settings

@@ -12,6 +12,7 @@ from pathlib import Path
 from ringserve.proof.bench import hosts
 from ringserve.proof.bench.shape import MODEL_NAME, Shape
 from ringserve.proof.bench.verify import Weights
+from ringserve.proof.bench.weights import Delivery, Shipment
 from ringserve.proof.local import LocalCluster
 from ringserve.proof.machines import Network
 from ringserve.proof.plans import PlanFile
@@ -32,6 +33,7 @@ class Setup:
     encrypt_rows: bool
     spare_hosts: tuple[str, ...]
     """They get agents, though the plan does not name them."""
+    shipment: Shipment | None = None
 
 
 @dataclass
@@ -44,6 +46,7 @@ class Target:
     weights: Weights
     reload_plan: PlanFile | Path | None = None
     start_s: float | None = None
+    delivery: Delivery | None = None
 
     def serving(self) -> int:
         loads = self.cluster.json("status")["loads"]
@@ -89,4 +92,6 @@ def throwaway(cluster: LocalCluster, setup: Setup, seed: int) -> Iterator[Target
         start_s = time.monotonic() - began
         target = Target(cluster, urls, MODEL_NAME, (*keys.values(),), {}, second, start_s)
         target.weights = {target.serving(): models[0], None: models[1]}
+        if setup.shipment:
+            target.delivery = Delivery(cluster, shape, setup.shipment, seed + 1)
         yield target

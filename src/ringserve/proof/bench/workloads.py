@@ -56,6 +56,18 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
         "chat on shaped hosts, through a reload with room for one generation",
         _CHAT | {"rate": 3000, "link": (10e9,), "warm": 70, "window": 120, "event_at": 5},
     ),
+    "weights": (
+        "chat on shaped hosts, while they and a standby fetch new weights",
+        _CHAT
+        | {"rate": 3000, "link": (2.5e9,), "source_link": (2.5e9,), "layer_mb": 50}
+        | {"standby": True, "window": math.inf, "event_at": 0, "tail": 30},
+    ),
+    "weights-fleet": (
+        "84 idle rings fetch new weights from one source, on links scaled down to match",
+        _CLOSED
+        | {"rings": 84, "link": (10e6,), "source_link": (25e6,), "layer_mb": 3}
+        | {"sessions": 12, "prompt_tokens": 16, "answer_tokens": 4, "warm": 0, "window": 5},
+    ),
     "overload": (
         "chat at three times the capacity, also with --slow 5",
         _CHAT | {"rate": None, "warm": 45, "window": 60, "tail": 15},

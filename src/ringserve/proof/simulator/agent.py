@@ -14,7 +14,7 @@ from ringserve.host.agent import instructions as do
 from ringserve.host.agent.core import TICK_S, AgentCore
 from ringserve.host.agent.link import Transmit
 from ringserve.host.agent.supervisor import wanted
-from ringserve.host.keeper.holdings import ADOPT_S, StageId
+from ringserve.host.keeper.holdings import ADOPT_S, StageId, WeightsId
 from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
 from ringserve.host.stage.messages import Ready, Source, StageMessage
@@ -28,6 +28,7 @@ from ringserve.proof.simulator.mirror import SimMirrors
 from ringserve.proof.simulator.network import Dialler, End
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.stage import Employer, Stage
+from ringserve.proof.simulator.weights import Files, SimCourier
 from ringserve.proof.simulator.world import Args, Process
 from ringserve.protocol import control
 from ringserve.protocol.fence import Refused, RingId
@@ -36,6 +37,7 @@ from ringserve.protocol.marks import Mark
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.usage import Delivered
+from ringserve.protocol.weights import Shares
 
 
 @dataclass
@@ -44,6 +46,7 @@ class Disk:
     mark: Mark | None = None
     other_weights: bool = False
     """Every model folder holds another model's bytes."""
+    files: Files | None = None
     keeper: Keeper | None = None
     """What the last agent on this disk has left running."""
     stuck: list[tuple[RingId, int]] | None = None
@@ -70,6 +73,8 @@ class Agent(Process):
             self, site, name, self.incarnation, self.core, self._drain, self._flags
         )
         self._mirrors = SimMirrors(site, self, name, self.core, self._blocks_of)
+        disk.files = disk.files or Files(has_folders=site.world.chance(0.5))
+        self._courier = SimCourier(site, self, disk.files, self._weights_changed)
         self._leases: dict[RingId, do.SetLease] = {}
         self._gateways: dict[int, End] = {}
         self._from_stages: deque[Callable[[], None]] = deque()
@@ -121,9 +126,16 @@ class Agent(Process):
                 kept.note.remember(self.core.rings[stage.ring].stages[stage.index].cost)
         self._read_ahead()
 
+    def _weights_changed(self) -> None:
+        self._feed(self.core.send_status, self.clock)
+
+    def _on_disk(self, weights: WeightsId, load: control.Load) -> bool:
+        layers = range(weights.layers[0], weights.layers[1] + 1)
+        return self._courier.stock.folder(load.plan.model, load.pin, layers) is not None
+
     def _read_ahead(self) -> None:
         self.keeper.read_more(
-            self, self._folder, lambda: self._feed(self.core.send_status, self.clock)
+            self, self._folder, self._on_disk, lambda: self._feed(self.core.send_status, self.clock)
         )
 
     def _assigned(self, known: control.Assignment) -> None:
@@ -142,6 +154,8 @@ class Agent(Process):
         elif isinstance(message, control.Current):
             self._feed(self.core.current, message.asked_at, self.clock)
             self.disk.mark = message.mark
+        elif isinstance(message, Shares):
+            self._courier.assign(message)
         elif isinstance(message, control.Hold):
             self._feed(self.core.held, message.notices, self.clock)
         else:
@@ -233,6 +247,7 @@ class Agent(Process):
                 most = order.blocks - order.lacks - PROBE_BLOCKS
                 restored = self._mirrors.restore(ring, index, blocks, most)
             stage = Stage(self._site, employer, folder, memory.weights, blocks)
+        stage.on_disk = partial(self._on_disk, order.stage_id.weights, order.load)
         stage.employ(employer, source)
         if kept := self.keeper.holdings.kept.get(order.stage_id):
             self.core.rings[ring].stages[index].recall_cost(*kept.note.cost)
@@ -329,7 +344,13 @@ class Agent(Process):
             case do.WakeAt():
                 self.after(order.time - self.clock + 1e-6, self._wake)
             case do.ToLoader():
-                self._loader.send(replace(order.status, staged=self.keeper.shelf.status))
+                self._loader.send(
+                    replace(
+                        order.status,
+                        staged=self.keeper.shelf.status,
+                        fetching=self._courier.stock.status,
+                    )
+                )
             case do.Rejoin():
                 self.world.reached["agent fenced by a peer"] += 1
                 self._join()

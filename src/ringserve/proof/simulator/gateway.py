@@ -39,6 +39,7 @@ from ringserve.protocol.control import (
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.sessions import Ended, HeadToGateway, Held
 from ringserve.protocol.usage import Delivered
+from ringserve.protocol.weights import Shares
 
 PAGE = 5
 """Short, so that faults come between the pages of a log."""
@@ -100,10 +101,12 @@ class Gateway(Process):
         self._sent = 0, 0
 
     def _from_loader(
-        self, message: LoaderToGateway | SendKeys | Verify | tuple[Mark, Bound]
+        self, message: LoaderToGateway | SendKeys | Verify | Shares | tuple[Mark, Bound]
     ) -> None:
         if isinstance(message, tuple):
             self.mark, message = message
+        if isinstance(message, Shares):
+            return  # The stand-in has no file that a gateway needs.
         if isinstance(message, Verify):
             self._loader.send(Verified(message.question))
             return

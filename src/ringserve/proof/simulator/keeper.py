@@ -83,20 +83,26 @@ class Keeper:
             if self._world.chance(DAMAGE_SHARE / 10):
                 self._flip(held.memory)
 
-    def read_more(self, agent: Process, folder: Callable[[Plan], Path], changed: Action) -> None:
+    def read_more(
+        self,
+        agent: Process,
+        folder: Callable[[Plan], Path],
+        on_disk: Callable[[WeightsId, Load], bool],
+        changed: Action,
+    ) -> None:
         def finish(weights: WeightsId, load: Load) -> None:
             try:
                 read = read_weights(folder(load.plan), load.pin, weights.layers)
                 self.shelf.read_ended(weights, read, self._world.now)
             except ModelError as error:
                 self.shelf.read_ended(weights, Failed(str(error), bad_model=True), self._world.now)
-            self.read_more(agent, folder, changed)
+            self.read_more(agent, folder, on_disk, changed)
             changed()
 
         def begin(weights: WeightsId, load: Load) -> None:
             agent.after(self._world.random.uniform(0.01, 0.8), lambda: finish(weights, load))
 
-        while weights := self.shelf.next_read(self._world.now):
+        while weights := self.shelf.next_read(self._world.now, on_disk):
             begin(weights, self.shelf.wanted[weights])
 
     def _damage(self, stage: StageId, memory: Memory) -> None:

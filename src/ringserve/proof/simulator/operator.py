@@ -9,6 +9,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
+from ringserve.backends.pieces import take_inventory
 from ringserve.backends.registry import backend_for
 from ringserve.proof.history import LoadCommand, UnloadCommand
 from ringserve.proof.simulator.devices import CACHE_ROWS, CONTEXT_TOKENS, WIDEST_STAGE
@@ -28,7 +29,8 @@ Then = Callable[[say.Answer], object]
 
 @cache
 def _pin(model: Path) -> Pin:
-    return backend_for(model).pin(model, {})
+    pin = backend_for(model).pin(model, {})
+    return replace(pin, inventory=take_inventory(backend_for(model), model, pin))
 
 
 class Operator(Process):

@@ -1,7 +1,7 @@
 """What the nodes of one run share: the network, the model folders, and what really happened."""
 
 import itertools
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -17,6 +17,7 @@ from ringserve.proof.simulator.world import Action, World
 from ringserve.protocol.cluster import Role
 from ringserve.protocol.control import Join, Load
 from ringserve.protocol.handshake import WIRE_VERSION, Hello, Purpose
+from ringserve.weights.choices import Miss
 
 
 @dataclass
@@ -38,6 +39,10 @@ class Site:
     stages: dict[StageProcess, None] = field(default_factory=dict)
     images: dict[str, Images] = field(default_factory=dict)
     """What the newest agent on each machine holds as a standby."""
+    couriers: dict[str, Callable[..., Generator[float, None, Miss | None]]] = field(
+        default_factory=dict
+    )
+    """How the newest agent on each machine answers a peer that asks for a piece."""
     saved: dict[int, Load] = field(default_factory=dict)
     """Every load that any journal has saved, by its id."""
     on_join: list[Callable[[Loader, str, Join], None]] = field(default_factory=list)

@@ -72,6 +72,7 @@ class Stage(Process):
         self.after_notice: Action | None = None
         self.blocks = blocks
         self.failed = False
+        self.on_disk: Callable[[], bool] = lambda: True
         self.has_job = False
         self._site = site
         self._employer = employer
@@ -112,6 +113,10 @@ class Stage(Process):
 
     def _load(self, employer: Employer, source: Source) -> None:
         if not employer.agent.alive:
+            return
+        if source is Source.DISK and not self.on_disk():
+            self.world.reached["stage waited for its weights"] += 1
+            self.after(0.05, lambda: self._load(employer, source))
             return
         self.has_job = True
         held = employer.hold(0)

@@ -13,7 +13,7 @@ from ringserve.protocol.plan.values import PlanError
 
 def same_model(one: Pin, other: Pin) -> bool:
     """Whether the pins are of the same bytes. The day and the release that made them may differ."""
-    one, other = renewed(one), renewed(other)
+    one, other = renewed(one.bare), renewed(other.bare)
     return replace(one, date=other.date, arithmetic=other.arithmetic, sizes=other.sizes) == other
 
 

@@ -5,10 +5,15 @@ from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
 
+from msgspec import UNSET
 from msgspec.structs import replace
 
+from ringserve.backends import hub
+from ringserve.backends.folder import digest
 from ringserve.backends.interface import Pin
+from ringserve.backends.pieces import MANIFEST, take_inventory
 from ringserve.backends.registry import backend_for, backend_named, renewed, resolve_model
+from ringserve.backends.remote import MissingError, Source, is_url, public
 from ringserve.protocol.plan import manifest
 from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.manifest import Manifest
@@ -18,10 +23,11 @@ from ringserve.protocol.plan.values import PlanError
 from ringserve.system.errors import RingserveError
 
 MAX_FILE_CHARACTERS = 4_000_000
+MAX_SAMPLE_BYTES = 1 << 20
 
 
 @contextmanager
-def naming(path: Path) -> Iterator[None]:
+def naming(path: Path | str) -> Iterator[None]:
     """Put the file's name before any refusal."""
     try:
         yield
@@ -48,17 +54,58 @@ def make_manifest(path: Path) -> Manifest:
 
 
 def _pin_model(path: Path, written: Plan) -> Manifest:
-    folder = resolve_model(written.model, path.absolute().parent)
+    base, model = path.absolute().parent, public(written.model)
+    folder = resolve_model(written.model, base)
     backend = backend_for(folder)
     settings = own_settings(written.settings, backend.settings_table)
     pin = backend.pin(folder, settings)
-    return Manifest(model=written.model, folder=str(folder), settings=settings, pin=pin)
+    inventory = take_inventory(backend, folder, pin)
+    if is_url(model):
+        inventory = replace(inventory, copy=str(folder))
+    elif hub.is_name(model, base):
+        inventory = replace(inventory, hub=hub.commit_url(model, folder))
+    where = model if is_url(model) else str(folder)
+    pin = replace(pin, inventory=inventory)
+    return Manifest(model=model, folder=where, settings=settings, pin=pin)
+
+
+def _published_manifest(written: Plan) -> Manifest | None:
+    """The one beside a model that is behind a URL. It saves reading the whole model to pin it."""
+    if not is_url(written.model):
+        return None
+    source = Source(written.model)
+    name = f"{source.url}/{MANIFEST}"
+    try:
+        text = source.read(MANIFEST).decode("utf-8-sig", "replace")
+    except MissingError:
+        return None
+    with naming(name):
+        found = manifest.decode(text)
+    found = _for_plan(found, name, written)
+    inventory = found.pin.inventory
+    assert inventory
+    # Or new weights under an old manifest would go unnoticed where hosts still have the old ones.
+    samples = {piece.file: piece for piece in inventory.pieces if piece.size <= MAX_SAMPLE_BYTES}
+    for piece in samples.values():
+        # Safeguard: a published manifest is compared with its files
+        if digest(source.read(inventory.path(piece), piece.offset, piece.size)) != piece.digest:
+            what = inventory.described(piece)
+            raise PlanError(f"{what} has changed since {name} was made; make that again")
+    return found
 
 
 def _read_manifest(path: Path, written: Plan) -> Manifest:
     with naming(path):
         found = manifest.decode(read_file(path))
-    if found.model != written.model:
+    return _for_plan(found, path, written)
+
+
+def _for_plan(found: Manifest, path: Path | str, written: Plan) -> Manifest:
+    if is_url(written.model):  # It may have been made from a folder that was then uploaded.
+        if found.pin.inventory is UNSET:
+            raise PlanError(f"{path} lists no files, so hosts cannot fetch by it; make it again")
+        found = replace(found, folder=public(written.model))
+    elif found.model != written.model:
         raise PlanError(f"its model is {written.model!r}, but {path} is of {found.model!r}")
     table = backend_named(found.pin.backend).settings_table
     if own_settings(written.settings, table) != found.settings:
@@ -69,6 +116,13 @@ def _read_manifest(path: Path, written: Plan) -> Manifest:
     return replace(found, pin=pin)
 
 
+def private_url(path: Path) -> str:
+    """The plan's `model`, if that is a URL with credentials. `read_plan` leaves those out."""
+    with naming(path):
+        model = parse_plan(parse_toml(read_file(path))).model
+    return "" if model.rstrip("/") == public(model).rstrip("/") else model
+
+
 def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]:
     """The model's digests come from the manifest if there is one, and else from its folder."""
     with naming(path):
@@ -77,7 +131,7 @@ def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]
         if manifest_path:
             model = _read_manifest(manifest_path, written)
         else:
-            model = _pin_model(path, written)
+            model = _published_manifest(written) or _pin_model(path, written)
         plan = replace(written, model=model.folder, settings=model.settings)
         pin = model.pin
         check_depth(plan, pin.layers)

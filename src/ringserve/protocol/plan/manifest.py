@@ -14,9 +14,9 @@ from ringserve.protocol.plan.values import PlanError
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     version: Literal[1] = 1
     model: str
-    """The plan's `model`, as it is written there."""
+    """The plan's `model`, as it is written there but for credentials."""
     folder: str
-    """The absolute path that it stood for."""
+    """The absolute path or the URL that it stood for."""
     settings: dict[str, Any]
     """The back end's table, on which the pin may depend."""
     pin: Pin

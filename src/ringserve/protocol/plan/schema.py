@@ -129,7 +129,7 @@ class Limits(Struct, frozen=True):
 class Plan(Struct, frozen=True):
     name: str
     model: str
-    """The model folder's absolute path."""
+    """The model folder's absolute path, or its URL with no credentials."""
     rings: tuple[Ring, ...]
     reload: Reload = Reload()
     limits: Limits = Limits()
@@ -137,10 +137,11 @@ class Plan(Struct, frozen=True):
     """The plan's table for the model's back end, which alone interprets it."""
     version: int = 1
 
-    def model_folder(self, root: Path | None) -> Path:
-        """Where a node with this model root finds the model."""
-        return root / Path(self.model).name if root else Path(self.model)
-
     def lease_s(self, ring: Ring) -> float:
         """A lease must outlast a heartbeat's trip, so it grows with the ring's hosts."""
         return self.limits.lease_s + 0.02 * len(ring.hosts)
+
+
+def model_folder(model: str, root: Path | None) -> Path:
+    """Where a node with this model root finds the model, if an operator has put it there."""
+    return root / Path(model).name if root else Path(model)

@@ -1,0 +1,67 @@
+"""Where a model's pinned bytes lie in its files, so that each node can fetch just its own.
+
+A **piece** is a run of bytes with a digest: a small file, a safetensors header, a tensor, or part
+of a large one. Its **audience** is the layers whose hosts need it.
+"""
+
+import hashlib
+from collections.abc import Collection
+from typing import Annotated
+
+from msgspec import Meta, Struct, msgpack
+
+MAX_PIECE_BYTES = 128 << 20
+"""The most that one wrong byte or one crash makes a transfer repeat."""
+
+_Count = Annotated[int, Meta(ge=0, lt=1 << 50)]
+
+
+class Piece(Struct, frozen=True, array_like=True):
+    file: _Count
+    """An index into `Inventory.files`."""
+    offset: _Count
+    size: Annotated[int, Meta(ge=1, le=MAX_PIECE_BYTES)]
+    digest: str
+    audience: _Count
+    """An index into `Inventory.audiences`."""
+    tensor: str = ""
+
+
+class Inventory(Struct, frozen=True, omit_defaults=True):
+    files: tuple[tuple[str, _Count], ...]
+    """Each one's path within the model's folder, and its size."""
+    audiences: tuple[tuple[int, ...], ...]
+    """An audience with no layers is every node, gateways too."""
+    pieces: tuple[Piece, ...]
+    copy: str = ""
+    """Where the command that pinned a URL left what it read. A loader there passes that on."""
+    hub: str = ""
+    """The URL of the commit, if the plan's folder is a download from Hugging Face."""
+
+    def __post_init__(self) -> None:
+        for name, _ in self.files:
+            # Safeguard: a manifest names no file outside its folder
+            if "\0" in name or {"", ".", ".."} & set(name.split("/")):
+                raise ValueError(f"the file {name!r} is not within the model's folder")
+        for piece in self.pieces:
+            is_listed = piece.file < len(self.files) and piece.audience < len(self.audiences)
+            if not is_listed or piece.offset + piece.size > self.files[piece.file][1]:
+                raise ValueError(f"the piece {piece.digest} is not within a listed file")
+
+    def digest(self) -> str:
+        """Equal for equal files, wherever they came from."""
+        return hashlib.sha256(msgpack.encode((self.files, self.pieces))).hexdigest()[:32]
+
+    def audiences_of(self, layers: Collection[int]) -> set[int]:
+        held = set(layers)
+        return {at for at, each in enumerate(self.audiences) if not each or held.intersection(each)}
+
+    def needed(self, layers: Collection[int]) -> list[Piece]:
+        audiences = self.audiences_of(layers)
+        return [piece for piece in self.pieces if piece.audience in audiences]
+
+    def path(self, piece: Piece) -> str:
+        return self.files[piece.file][0]
+
+    def described(self, piece: Piece) -> str:
+        return f"tensor {piece.tensor} of {self.path(piece)}" if piece.tensor else self.path(piece)

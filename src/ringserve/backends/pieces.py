@@ -1,0 +1,110 @@
+"""Takes a model folder's inventory, and compares a folder with one."""
+
+import hashlib
+import json
+import os
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from ringserve.backends.interface import Backend, ModelError, Pin
+from ringserve.backends.inventory import MAX_PIECE_BYTES, Inventory, Piece
+
+MANIFEST = "ringserve-manifest.json"
+"""The output of `plan manifest`, if that is published beside the model."""
+MAX_PIECES = 150_000
+HASHING_THREADS = 8
+READ_BYTES = 1 << 20
+_LENGTH_BYTES = 8
+
+_Run = tuple[int, int, Sequence[int], str]
+"""A start and an end within a file, the layers that need those bytes, and the tensor's name."""
+
+
+def read_range(path: Path, offset: int, size: int) -> Iterator[bytes]:
+    """The bytes end early if the file does."""
+    with path.open("rb", buffering=0) as file:
+        file.seek(offset)
+        while size and (data := file.read(min(size, READ_BYTES))):
+            size -= len(data)
+            yield data
+
+
+def digest_of(path: Path, offset: int, size: int, read: Callable[[], None] = lambda: None) -> str:
+    """`read` is called after each read, as a sign that the disk still answers."""
+    state = hashlib.sha256()
+    for data in read_range(path, offset, size):
+        state.update(data)
+        read()
+    return state.hexdigest()[:32]
+
+
+def lacks(folder: Path, pin: Pin, layers: Collection[int]) -> bool:
+    """Whether fetching would give this folder's node anything that it does not have there."""
+    if not (inventory := pin.inventory):
+        return False
+    try:
+        return not all(
+            digest_of(folder / inventory.path(piece), piece.offset, piece.size) == piece.digest
+            for piece in inventory.needed(layers)
+        )
+    except OSError:
+        return True
+
+
+def take_inventory(backend: Backend, folder: Path, pin: Pin) -> Inventory:
+    try:
+        return _take(folder, backend.parts(folder, pin), range(pin.layers))
+    except OSError as error:
+        raise ModelError(f"cannot read {error.filename}: {error.strerror}") from error
+    except ValueError as error:
+        raise ModelError(f"{folder}: {error}") from error
+
+
+def _take(
+    folder: Path, parts: Mapping[str, Mapping[str, Sequence[int]]] | None, layers: range
+) -> Inventory:
+    files = [(name, (folder / name).stat().st_size) for name in sorted(parts or _walk(folder))]
+    audiences: dict[tuple[int, ...], int] = {}
+    cuts: list[tuple[int, int, int, int, str]] = []
+    for index, (name, size) in enumerate(files):
+        if parts and parts[name]:
+            runs = _tensor_runs(folder / name, parts[name])
+        else:
+            runs = [(0, size, layers if name.endswith(".safetensors") else (), "")]
+        for start, end, readers, tensor in runs:
+            audience = audiences.setdefault(tuple(readers), len(audiences))
+            for at in range(start, end, MAX_PIECE_BYTES):
+                cuts.append((index, at, min(MAX_PIECE_BYTES, end - at), audience, tensor))
+    if len(cuts) > MAX_PIECES:
+        raise ValueError(f"it has over {MAX_PIECES:,} files and tensors")
+
+    def piece(file: int, offset: int, size: int, audience: int, tensor: str) -> Piece:
+        digest = digest_of(folder / files[file][0], offset, size)
+        return Piece(file, offset, size, digest, audience, tensor)
+
+    with ThreadPoolExecutor(HASHING_THREADS) as threads:
+        pieces = tuple(threads.map(lambda cut: piece(*cut), cuts))
+    return Inventory(tuple(files), tuple(audiences), pieces)
+
+
+def _walk(folder: Path) -> Iterator[str]:
+    """Every file that can be read, but for hidden ones such as Git's."""
+    for parent, folders, names in os.walk(folder, followlinks=True):
+        folders[:] = (name for name in folders if not name.startswith("."))
+        for path in (Path(parent, name) for name in names if not name.startswith(".")):
+            if path.name != MANIFEST and path.is_file() and os.access(path, os.R_OK):
+                yield str(path.relative_to(folder))
+
+
+def _tensor_runs(path: Path, tensors: Mapping[str, Sequence[int]]) -> list[_Run]:
+    """The header, and these tensors. The library has accepted the file, but tells no offsets."""
+    with path.open("rb") as file:
+        length = int.from_bytes(file.read(_LENGTH_BYTES), "little")
+        header = json.loads(file.read(length))
+    data = _LENGTH_BYTES + length
+    runs: list[_Run] = [(0, data, sorted({at for each in tensors.values() for at in each}), "")]
+    for name, layers in tensors.items():
+        start, end = header[name]["data_offsets"]
+        runs.append((data + start, data + end, layers, name))
+    return runs

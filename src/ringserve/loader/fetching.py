@@ -1,0 +1,48 @@
+"""Whether nodes have their shares of a generation's model on disk, by their own reports.
+
+A fetch may take any time while it advances. So a load's and a move's deadlines count from the last
+byte that their nodes fetched.
+"""
+
+import math
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec import UNSET
+
+from ringserve.loader.fleet import Node
+from ringserve.loader.review import Review, listed
+from ringserve.protocol.control import Load
+
+
+class Lag(NamedTuple):
+    why: str = ""
+    """Empty if all have their shares."""
+    final: bool = False
+    """Waiting will not help."""
+
+
+def lag(load: Load, nodes: Iterable[Node]) -> Lag:
+    if load.pin.inventory is UNSET:
+        return Lag()
+    behind = [node for node in nodes if not node.has_fetched(load.generation)]
+    reports = ((node, node.fetching.get(load.generation)) for node in behind)
+    failing = [(node, report) for node, report in reports if report and report.error]
+    if failing:
+        # The first host of a chain knows the cause. The others only wait for it.
+        node, report = min(failing, key=lambda each: (not each[1].final, _depth(each[0], load)))
+        return Lag(f"{node} cannot fetch the model: {report.error}", report.final)
+    hosts = [node.name for node in behind if node.role == "agent"]
+    names = listed("host", hosts) if hosts else listed("gateway", [node.name for node in behind])
+    return Lag(f"fetching the model on {names}" if behind else "")
+
+
+def _depth(node: Node, load: Load) -> int:
+    shares = (share for share in node.shares.shares if share.generation == load.generation)
+    return sum(max((r.depth for r in share.routes.values()), default=0) for share in shares)
+
+
+def stalled_s(review: Review, load: Load, nodes: Iterable[Node]) -> float:
+    """The time since any of these nodes got more of the model."""
+    times = (node.fetched.get(load.generation, (0, -math.inf))[1] for node in nodes)
+    return review.now - max(times, default=-math.inf)

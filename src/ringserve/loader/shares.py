@@ -1,0 +1,131 @@
+"""Who fetches what from whom, and which weights nodes must keep.
+
+- A host needs its stages' layers, and an idle standby all of them. A gateway needs none.
+- The hosts that need the same pieces form a chain, in which each passes them to the next.
+- Hosts that carry no rows come first. So with a standby, a ring's own hosts send no weights.
+"""
+
+from bisect import bisect_left
+
+from msgspec import UNSET
+
+from ringserve.backends.inventory import Inventory
+from ringserve.loader import loads
+from ringserve.loader.fleet import Node
+from ringserve.loader.live import LiveLoad
+from ringserve.loader.review import Review
+from ringserve.loader.state import State
+from ringserve.protocol.control import RingState
+from ringserve.protocol.weights import Route, Share, Shares
+
+NEIGHBOURS = 3
+"""How many hosts of its chain a node knows on each side."""
+
+
+def layers_by_host(state: State, live: LiveLoad) -> dict[str, set[int]]:
+    needs: dict[str, set[int]] = {}
+    rings = live.within(RingState.WAITING, RingState.DRAINING)
+    for ring in rings:
+        for placed in ring.ring, ring.incoming, ring.outgoing.ring if ring.outgoing else None:
+            for stage in placed.stages if placed else ():
+                needs.setdefault(stage.host, set()).update(stage.layers)
+    busy = state.hosts_of_others(live.lineage)
+    for host in (host for ring in rings for host in ring.ring.standby if host not in busy):
+        needs.setdefault(host, set(range(live.load.pin.layers)))
+    return needs
+
+
+class _Chains:
+    """One generation's. They have only hosts in contact, so a lost rack leaves no gap in one."""
+
+    def __init__(self, review: Review, live: LiveLoad, inventory: Inventory) -> None:
+        agents = review.fleet.agents
+        self._load = live.load
+        self._private_url = review.private_urls.get(live.load.plan.model, "")
+        self._holders = holders(review, live.generation)
+        self._layers = {
+            host: frozenset(layers) for host, layers in layers_by_host(review.state, live).items()
+        }
+        running = {host for ring in live.rings.values() for host in ring.hosts}
+        # A host that a ring is moving to comes last, behind the one whose layers it takes.
+        standbys = {host for ring in live.rings.values() for host in ring.ring.standby} - running
+        self._order = sorted(
+            self._layers.keys() & agents.keys(),
+            key=lambda host: (host not in standbys, host not in running, host),
+        )
+        self._ranks = {host: rank for rank, host in enumerate(self._order)}
+        kinds = {*self._layers.values(), frozenset[int]()}
+        self._audiences = {layers: sorted(inventory.audiences_of(layers)) for layers in kinds}
+        self._chains: list[list[int]] = [[] for _ in inventory.audiences]
+        for rank, host in enumerate(self._order):
+            for audience in self._audiences[self._layers[host]]:
+                self._chains[audience].append(rank)
+
+    def offer(self) -> Share:
+        return Share(self._load.generation, self._load.plan.model, self._load.pin)
+
+    def share(self, node: Node) -> Share:
+        load = self._load
+        is_host = node.role == "agent"
+        layers = self._layers.get(node.name) if is_host else frozenset[int]()
+        if layers is None:
+            return self.offer()
+        rank = self._ranks[node.name] if is_host else len(self._order)
+        routes = {each: self._route(self._chains[each], rank) for each in self._audiences[layers]}
+        # Where all have the folder, a list of them all for each would be most of what is sent.
+        known = () if node.has_fetched(load.generation) else self._holders
+        others = tuple(host for host in known if not (is_host and host == node.name))
+        return Share(
+            load.generation, load.plan.model, load.pin, layers, routes, others, self._private_url
+        )
+
+    def _route(self, chain: list[int], rank: int) -> Route:
+        depth = bisect_left(chain, rank)
+        ahead = reversed(chain[max(0, depth - NEIGHBOURS) : depth])
+        behind = chain[depth + 1 : depth + 1 + NEIGHBOURS]
+        name = self._order.__getitem__
+        return Route(depth, tuple(map(name, ahead)), tuple(map(name, behind)))
+
+
+def holders(review: Review, generation: int) -> list[str]:
+    reports = ((host, node.fetching.get(generation)) for host, node in review.fleet.agents.items())
+    return sorted(host for host, report in reports if report and report.has_folder)
+
+
+class Sharing:
+    """Tells each node of every change to its shares."""
+
+    def __init__(self) -> None:
+        self.own = Shares()
+        """What this loader offers, from the folders on its own machine."""
+        self._basis: object = None
+
+    def due(self, review: Review) -> list[tuple[int, object]]:
+        state, nodes = review.state, review.fleet.joined()
+        earlier = (loads.way_back(state, lineage) for lineage in state.intents)
+        heard = [(node.link, node.fetching_news) for node in nodes]
+        basis = state.sequence, heard, dict(review.private_urls)
+        if basis == self._basis:
+            return []
+        self._basis = basis
+        kept = [live.load for live in (*state.live.values(), *filter(None, earlier))]
+        keep = frozenset(e.pin.inventory.digest() for e in kept if e.pin.inventory is not UNSET)
+        for model in review.private_urls.keys() - {load.plan.model for load in kept}:
+            del review.private_urls[model]
+        chains = [
+            _Chains(review, live, live.load.pin.inventory)
+            for live in state.live.values()
+            if live.load.pin.inventory is not UNSET
+        ]
+        self.own = Shares(tuple(each.offer() for each in chains))
+        messages: list[tuple[int, object]] = []
+        for node in nodes:
+            shares = tuple(each.share(node) for each in chains)
+            routes = {route for share in shares for route in share.routes.values()}
+            hosts = {host for route in routes for host in route.ahead + route.behind}
+            hosts.update(*(share.holders for share in shares))
+            message = Shares(shares, {host: state.agents[host] for host in sorted(hosts)}, keep)
+            if message != node.shares:
+                node.shares = message
+                messages.append((node.link, message))
+        return messages

@@ -1,0 +1,86 @@
+"""Messages by which weights travel.
+
+The loader sends each node its `Shares` ahead of any assignment that needs them. They are advice:
+neither signed nor stored, since every byte is checked against the pin. So they may hold a URL's
+credentials.
+
+On a link for weights the dialler sends one `Want` at a time. The listener answers with `Lack`, or
+with chunks and then `Whole`. A chunk is plain bytes.
+"""
+
+from msgspec import Struct
+
+from ringserve.backends.interface import Pin
+from ringserve.backends.inventory import Inventory, Piece
+
+
+class Route(Struct, frozen=True, array_like=True):
+    """A node's place in the chain of all that need the same pieces."""
+
+    depth: int = 0
+    ahead: tuple[str, ...] = ()
+    """The nearest hosts before it, nearest first. A node waits only for these, so none deadlock."""
+    behind: tuple[str, ...] = ()
+
+
+class Share(Struct, frozen=True):
+    """What one node needs of one generation's model."""
+
+    generation: int
+    model: str
+    pin: Pin
+    layers: frozenset[int] | None = None
+    """Empty for a gateway. None for a node that only offers what it has."""
+    routes: dict[int, Route] = {}
+    """By audience."""
+    holders: tuple[str, ...] = ()
+    """The hosts that have a folder by the model's name."""
+    private_url: str = ""
+    """`model` with the credentials that the operator wrote in it."""
+
+    @property
+    def inventory(self) -> Inventory:
+        assert isinstance(self.pin.inventory, Inventory)
+        return self.pin.inventory
+
+    def pieces(self) -> list[Piece]:
+        return [] if self.layers is None else self.inventory.needed(self.layers)
+
+
+class Shares(Struct, frozen=True, tag=True):
+    shares: tuple[Share, ...] = ()
+    addresses: dict[str, str] = {}
+    keep: frozenset[str] = frozenset()
+    """The digests of the inventories that a live generation or a default rollback needs."""
+
+
+class Want(Struct, frozen=True, tag=True):
+    generation: int
+    digest: str
+    waits: bool
+    """Whether to pass the piece on as it arrives, if the listener is fetching it too."""
+
+
+class Wait(Struct, frozen=True, tag=True):
+    """The listener is getting on with it."""
+
+
+class Again(Struct, frozen=True, tag=True):
+    """The chunks so far are void, and the piece starts over."""
+
+
+class Whole(Struct, frozen=True, tag=True):
+    """The listener has found its own copy right."""
+
+
+class Lack(Struct, frozen=True, tag=True):
+    trying: bool = False
+    """The listener has failed to get the piece, and will try again."""
+
+
+Supply = bytes | Wait | Again | Whole | Lack
+
+
+def chunk_bytes(size: int) -> int:
+    """Each host of a chain delays a piece by one chunk, so a chunk is a small part of it."""
+    return min(max(size // 64, 64 << 10), 1 << 20)

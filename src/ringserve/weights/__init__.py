@@ -1,0 +1,9 @@
+"""Gets each node its share of a model onto its own disk, from peers or else from the source.
+
+A node has a `courier.Courier`, which runs a helper (`process`) only while there is work. The helper
+checks and prunes the disk (`depot`), fetches (`fetch`) and supplies peers (`supply`). The decisions
+are in `stock` and `choices`, and in the loader's `shares`.
+"""
+
+OLD_WEIGHTS_GB = 100
+"""The default budget for fetched weights that nothing needs any more."""

@@ -1,0 +1,51 @@
+"""One piece on its way into the depot, which peers may follow as it is written."""
+
+import asyncio
+import hashlib
+
+from ringserve.weights.depot import Place
+
+
+class Arrival:
+    def __init__(self, place: Place) -> None:
+        self.place = place
+        self.written = 0
+        self.attempt = 0
+        """Raised whenever the bytes so far turn out to be void."""
+        self.failures = 0
+        """The rounds that have ended without it."""
+        self.over = False
+        self.news = asyncio.Event()
+        self._hash = hashlib.sha256()
+
+    def tell(self) -> None:
+        self.news.set()
+        self.news.clear()
+
+    def restart(self) -> None:
+        if self.written:
+            self.written, self._hash = 0, hashlib.sha256()
+            self.attempt += 1
+            self.tell()
+
+    def end(self) -> None:
+        self.over = True
+        self.tell()
+
+    async def add(self, data: bytes) -> None:
+        # Safeguard: a supplier writes only within its piece
+        data = data[: self.place.piece.size - self.written]
+        await asyncio.to_thread(self._write, data)
+        self.written += len(data)
+        self.tell()
+
+    def _write(self, data: bytes) -> None:
+        with self.place.path.open("r+b") as file:
+            file.seek(self.place.piece.offset + self.written)
+            file.write(data)
+        self._hash.update(data)
+
+    @property
+    def is_right(self) -> bool:
+        # Safeguard: a fetched piece is checked
+        return self._hash.hexdigest()[:32] == self.place.piece.digest

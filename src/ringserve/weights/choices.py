@@ -1,0 +1,165 @@
+"""A node's choices: in which order to fetch, whom to ask, when to give up, and what to prune.
+
+- A node asks the hosts ahead of it in the piece's chain, then those behind, and then the origins:
+  the loader, the hosts with the model's folder, and the URL. So only a chain's first host reaches
+  the origins, which send one copy however long the chain is.
+- While a host ahead is trying too, the node at depth d goes past it only in one round of d + 1. So
+  a source that comes back meets a few hosts, and a first host with no access blocks nobody.
+"""
+
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field
+from enum import Enum, auto
+from typing import Literal, NamedTuple
+
+from ringserve.backends.inventory import Piece
+from ringserve.backends.remote import is_url
+from ringserve.protocol.weights import Route, Share
+
+FINAL_S = 3.0
+"""A failure that waiting cannot mend is final after this long. Holders are known by then."""
+FIRST_PAUSE_S = 0.5
+LAST_PAUSE_S = 10.0
+SHUN_FACTOR = 10
+"""A supplier that gave no answer is passed over for this many times what that cost."""
+CAUSES_SHOWN = 3
+
+
+class Supplier(NamedTuple):
+    kind: Literal["host", "loader", "url"]
+    name: str = ""
+
+    def __str__(self) -> str:
+        return {"host": f"host {self.name}", "loader": "the loader", "url": self.name}[self.kind]
+
+
+class Miss(Enum):
+    LACKS = auto()
+    TRYING = auto()
+    WRONG = auto()
+    SILENT = auto()
+    """It could not be reached, or broke off. Waiting may mend that."""
+
+
+@dataclass
+class Search:
+    """One round's search for one piece."""
+
+    piece: Piece
+    misses: dict[Supplier, tuple[Miss, str]] = field(default_factory=dict)
+    deferred: bool = False
+    """The origins were left to a host ahead."""
+
+    def met(self, miss: Miss) -> bool:
+        return any(found is miss for found, _ in self.misses.values())
+
+
+class Choices:
+    """For one order. A round tries the missing pieces, until one of them cannot be had."""
+
+    def __init__(self, share: Share) -> None:
+        self.share = share
+        self._failed_rounds = 0
+        self._failing_since: float | None = None
+        self._hopeless_since: float | None = None
+        self._shunned: dict[Supplier, tuple[float, str]] = {}
+        self._last_origin: Supplier | None = None
+
+    def _route(self, piece: Piece) -> Route:
+        return self.share.routes.get(piece.audience, Route())
+
+    def may_wait(self, piece: Piece, supplier: Supplier) -> bool:
+        return supplier.kind == "host" and supplier.name in self._route(piece).ahead
+
+    def _origins(self) -> list[Supplier]:
+        share, inventory = self.share, self.share.inventory
+        origins = [Supplier("loader")] if inventory.copy or not is_url(share.model) else []
+        origins += (Supplier("host", name) for name in share.holders)
+        if url := share.model if is_url(share.model) else inventory.hub:
+            origins.append(Supplier("url", url))
+        return sorted(origins, key=lambda each: each != self._last_origin)
+
+    def _candidates(self, search: Search) -> Iterator[Supplier]:
+        route = self._route(search.piece)
+        trying = search.met(Miss.TRYING)
+        yield from (Supplier("host", name) for name in (() if trying else route.ahead))
+        yield from (Supplier("host", name) for name in route.behind)
+        # Safeguard: only a chain's first host goes to the source
+        search.deferred = trying and self._failed_rounds % (route.depth + 1) != route.depth
+        yield from () if search.deferred else self._origins()
+
+    def next_supplier(self, search: Search, now: float) -> Supplier | None:
+        for supplier in self._candidates(search):
+            until, cause = self._shunned.get(supplier, (now, ""))
+            if now < until:
+                search.misses.setdefault(supplier, (Miss.SILENT, cause))
+            if supplier not in search.misses:
+                return supplier
+        return None
+
+    def missed(
+        self, search: Search, supplier: Supplier, miss: Miss, cause: str, began: float, now: float
+    ) -> None:
+        search.misses[supplier] = miss, cause
+        if miss is Miss.SILENT:
+            self._shunned[supplier] = now + SHUN_FACTOR * (now - began), cause
+
+    def supplied(self, supplier: Supplier) -> None:
+        self._failing_since = self._hopeless_since = None
+        if supplier.kind != "host" or supplier.name in self.share.holders:
+            self._last_origin = supplier
+
+    def why(self, search: Search) -> str:
+        """Name the piece that nobody gave, and what went wrong with those who might have."""
+        causes = list(dict.fromkeys(cause for _, cause in search.misses.values() if cause))
+        nowhere = f"neither the leading loader nor a host has it, as pinned, in {self.share.model}"
+        what = self.share.inventory.described(search.piece)
+        return f"cannot get {what}: {'; '.join(causes[-CAUSES_SHOWN:]) or nowhere}"
+
+    def round_failed(self, search: Search | None, now: float) -> tuple[bool, float]:
+        """Return whether the failure is final, and the pause before the next round.
+
+        With no search, the fault was this node's own disk.
+        """
+        self._failed_rounds += 1
+        self._shunned.clear()
+        if self._failing_since is None:
+            self._failing_since = now
+        if search and (search.deferred or search.met(Miss.SILENT)):
+            self._hopeless_since = None
+        elif self._hopeless_since is None:
+            self._hopeless_since = now
+        final = self._hopeless_since is not None and now - self._hopeless_since >= FINAL_S
+        # One that defers goes straight back to its place, to be there when the piece comes.
+        failing_s = 0 if search and search.deferred else now - self._failing_since
+        return final, min(max(FIRST_PAUSE_S, failing_s / 4), LAST_PAUSE_S)
+
+
+def in_order(pieces: Iterable[Piece]) -> list[Piece]:
+    """The same order on every node, so that each piece flows down its chain as it arrives.
+
+    Digests shuffle the layers, so a standby feeds all its ring's hosts evenly, and fills no link.
+    """
+    return sorted(pieces, key=lambda piece: piece.digest)
+
+
+class Stored(NamedTuple):
+    """One model's folder in a node's depot."""
+
+    digest: str
+    size: int
+    used_at: float
+
+
+def to_prune(stored: Sequence[Stored], keep: Collection[str], budget: int, short: int) -> list[str]:
+    """Models that nothing needs go, longest unused first, until the rest of them fit the budget
+    and `short` bytes are freed."""
+    # Safeguard: needed weights are never pruned
+    spare = sorted((each for each in stored if each.digest not in keep), key=lambda e: e.used_at)
+    excess = max(short, sum(each.size for each in spare) - budget)
+    going = []
+    for each in spare:
+        if excess > 0:
+            going.append(each.digest)
+            excess -= each.size
+    return going

@@ -1,0 +1,242 @@
+"""Carries out one order: finds a share on this node's disk, or else fetches what it lacks."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.msgpack import Decoder
+
+from ringserve.backends.interface import ModelError
+from ringserve.backends.inventory import Piece
+from ringserve.backends.pieces import HASHING_THREADS, read_range
+from ringserve.backends.registry import backend_named
+from ringserve.backends.remote import MissingError, Source
+from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.link import cause_of
+from ringserve.protocol.weights import Again, Lack, Share, Supply, Want, Whole, chunk_bytes
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+from ringserve.weights.arrival import Arrival
+from ringserve.weights.choices import Choices, Miss, Search, Supplier, in_order
+from ringserve.weights.depot import Depot, Place
+from ringserve.weights.peers import SILENT_S, Peers
+from ringserve.weights.stock import Report
+
+STREAMS = 4
+"""The pieces that a node fetches at once."""
+_SUPPLY: Decoder[Supply] = Decoder(Supply)
+log = logging.getLogger(__name__)
+
+
+class Fetch:
+    def __init__(self, order: int, share: Share, identity: Identity, depot: Depot) -> None:
+        self.choices = Choices(share)
+        self.coming: dict[str, Arrival] = {}
+        """By digest, the pieces that peers may wait for."""
+        self._order = order
+        self._depot = depot
+        self._peers = Peers(identity)
+        self._inventory = share.inventory
+        self._folder = depot.folder(share.inventory)
+        self._pieces = in_order(share.pieces())
+        self._arrivals: dict[Piece, Arrival] = {}
+        self._found: set[Piece] = set()
+        """The pieces that have been seen on this disk, in any folder."""
+        self._error, self._final = "", False
+        self._sources: dict[str, Source] = {}
+        self._rerouted = asyncio.Event()
+        self._expect()
+
+    def reroute(self, share: Share, addresses: dict[str, str]) -> None:
+        if share != self.choices.share:
+            self._rerouted.set()
+        self.choices.share = share
+        self._peers.addresses = addresses
+
+    @property
+    def report(self) -> Report:
+        arrivals = self._arrivals.items()
+        done = sum(piece.size if piece in self._found else each.written for piece, each in arrivals)
+        return Report(self._order, done, self._error, self._final)
+
+    def _place(self, folder: Path, piece: Piece) -> Place:
+        return Place(folder / self._inventory.path(piece), piece)
+
+    def _expect(self) -> None:
+        self._arrivals = {each: Arrival(self._place(self._folder, each)) for each in self._pieces}
+        self.coming = {piece.digest: self._arrivals[piece] for piece in reversed(self._pieces)}
+
+    def _release_peers(self) -> None:
+        self.coming = {}
+        for arrival in self._arrivals.values():
+            arrival.end()
+
+    async def run(self, tell: Callable[[Report], None]) -> None:
+        """Try until the share is whole."""
+        own = self._depot.own_folder(self.choices.share)
+        self._depot.forget_verdicts()
+        refusal: str | None = None
+        try:
+            while True:
+                self._rerouted.clear()
+                if not await self._missing(own):
+                    return tell(Report(self._order, folder=str(own)))
+                if refusal is None and not (refusal := await asyncio.to_thread(self._refusal, own)):
+                    return tell(Report(self._order, folder=str(own)))
+                search = None
+                try:
+                    if not (search := await self._round()):
+                        return tell(Report(self._order, folder=str(self._folder), fetched=True))
+                    self._error = f"{refusal}; {self.choices.why(search)}"
+                except OSError as error:
+                    self._error = f"cannot write to {self._folder.parents[1]}: {error.strerror}"
+                    self._release_peers()
+                self._final, pause_s = self.choices.round_failed(search, clock.now())
+                for arrival in self._arrivals.values():
+                    arrival.failures += 1
+                    arrival.tell()
+                tell(self.report)
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self._rerouted.wait(), pause_s)
+        finally:
+            self._release_peers()
+            self._peers.close()
+
+    def _refusal(self, own: Path) -> str:
+        """Why the back end refuses the operator's folder. It may well accept the same tensors in
+        other files, or need fewer files than it has let on."""
+        share = self.choices.share
+        layers = share.layers or frozenset()
+        starts = sorted(layer for layer in layers if layer - 1 not in layers)
+        stops = sorted(layer + 1 for layer in layers if layer + 1 not in layers)
+        try:
+            if not own.is_dir():
+                return "it has no folder with the model"
+            backend = backend_named(share.pin.backend)
+            for start, stop in zip(starts, stops, strict=True):
+                backend.verify(own, share.pin, range(start, stop))
+            if not layers:
+                backend.tokenizer(own, share.pin)
+        except BaseException as error:  # A Rust library's panic is no `Exception`.
+            return str(error) or type(error).__name__
+        return ""
+
+    async def _missing(self, folder: Path) -> list[Piece]:
+        unchecked, held = deque(self._pieces), set()
+
+        def check() -> None:
+            with suppress(IndexError):
+                while piece := unchecked.popleft():
+                    if self._depot.holds(self._place(folder, piece)):
+                        held.add(piece)
+                        self._found.add(piece)
+
+        try:
+            await asyncio.gather(*(asyncio.to_thread(check) for _ in range(HASHING_THREADS)))
+        finally:
+            unchecked.clear()
+        return [piece for piece in self._pieces if piece not in held]
+
+    async def _round(self) -> Search | None:
+        """Return the search that failed, if one did."""
+        if not (missing := await self._missing(self._folder)):
+            return None
+        await asyncio.to_thread(self._depot.prepare, self._inventory, missing)
+        await asyncio.to_thread(self._depot.list_earlier_models)
+        if not self.coming:
+            self._expect()
+        for piece in set(self._pieces).difference(missing):
+            self._arrivals[piece].end()
+        return await self._get_all(missing)
+
+    async def _get_all(self, missing: Sequence[Piece]) -> Search | None:
+        queue = deque(missing)
+        failures: list[Search | OSError] = []
+
+        async def stream() -> None:
+            while queue and not failures:
+                search = Search(queue.popleft())
+                try:
+                    if not await self._get(search):
+                        failures.append(search)
+                except OSError as error:
+                    failures.insert(0, error)
+
+        await asyncio.gather(*(stream() for _ in range(STREAMS)))
+        if isinstance(failure := next(iter(failures), None), OSError):
+            raise failure
+        return failure
+
+    async def _get(self, search: Search) -> bool:
+        arrival = self._arrivals[search.piece]
+        # Safeguard: an unchanged tensor is not sent
+        if place := await asyncio.to_thread(self._depot.find, search.piece.digest):
+            chunks = read_range(place.path, place.piece.offset, place.piece.size)
+            while data := await asyncio.to_thread(next, chunks, b""):
+                await self._add(arrival, data)
+        while not arrival.is_right:
+            arrival.restart()
+            began = clock.now()
+            if not (supplier := self.choices.next_supplier(search, began)):
+                return False
+            miss, cause = await self._ask(supplier, arrival)
+            if arrival.is_right:
+                self.choices.supplied(supplier)
+                self._error, self._final = "", False
+            else:
+                self.choices.missed(search, supplier, miss, cause, began, clock.now())
+        self._depot.wrote(arrival.place)
+        self._found.add(search.piece)
+        arrival.end()
+        for miss, cause in search.misses.values():
+            if miss is Miss.WRONG:
+                log.warning("got %s elsewhere: %s", self._inventory.described(search.piece), cause)
+        return True
+
+    async def _add(self, arrival: Arrival, data: bytes) -> None:
+        await arrival.add(data)
+        self._depot.note_activity()
+
+    async def _ask(self, supplier: Supplier, arrival: Arrival) -> tuple[Miss, str]:
+        """Return what went wrong, for the case that the piece is not right after this."""
+        try:
+            if supplier.kind == "url":
+                await self._download(self.choices.share.private_url or supplier.name, arrival)
+            elif lack := await self._receive(supplier, arrival):
+                trying = Miss.TRYING, f"{supplier}, which is to pass it on, cannot get it"
+                return trying if lack.trying else (Miss.LACKS, "")
+        except MissingError as error:
+            return Miss.LACKS, str(error)
+        except ModelError as error:
+            return Miss.SILENT, str(error)
+        except RingserveError as error:
+            return Miss.SILENT, f"no link to {supplier}: {cause_of(error)}"
+        if arrival.written < arrival.place.piece.size:
+            return Miss.WRONG, f"the file of {supplier} is cut short"
+        return Miss.WRONG, f"{supplier} has other bytes than the pinned ones"
+
+    async def _download(self, url: str, arrival: Arrival) -> None:
+        piece = arrival.place.piece
+        if url not in self._sources:
+            self._sources[url] = Source(url)
+        what = self._inventory.path(piece), piece.offset, piece.size, chunk_bytes(piece.size)
+        async for data in self._sources[url].stream(*what):
+            await self._add(arrival, data)
+
+    async def _receive(self, supplier: Supplier, arrival: Arrival) -> Lack | None:
+        piece = arrival.place.piece
+        async with self._peers.link(supplier) as link:
+            waits = self.choices.may_wait(piece, supplier)
+            link.send(Want(self.choices.share.generation, piece.digest, waits))
+            while not isinstance(said := await link.receive(_SUPPLY, SILENT_S), Whole | Lack):
+                self._depot.note_activity()
+                if isinstance(said, bytes):
+                    await arrival.add(said)
+                elif isinstance(said, Again):
+                    arrival.restart()
+                elif waits and not self.choices.may_wait(piece, supplier):
+                    raise LinkError("it is no longer ahead of this node")
+        return said if isinstance(said, Lack) else None

@@ -1,0 +1,92 @@
+"""Gives peers the pieces that this node has, or is getting.
+
+A peer names only a digest. So it can get nothing but pieces of the models that a loader has named.
+"""
+
+import asyncio
+from collections.abc import Callable
+from contextlib import suppress
+
+from msgspec.msgpack import Decoder
+
+from ringserve.backends.pieces import read_range
+from ringserve.protocol.handshake import MAX_HELLO_BYTES
+from ringserve.protocol.link import Link
+from ringserve.protocol.weights import Again, Lack, Shares, Wait, Want, Whole, chunk_bytes
+from ringserve.system import clock
+from ringserve.weights.arrival import Arrival
+from ringserve.weights.depot import Depot, Place
+from ringserve.weights.peers import SILENT_S
+from ringserve.weights.window import Window, mark_as_bulk
+
+NEWS_S = 3.0
+"""A peer may hear of a generation this long before this node does."""
+STALLED_S = 30.0
+"""Peers stop waiting for a node whose disk and suppliers have given it nothing for this long."""
+_WANT = Decoder(Want)
+
+
+class Supplies:
+    def __init__(self, depot: Depot, coming: Callable[[Want], Arrival | None]) -> None:
+        self._depot = depot
+        self._coming = coming
+        self._window = Window()
+        self._generations: set[int] = set()
+        self._assigned = asyncio.Event()
+
+    def assign(self, shares: Shares) -> None:
+        self._generations = {share.generation for share in shares.shares}
+        self._assigned.set()
+        self._assigned.clear()
+
+    async def converse(self, link: Link) -> None:
+        mark_as_bulk(link)
+        while True:
+            want = await link.receive(_WANT, max_bytes=MAX_HELLO_BYTES)
+            reassuring = asyncio.create_task(self._reassure(link))
+            try:
+                link.send(await self._supply(link, want))
+            except OSError:
+                link.send(Lack())
+            finally:
+                reassuring.cancel()
+                self._window.leave(link)
+
+    async def _reassure(self, link: Link) -> None:
+        while True:
+            await asyncio.sleep(SILENT_S / 8)
+            if clock.now() - self._depot.active_at < STALLED_S:
+                link.send(Wait())
+
+    async def _supply(self, link: Link, want: Want) -> Whole | Lack:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(NEWS_S):
+                while want.generation not in self._generations:
+                    await self._assigned.wait()
+        sent = 0
+        if want.waits and (arrival := self._coming(want)):
+            attempt, failures = arrival.attempt, arrival.failures
+            while arrival.attempt != attempt or not arrival.over:
+                if arrival.attempt != attempt:
+                    attempt, sent = arrival.attempt, 0
+                    link.send(Again())
+                elif arrival.failures != failures:
+                    return Lack(trying=True)
+                elif sent < arrival.written:
+                    sent = await self._send(link, arrival.place, sent, arrival.written)
+                else:
+                    await arrival.news.wait()
+        if not (place := await asyncio.to_thread(self._depot.find, want.digest)):
+            return Lack()
+        while sent < place.piece.size:
+            sent = await self._send(link, place, sent, place.piece.size)
+        return Whole()
+
+    async def _send(self, link: Link, place: Place, start: int, end: int) -> int:
+        """Send one chunk, and return where the next starts."""
+        size = min(end - start, chunk_bytes(place.piece.size))
+        chunk = read_range(place.path, place.piece.offset + start, size)
+        data = await asyncio.to_thread(b"".join, chunk)
+        await link.drain()  # Only now, so that the read overlaps the last chunk's journey.
+        self._window.send(link, data)
+        return start + size

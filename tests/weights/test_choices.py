@@ -1,0 +1,62 @@
+"""Whom a node asks, when it gives up, and what it prunes."""
+
+from ringserve.backends.interface import Pin
+from ringserve.backends.inventory import Inventory, Piece
+from ringserve.protocol.weights import Route, Share, Shares
+from ringserve.weights.choices import FINAL_S, Choices, Miss, Search, Stored, to_prune
+from ringserve.weights.stock import Report, Stock
+
+URL = "s3://bucket/v7"
+PIECES = Piece(0, 0, 10, "first", 0), Piece(0, 10, 10, "second", 1)
+PIN = Pin("any", "", 2, 4, {}, inventory=Inventory((("file", 20),), ((0,), (1,)), PIECES))
+
+
+def one_round(choices, miss, now=0.0):
+    """Who was asked, and whether the failure is final."""
+    search, asked = Search(PIECES[0]), []
+    while supplier := choices.next_supplier(search, now):
+        asked.append(supplier.name)
+        choices.missed(search, supplier, miss, "", now, now)
+    return asked, choices.round_failed(search, now)[0]
+
+
+def at_depth_two():
+    return Choices(Share(1, URL, PIN, frozenset([0]), {0: Route(2, ("b", "a"), ("d",))}, ("h",)))
+
+
+def test_peers_are_asked_before_the_source():
+    assert one_round(at_depth_two(), Miss.SILENT)[0] == ["b", "a", "d", "h", URL]
+
+
+def test_a_host_behind_one_that_is_trying_goes_to_the_source_only_in_its_turn():
+    choices = at_depth_two()
+    assert [URL in one_round(choices, Miss.TRYING)[0] for _ in range(6)] == [False, False, True] * 2
+
+
+def test_only_what_waiting_cannot_mend_becomes_final():
+    for miss in Miss.LACKS, Miss.WRONG, Miss.SILENT:
+        choices = at_depth_two()
+        finals = [one_round(choices, miss, now)[1] for now in (0, FINAL_S / 2, FINAL_S)]
+        assert finals == [False, False, miss is not Miss.SILENT]
+
+
+def test_the_oldest_unneeded_weights_go_first():
+    stored = [Stored(name, 10, at) for at, name in enumerate(["rollback", "a", "b", "c", "live"])]
+    keep = {"rollback", "live"}
+    assert to_prune(stored, keep, budget=30, short=0) == []
+    assert to_prune(stored, keep, budget=15, short=0) == ["a", "b"]
+    assert to_prune(stored, keep, budget=30, short=1) == ["a"]
+    assert to_prune(stored, keep, budget=0, short=999) == ["a", "b", "c"]
+
+
+def test_layers_that_are_there_do_not_wait_for_those_that_are_added():
+    stock = Stock()
+    stock.assign(Shares((Share(1, URL, PIN, frozenset([0])),)))
+    assert stock.folder(URL, PIN, [0]) is None
+    [first] = stock.orders
+    stock.heard(Report(first, folder="/depot", fetched=True))
+    stock.assign(Shares((Share(1, URL, PIN, frozenset([0, 1])),)))
+    stock.heard(Report(first, folder="/depot", fetched=True))
+    assert (stock.folder(URL, PIN, [0]), stock.folder(URL, PIN, [1])) == ("/depot", None)
+    stock.doubt(PIN)
+    assert stock.folder(URL, PIN, [0]) is None

@@ -1,0 +1,97 @@
+"""`load` is all that an operator does, on real processes and through faults."""
+
+import shutil
+import signal
+from dataclasses import replace
+
+from ringserve.backends.pieces import MANIFEST
+from ringserve.backends.stand_in import write_model
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from ringserve.proof.processes import send_signal, title
+from ringserve.protocol.plan.file import make_manifest
+from tests.faults.scenario import BRISK, KEYLESS, in_background
+from tests.weights.sources import Web
+
+RINGS = ring("east", "h1 h2", 12), ring("west", "h3 h4", [4, 8])
+LAYER = 2_000_000
+SIZE = 12 * LAYER
+SECRET = "hunter2hunter2"
+
+
+def published(cluster, web, seed):
+    """A plan whose model is a URL. The checker of answers reads the folder behind it."""
+    model = web.folder / f"v{seed}"
+    write_model(model, 12, seed, LAYER / 1e6)
+    manifest = make_manifest(cluster.plan(*RINGS, model=model, stand_in=BRISK).path)
+    (model / MANIFEST).write_text(manifest.encode())
+    url = f"{web.url}/{model.name}?token={SECRET}"
+    return replace(cluster.plan(*RINGS, model=url, stand_in=BRISK), model=model)
+
+
+def test_a_fetch_outlives_crashes_and_a_bad_source_disturbs_nothing(cluster, start, tmp_path):
+    run = start(cluster.plan(*RINGS, stand_in=BRISK))
+    run.load_up(9, KEYLESS)
+    with Web(tmp_path) as web:
+        web.admits = lambda asked: SECRET in asked.path
+        bad = published(cluster, web, 2)
+        with (bad.model / "model.safetensors").open("r+b") as file:
+            file.seek(-8, 2)
+            file.write(b"damaged!")
+        error = cluster.load(bad, check=False).error.splitlines()[-1]
+        assert "tensor padding.11 of model.safetensors" in error and "other bytes" in error
+        assert {s.generation for each in run.process_lists() for s in each.stages} == {1}
+        assert not run.failures()
+
+        web.sent = 0
+        web.allow(SIZE * 0.55)
+        loading = in_background(cluster.load, published(cluster, web, 3))
+        wait_for(lambda: web.sent > SIZE / 2, "half of the model to be sent")
+
+        def helpers():
+            return [
+                each for each in cluster.node("h1").family() if "weights" in title(each).split()
+            ]
+
+        send_signal(wait_for(helpers, "h1 to fetch"), signal.SIGKILL)
+        cluster.restart("h4")
+        cluster.restart("loader")
+        wait_for(cluster.all_joined, "the nodes to return")
+        assert not run.stages(3)
+        web.allow(float("inf"))
+        assert loading.result().generation == 3
+    run.answers(generation=3)
+    run.judge()
+    shown = cluster.run("status").stdout + cluster.run("history").stdout + error
+    stored = [path for path in cluster.folder.rglob("*") if path.is_file()]
+    assert SECRET not in shown + cluster.logs(10**6)
+    assert [path for path in stored if SECRET.encode() in path.read_bytes()] == []
+
+
+def test_empty_hosts_fetch_by_themselves_and_keep_the_rollback(cluster, start, tmp_path):
+    def load(seed):
+        write_model(tmp_path / f"v{seed}", 12, seed)
+        plan = cluster.plan(*RINGS, model=tmp_path / f"v{seed}", stand_in=BRISK)
+        cluster.load(replace(plan, model=cluster.model(seed)))
+        shutil.rmtree(plan.model)  # From now on only the hosts have it.
+
+    def kept(host):
+        return len(list((tmp_path / host).rglob("inventory.json")))
+
+    run = start(cluster.plan(*RINGS, stand_in=BRISK), "--spare-hosts", "h5")
+    for node in cluster.role("agent"):
+        node.argv += ["--model-root", str(tmp_path / node.name), "--old-weights-gb", "0"]
+        cluster.restart(node)
+    wait_for(lambda: all(map(kept, ["h1", "h2", "h3", "h4"])), "the loader to supply its folder")
+    run.load_up(9, KEYLESS)
+    load(2)
+    load(3)
+    wait_for(lambda: kept("h1") == 2, "the first weights to be pruned")
+    assert not cluster.replace("h2", "h5").error
+    cluster.wipe("h3")
+    shutil.rmtree(tmp_path / "h3")
+    cluster.restart("h3")
+    wait_for(lambda: kept("h3") and not cluster.problems(), "h3 to serve again")
+    run.answers(generation=3)
+    run.judge()
+    assert cluster.json("rollback")["generation"] == 4

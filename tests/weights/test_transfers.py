@@ -1,0 +1,231 @@
+"""Couriers with their real helper processes and links, told their shares by hand."""
+
+import asyncio
+import os
+import shutil
+import subprocess
+from contextlib import asynccontextmanager
+from functools import wraps
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.backends.pieces import lacks, take_inventory
+from ringserve.backends.registry import backend_for
+from ringserve.backends.stand_in import write_model
+from ringserve.proof.local import RINGSERVE
+from ringserve.protocol.cluster import Cluster
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import advertised, bind, serve
+from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.weights import Route, Share, Shares
+from ringserve.weights.arrival import Arrival
+from ringserve.weights.courier import Courier
+from ringserve.weights.depot import Depot, Place
+from ringserve.weights.messages import Setup
+from tests.backends.models import tiny_model
+from tests.weights.sources import Web
+
+LAYER = 1_000_000
+
+
+def pinned(folder, *, knows_parts=True):
+    backend = backend_for(folder)
+    pin = backend.pin(folder, {})
+    asked = backend if knows_parts else SimpleNamespace(parts=lambda *_: None)
+    return replace(pin, inventory=take_inventory(asked, folder, pin))
+
+
+def flip(folder, pin, tensor):
+    [piece] = (each for each in pin.inventory.pieces if each.tensor == tensor)
+    with (folder / pin.inventory.path(piece)).open("r+b") as file:
+        file.seek(piece.offset + piece.size - 8)
+        file.write(b"damaged!")
+
+
+class Hosts:
+    def __init__(self, root, tasks):
+        self.root, self.tasks, self.running = root, tasks, []
+        self.couriers, self.addresses = {}, {}
+
+    def tell(self, name, model, pin, layers, *, ahead="", holders="", generation=1):
+        if name not in self.couriers:
+            identity = Identity(Cluster(self.root / "cluster"), "agent", name)
+            courier = self.couriers[name] = Courier(identity, self.root, self.root / name)
+            listener = bind("127.0.0.1:0")
+            self.addresses[name] = advertised(listener, None)
+            for work in courier.run(), serve(identity, listener, None, take_weights=courier.take):
+                self.running.append(self.tasks.create_task(work))
+        routes = dict.fromkeys(range(99), Route(len(ahead), tuple(ahead)))
+        needs = None if layers is None else frozenset(layers)
+        share = Share(generation, str(model), pin, needs, routes, tuple(holders))
+        keep = frozenset([pin.inventory.digest()])
+        self.couriers[name].assign(Shares((share,), self.addresses, keep))
+
+    async def fetch(self, name, model, pin, layers, **how):
+        self.tell(name, model, pin, layers, **how)
+        return await self.couriers[name].folder(Plan("m", str(model), ()), pin, layers)
+
+    async def error(self, name):
+        while not (error := self.couriers[name].stock.status[0].error):
+            await asyncio.sleep(0.02)
+        return error
+
+
+@asynccontextmanager
+async def some_hosts(root):
+    async with asyncio.TaskGroup() as tasks:
+        hosts, failure = Hosts(root, tasks), None
+        try:
+            yield hosts
+        except AssertionError as error:  # The group would wrap it.
+            failure = error
+        for task in hosts.running:
+            task.cancel()
+    if failure:
+        raise failure
+
+
+def in_a_loop(test):
+    return wraps(test)(lambda **fixtures: asyncio.run(test(**fixtures)))
+
+
+@pytest.fixture
+def web(tmp_path):
+    subprocess.run(
+        [*RINGSERVE, "init", "--cluster", tmp_path / "cluster", "--loaders", "127.0.0.1:1"],
+        check=True,
+    )
+    write_model(tmp_path / "www" / "v7", 4, 7, layer_mb=LAYER / 1e6)
+    with Web(tmp_path / "www") as web:
+        web.model, web.pin = f"{web.url}/v7", pinned(web.folder / "v7")
+        yield web
+
+
+@in_a_loop
+async def test_a_chain_costs_the_source_one_copy_of_its_layers(tmp_path, web):
+    async with some_hosts(tmp_path) as hosts:
+        chain = zip("abc", ["", "a", "ba"], strict=True)
+        fetches = (hosts.fetch(n, web.model, web.pin, [1, 2], ahead=a) for n, a in chain)
+        for folder in await asyncio.gather(*fetches):
+            backend_for(web.folder / "v7").verify(folder, web.pin, range(1, 3))
+            assert lacks(folder, web.pin, [0]) and lacks(folder, web.pin, [3])
+    assert 2 * LAYER < web.sent < 2.1 * LAYER
+
+
+@in_a_loop
+async def test_only_what_a_host_lacks_is_sent(tmp_path, web):
+    own = shutil.copytree(web.folder / "v7", tmp_path / "a" / "v7")
+    async with some_hosts(tmp_path) as hosts:
+        assert await hosts.fetch("a", web.model, web.pin, range(4)) == own
+        assert web.sent == 0 and os.listdir(own.parent) == ["v7"]
+        flip(own, web.pin, "padding.0")
+        damaged = (own / "model.safetensors").read_bytes()
+        mended = await hosts.fetch("a", web.model, web.pin, range(4), generation=2)
+        assert not lacks(mended, web.pin, range(4)) and web.sent == LAYER
+        assert (own / "model.safetensors").read_bytes() == damaged
+        shutil.rmtree(own)
+        flip(web.folder / "v7", web.pin, "padding.3")
+        tuned = pinned(web.folder / "v7")
+        newer = await hosts.fetch("a", web.model, tuned, range(4), generation=3)
+        assert not lacks(newer, tuned, range(4)) and web.sent == 2 * LAYER
+        assert not lacks(mended, web.pin, range(4))
+
+
+@in_a_loop
+async def test_a_damaged_peer_is_worked_round(tmp_path, web):
+    async with some_hosts(tmp_path) as hosts:
+        # An order that stays open keeps the helper alive, and so sure of what it has written.
+        web.allow(2.5 * LAYER)
+        hosts.tell("a", web.model, web.pin, range(3))
+        while hosts.couriers["a"].stock.status[0].done_bytes != max(web.sent, 2 * LAYER):
+            await asyncio.sleep(0.02)
+        [files] = (tmp_path / "a").rglob("files")
+        layer = next(layer for layer in range(3) if not lacks(files, web.pin, [layer]))
+        flip(files, web.pin, f"layers.{layer}")
+        folder = await hosts.fetch("b", web.model, web.pin, [layer], ahead="a")
+        assert not lacks(folder, web.pin, [layer])
+
+
+@pytest.mark.parametrize(
+    ("harm", "complaint"),
+    [
+        (lambda model, pin: flip(model, pin, "padding.3"), "other bytes than the pinned ones"),
+        (lambda model, pin: os.truncate(model / "model.safetensors", 3_500_000), "cut short"),
+    ],
+)
+@in_a_loop
+async def test_a_bad_source_is_named_and_its_bytes_reach_nobody(tmp_path, web, harm, complaint):
+    harm(web.folder / "v7", web.pin)
+    async with some_hosts(tmp_path) as hosts:
+        hosts.tell("a", web.model, web.pin, [3])
+        behind = asyncio.create_task(hosts.fetch("b", web.model, web.pin, [3], ahead="a"))
+        failing = asyncio.create_task(hosts.error("a"))
+        await asyncio.wait([behind, failing], return_when="FIRST_COMPLETED")
+        assert failing.done() and complaint in failing.result()
+        assert "tensor padding.3 of model.safetensors" in failing.result()
+        write_model(web.folder / "v7", 4, 7, layer_mb=LAYER / 1e6)
+        while hosts.couriers["b"].stock.orders:
+            await asyncio.sleep(0.02)
+        assert not lacks(await hosts.fetch("b", web.model, web.pin, [3]), web.pin, [3])
+
+
+@pytest.mark.parametrize("knows_parts", [True, False], ids=["llama", "plug-in"])
+@in_a_loop
+async def test_a_real_models_shares_suffice_for_its_back_end(tmp_path, web, knows_parts):
+    tiny_model(model := web.folder / "tiny", shards=2)
+    pin, backend = pinned(model, knows_parts=knows_parts), backend_for(model)
+    url, last = f"{web.url}/tiny", range(pin.layers - 1, pin.layers)
+    shutil.copytree(model, tmp_path / "h" / "tiny")
+    async with some_hosts(tmp_path) as hosts:
+        hosts.tell("h", url, pin, None)
+        shares = {"a": range(1), "b": last, "g": ()}.items()
+        first, end, gateway = await asyncio.gather(
+            *(hosts.fetch(name, url, pin, layers, holders="h") for name, layers in shares)
+        )
+    assert web.sent == 0
+    for folder, layers in (first, range(1)), (end, last):
+        assert backend.layout(folder, pin, layers) == backend.layout(model, pin, layers)
+        assert dict(backend.read_weights(folder, pin, layers))
+    assert lacks(first, pin, last) == knows_parts
+    assert len(backend.tokenizer(gateway, pin).chat([("user", "Hello")]))
+    assert not list(gateway.glob("*.safetensors"))
+
+
+def depot_with(root, *pins, budget=0):
+    depot = Depot(Setup("", "agent", "a", str(root), None, budget))
+    depot.assign(Shares(keep=frozenset(pin.inventory.digest() for pin in pins)))
+    return depot
+
+
+def test_pruning_spares_what_is_needed_and_what_it_did_not_make(tmp_path):
+    root, pins = tmp_path / "depot", []
+    for seed in range(3):
+        write_model(own := root / (str(seed) * 32), 1, seed)
+        pins.append(pinned(own))
+        depot_with(root, *pins).prepare(pins[-1].inventory, pins[-1].inventory.pieces)
+    everything = set(os.listdir(root))
+    depot_with(root).prune()
+    depot_with(root, pins[2], budget=10**9).prune()
+    assert set(os.listdir(root)) == everything
+    depot_with(root, pins[0], pins[2]).prune()
+    assert everything - set(os.listdir(root)) == {pins[1].inventory.digest()}
+
+
+def test_a_fetch_leaves_room_on_the_disk(tmp_path, monkeypatch):
+    write_model(tmp_path / "v7", 1, 7, layer_mb=1)
+    pin = pinned(tmp_path / "v7")
+    disk = SimpleNamespace(total=100 * LAYER, free=5.5 * LAYER)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: disk)
+    with pytest.raises(OSError, match=r"too full: it needs 1\.0 MB, and 0\.5 MB must be freed"):
+        depot_with(tmp_path / "depot", pin).prepare(pin.inventory, pin.inventory.pieces)
+
+
+@in_a_loop
+async def test_a_supplier_writes_only_within_its_piece(tmp_path):
+    write_model(tmp_path, 2, 7)
+    pin = pinned(tmp_path)
+    [piece] = (each for each in pin.inventory.pieces if each.tensor == "layers.0")
+    await Arrival(Place(tmp_path / "model.safetensors", piece)).add(bytes(2 * piece.size))
+    assert not lacks(tmp_path, pin, [1])
