@@ -1,5 +1,7 @@
 """The native engine checks all the memory that it reads, in the pass that reads it."""
 
+from itertools import product
+
 import numpy as np
 import pytest
 
@@ -44,8 +46,7 @@ class Model:
         words[at] ^= 1 << at % 32
 
 
-@pytest.mark.parametrize("variant", VARIANTS)
-@pytest.mark.parametrize("rows", [1, 75])
+@pytest.mark.parametrize(("rows", "variant"), [(75, "llama"), *product([1, 11], VARIANTS)])
 def test_a_change_to_any_tensor_is_noticed(tmp_path, variant, rows):
     model = Model(tmp_path, variant)
     for name, tensor in model.weights.items():
