@@ -1,0 +1,69 @@
+"""A plan that cannot fit its devices is refused by name, and a third set of weights waits."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.backends.interface import Sizes
+from ringserve.proof.plans import ring
+from ringserve.protocol import operator
+from tests.loader.world import PIN, World, plan, why
+
+EAST = {"east": "h1 h2"}
+
+
+def save(world, model, device_gb=73, **reload):
+    """Each stage has the brief's 23 GB of weights and 49 GB of cache."""
+    sizes = Sizes(device_gb * 10**9, (3_866_000_000,) * 12, (87_381,) * 12)
+    pin = replace(PIN, digests={"weights": model}, sizes=sizes)
+    answer = world.ask(operator.Save(ord(model), plan(model, EAST, **reload), pin))
+    world.run(10)
+    return answer
+
+
+def generations(world):
+    return {generation for generation, _, _ in world.placed()}
+
+
+def test_an_overlap_on_devices_for_one_set_of_weights_is_refused_and_a_swap_is_not():
+    world = World()
+    save(world, "a")
+    refusal = why(save(world, "b", device_gb=46))
+    assert all(words in refusal for words in ("stage 0 on h1", "device_gb = 46", '"swap"'))
+    assert world.states() == {1: "serving"}
+    assert save(world, "c", device_gb=46, strategy="swap").generation == 2
+    assert generations(world) == {2}
+
+
+@pytest.mark.parametrize(
+    ("to", "device_gb", "placed"), [(2, 73, True), (1, 73, False), (1, 220, True)]
+)
+def test_a_rollback_is_a_third_generation_only_if_its_weights_take_no_cache(to, device_gb, placed):
+    world = World()
+    save(world, "a", device_gb)
+    save(world, "b", device_gb)
+    world["g1"].busy = True
+    save(world, "c", device_gb)
+    assert generations(world) == {2, 3}
+    world.roll_back(to)
+    world.run(10)
+    assert (4 in generations(world)) == placed
+    world["g1"].busy = False
+    world.run(20)
+    assert generations(world) == {4}
+
+
+def test_check_says_what_a_reload_borrows_and_carries_or_why_the_plan_cannot_fit(cluster):
+    def written(**device):
+        east = ring("east", "h1 h1 h2 h2 h3 h3 h4 h4 h5 h5 h6 h6", 96)
+        return cluster.plan(east, stand_in={"batch_ms": 1, "row_us": 5} | device)
+
+    roomy, tight = (cluster.json("check", written(device_gb=size)) for size in (146, 73))
+    assert roomy["borrowing"] == {}
+    loan = tight["borrowing"]["east"]
+    assert round(loan["borrowed_bytes"] / 1e9, 1) == round(2 * 23.2 + 49.154 - 73, 1)
+    assert round(loan["shared_cache_rows"], -3) == 812_000
+    rates = [each["goodput"][0]["through_reload_tokens_per_s"] for each in (tight, roomy)]
+    assert 3000 < rates[0] < rates[1]
+    refusal = cluster.run("check", written(device_gb=60), check=False).stderr
+    assert "stage 0 on h1 does not fit in device_gb = 60" in refusal
+    assert "lower cache_rows to 1122976" in refusal
