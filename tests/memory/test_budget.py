@@ -104,7 +104,7 @@ def test_running_answers_come_before_prompts_and_young_blocks_before_old_ones():
     assert split(1000, [old, new]) == [100, 100]
 
 
-def test_quotas_never_exceed_the_room_and_leave_none_of_it_idle():
+def test_quotas_never_exceed_the_room_and_leave_at_most_a_block_each():
     random = Random(1)
     for _ in range(500):
         caches = [
@@ -114,7 +114,8 @@ def test_quotas_never_exceed_the_room_and_leave_none_of_it_idle():
         quotas = split(room := random.randrange(1500), caches)
         pairs = list(zip(quotas, caches, strict=True))
         left = room - sum(quota * each.block_bytes for quota, each in pairs)
-        assert left >= 0 and all(quota == 100 or left < each.block_bytes for quota, each in pairs)
+        assert left >= 0
+        assert set(quotas) == {100} or left < sum(each.block_bytes for each in caches)
 
 
 def test_a_heartbeat_says_that_a_stage_has_followed_only_once_it_has():

@@ -6,16 +6,18 @@ from msgspec.structs import replace
 from ringserve.backends.interface import Sizes
 from ringserve.proof.plans import ring
 from ringserve.protocol import operator
+from ringserve.protocol.plan.schema import Limits
 from tests.loader.world import PIN, World, plan, why
 
 EAST = {"east": "h1 h2"}
 
 
-def save(world, model, device_gb=73, **reload):
+def save(world, model, device_gb=73, rows=1_500_000, **reload):
     """Each stage has the brief's 23 GB of weights and 49 GB of cache."""
     sizes = Sizes(device_gb * 10**9, (3_866_000_000,) * 12, (87_381,) * 12)
     pin = replace(PIN, digests={"weights": model}, sizes=sizes)
-    answer = world.ask(operator.Save(ord(model), plan(model, EAST, **reload), pin))
+    written = replace(plan(model, EAST, **reload), limits=Limits(cache_rows=rows))
+    answer = world.ask(operator.Save(ord(model), written, pin))
     world.run(10)
     return answer
 
@@ -27,10 +29,10 @@ def generations(world):
 def test_an_overlap_on_devices_for_one_set_of_weights_is_refused_and_a_swap_is_not():
     world = World()
     save(world, "a")
-    refusal = why(save(world, "b", device_gb=46))
+    refusal = why(save(world, "b", 46, 500_000))
     assert all(words in refusal for words in ("stage 0 on h1", "device_gb = 46", '"swap"'))
     assert world.states() == {1: "serving"}
-    assert save(world, "c", device_gb=46, strategy="swap").generation == 2
+    assert save(world, "c", 46, 500_000, strategy="swap").generation == 2
     assert generations(world) == {2}
 
 
