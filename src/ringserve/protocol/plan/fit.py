@@ -13,6 +13,8 @@ from ringserve.protocol.plan.schema import Limits, Plan, Ring
 from ringserve.protocol.plan.values import PlanError
 from ringserve.rows import BLOCK_ROWS, cache_blocks
 
+MAX_CACHE_ROWS = 2**24
+"""An order to resize a cache has a bit for each block, and must fit in a socket's buffer."""
 SWAP = 'use strategy = "swap"'
 
 
@@ -94,6 +96,9 @@ def hosts_at(ring: Ring, index: int) -> set[str]:
 
 def check_fit(plan: Plan, pin: Pin, running: Sequence[Placed] = (), cure: str = SWAP) -> None:
     """Refuse a plan that cannot fit its devices alone, or beside any one of the `running` rings."""
+    loads = [(pin, plan.limits), *((each.pin, each.limits) for each in running)]
+    if any(p.sizes for p, _ in loads) and any(e.cache_rows > MAX_CACHE_ROWS for _, e in loads):
+        raise PlanError(f"beside a plan with device_gb, cache_rows is at most {MAX_CACHE_ROWS}")
     for ring in plan.rings:
         new = Placed(ring, pin, plan.limits)
         for index, alone in fits_beside(new, ()).items():
