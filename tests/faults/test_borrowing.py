@@ -7,7 +7,7 @@ import pytest
 from ringserve.proof.history import LoadCommand, now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
-from tests.faults.scenario import ONCE, STREAMS, TWELVE, completion, in_background
+from tests.faults.scenario import ONCE, STREAMS, completion, in_background
 
 CACHE_ROWS = 1_500_000
 DEVICES = {"batch_ms": 1.2, "device_gb": 73}
@@ -36,7 +36,8 @@ def judge(run, generation):
 
 def test_400_streams_cross_a_reload_in_which_a_host_is_paused_for_20_s(cluster, start):
     stand_in = {"batch_ms": 2, "device_gb": 73}
-    old, new = (cluster.plan(TWELVE, model=cluster.model(n, 96), stand_in=stand_in) for n in (1, 2))
+    east = ring("east", "h1 h1 h2 h2 h3 h3 h4 h4 h5 h5 h6 h6", 96)
+    old, new = (cluster.plan(east, model=cluster.model(n, 96), stand_in=stand_in) for n in (1, 2))
     run = start(old)
     run.traffic.start_clients(440, STREAMS)
     run.streams(400)
@@ -53,7 +54,7 @@ def test_400_streams_cross_a_reload_in_which_a_host_is_paused_for_20_s(cluster, 
 def test_a_canary_outlives_a_killed_stage_and_agent_and_gives_all_back_when_aborted(cluster, start):
     run = start(plan(cluster, 1))
     run.load_up(30, ONCE)
-    cluster.load(plan(cluster, 2), "--hold", "--share", 0.5)
+    cluster.load(plan(cluster, 2), "--hold", "50%")
     run.answers(generation=2)
     assert all(each["weight_bytes"] == 46.4e9 for each in devices(cluster))
     for generation in 1, 2:

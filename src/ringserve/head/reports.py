@@ -9,7 +9,6 @@ from ringserve.head.schedule.capacity import Use, use
 from ringserve.head.service import Service
 from ringserve.head.session import Priority
 from ringserve.protocol.sessions import RingReport
-from ringserve.rows import BLOCK_ROWS
 
 
 def with_load(report: RingReport, service: Service, row_bytes: int, now: float) -> RingReport:
@@ -43,7 +42,7 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
         capacity_used=most_used.share,
         bottleneck=most_used.bottleneck,
         link_bytes_per_s=tuple((i, row_bytes / s) for i, s in link_rows_s if s),
-        free_cache_rows=BLOCK_ROWS * max(0, work.cache.most_quota - work.cache.held),
+        free_cache_rows=work.quota.free_rows,
         mirrored=service.mirror.share(work.sessions.values()),
         resumable=service.holding.is_needed,
         slow_stages=costs.slow_stages,

@@ -31,6 +31,7 @@ class Memory:
     cache: bytearray
     taken: Taken
     process: Stage | None = None
+    shares_weights: bool = False
 
     def abandon(self) -> None:
         if self.process:
@@ -59,13 +60,15 @@ class Keeper:
         if kept := self.holdings.claim(stage):
             return Source.ORPHAN if kept.memory.process else Source.KEPT, kept.memory
         if alike := self.holdings.usable(stage):
-            source, weights = Source.SHARED, self.holdings.kept[alike.id].memory.weights
+            other = self.holdings.kept[alike.id].memory
+            source, weights, other.shares_weights = Source.SHARED, other.weights, True
         elif staged := self.shelf.kept.get(stage.weights):
             source, weights = Source.STAGED, staged.memory.copy()
         else:
             source, weights = Source.DISK, bytearray()
         first, last = stage.weights.layers
-        return source, Memory(weights, bytearray(size), Taken(weights, range(first, last + 1)))
+        taken = Taken(weights, range(first, last + 1))
+        return source, Memory(weights, bytearray(size), taken, None, source is Source.SHARED)
 
     def ended(self, stage: StageId, memory: Memory, failed: bool) -> None:
         memory.process = None
@@ -111,7 +114,8 @@ class Keeper:
             # A damaged stamp already fails the survey, so only sound seals test the checksums.
             contents = memoryview(memory.cache)[seals_bytes(stage.blocks) :]
             parts = [memoryview(memory.weights), memoryview(memory.cache), contents]
-            [victim] = self._world.random.choices(parts, [1, 3, 6])
+            # Weights are mapped read-only, so no stage's end may disturb one that shares them.
+            [victim] = self._world.random.choices(parts, [not memory.shares_weights, 3, 6])
             self._flip(victim, self._world.random.choice([1, 30, 300]))
 
     def _flip(self, memory: bytearray | memoryview, bits: int = 1) -> None:

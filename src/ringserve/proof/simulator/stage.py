@@ -154,12 +154,6 @@ class Stage(Process):
         try:
             if self._loop:
                 next(self._loop)
-        except DamagedError as error:
-            # A dying stage can damage the weights that it shares. All other damage is a finding.
-            if "weights" not in str(error):
-                raise
-            self.failed, self._loop = True, None
-            self._employer.say(Failed(str(error)))
         except StepError as error:
             self.world.require(False, f"an agent let through what only its stage caught: {error}")
 
