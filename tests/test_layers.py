@@ -10,7 +10,9 @@ import pytest
 import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
-LAYERS = "system rows backends protocol weights usage head host gateway loader migrate proof cli"
+LAYERS = (
+    "client system rows backends protocol weights usage head host gateway loader migrate proof cli"
+)
 """Each imports only from those before it. `migrate` has a test of its own below."""
 SHELLS = {
     "gateway": "key_keeper key_log parse_pool metrics reply shell site tenants",

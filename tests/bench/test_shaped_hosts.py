@@ -39,8 +39,10 @@ def test_each_hop_takes_at_least_the_delay(bench):
         ["kill-agent"],
         ["lose-host"],
         ["replace"],
+        ["kill-gateway", "--gateways", 2],
+        ["lose-gateway", "--gateways", 2, "--tail", 30],
     ],
-    ids=["rows", "gateway", "agent", "standby", "replace"],
+    ids=["rows", "gateway", "agent", "standby", "replace", "killed gateway", "dark gateway"],
 )
 def test_a_fault_loses_no_stream_and_no_usage(bench, fault):
     figures = bench("fault", *BRIEF, "--event-at", 1, "--fault", *fault)

@@ -2,6 +2,7 @@
 
 import json
 import socket
+from collections import defaultdict
 from http.client import HTTPResponse
 from urllib.parse import urlsplit
 
@@ -66,3 +67,19 @@ def streamed(data):
 def metric(url, name):
     families = text_string_to_metric_families(httpx.get(f"{url}/metrics", timeout=HANG_S).text)
     return sum(s.value for family in families for s in family.samples if s.name == name)
+
+
+def said(events):
+    """All that a chat's stream adds up to, given each event's data."""
+    *chunks, done = events
+    total = defaultdict(list, done=[done])
+    for chunk in map(json.loads, chunks):
+        total["usage"] += filter(None, [chunk.get("usage")])
+        for choice in chunk["choices"]:
+            total["finish"] += filter(None, [choice["finish_reason"]])
+            total["logprobs"] += (choice["logprobs"] or {}).get("content", [])
+            for name in ("role", "reasoning", "content"):
+                total[name] += choice["delta"].get(name) or ""
+            for call in choice["delta"].get("tool_calls", ()):
+                total["calls"] += call.get("id", "") + "".join(call["function"].values())
+    return total

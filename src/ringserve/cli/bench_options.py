@@ -184,6 +184,8 @@ def settings_from(args: argparse.Namespace) -> Settings:
         defaults |= workloads.WHOLE_RELOAD
     if args.workload == "overload":
         defaults["rate"] = workloads.OVERLOAD_RATE * (args.rings or 1) / args.slow
+    if args.fault in faults.OF_GATEWAYS:
+        defaults["gateways"] = 2
     if args.deep:
         defaults |= {"stages": args.total_stages, "stages_per_host": workloads.DEEP_STAGES_PER_HOST}
     defaults["layers"] = max(defaults["layers"], args.stages or defaults["stages"])

@@ -8,6 +8,7 @@
 import asyncio
 import ssl
 from collections import defaultdict, deque
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property, partial
 from typing import Any, cast
@@ -33,6 +34,8 @@ class Request:
     api_key: str = ""
     key: str | None = None
     """The idempotency key."""
+    event_id: str = ""
+    """The event after which to resume."""
 
     def encode(self) -> bytes:
         url = urlsplit(self.gateway)
@@ -45,6 +48,7 @@ class Request:
             f"Content-Length: {len(content)}",
             *([f"Authorization: Bearer {self.api_key}"] if self.api_key else []),
             *([f"Idempotency-Key: {self.key}"] if self.key else []),
+            *([f"Last-Event-ID: {self.event_id}"] if self.event_id else []),
         ]
         return "\r\n".join([*lines, "", ""]).encode() + content
 
@@ -100,6 +104,14 @@ class Call:
         self.headers: dict[bytes, bytes] = {}
         self.began_at = self.heard_at = now()
         self.ended: asyncio.Future[Exchange] = asyncio.Future()
+        self.answered: asyncio.Future[None] = asyncio.Future()
+        """It has its status line, or has ended."""
+        self.sift: Callable[[bytes], bytes] = bytes
+        """Takes each part of a stream, and returns what is to be read."""
+
+    def note_answer(self) -> None:
+        if not self.answered.done():
+            self.answered.set_result(None)
 
     def hang_up(self) -> None:
         self.end("hung_up")
@@ -126,6 +138,7 @@ class Call:
             retry_after=b"retry-after" in self.headers,
         )
         self.ended.set_result(exchange)
+        self.note_answer()
 
     def take(self, data: bytes, failure: Outcome) -> None:
         """Take one event of a stream, or a whole body. An error in it ends with `failure`."""
@@ -181,11 +194,12 @@ class _Connection(asyncio.Protocol):
 
     def on_headers_complete(self) -> None:
         self.call.status = self._parser.get_status_code()
+        self.call.note_answer()
         self._streams = self.call.headers.get(b"content-type", b"").startswith(b"text/event-stream")
         self._unread = b""
 
     def on_body(self, data: bytes) -> None:
-        self._unread += data
+        self._unread += self.call.sift(data) if self._streams else data
         if not self._streams:
             return
         *lines, self._unread = self._unread.split(b"\n")

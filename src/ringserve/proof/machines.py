@@ -13,7 +13,7 @@ import os
 import shutil
 import subprocess
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from ipaddress import IPv4Network
@@ -204,6 +204,21 @@ class Network:
         finally:
             with self.on(""):
                 _batch("tc", *(f"filter delete {place}" for place in places))
+
+    def silence(self, port: int, connections: Iterable[tuple[int, int]]) -> None:
+        """Unplug one process on the bridge, given its port and both ports of each connection."""
+        matches = [f"ip {end} {port} 0xffff" for end in ("sport", "dport")]
+        for pair in connections:
+            matches += (
+                f"ip sport {a} 0xffff match ip dport {b} 0xffff" for a, b in (pair, pair[::-1])
+            )
+        commands = []
+        for device in ("lo", "bridge"):
+            commands.append(f"qdisc add dev {device} clsact")
+            add = f"filter add dev {device} egress prio 1 protocol ip u32 match"
+            commands += (f"{add} {each} action mirred egress redirect dev void" for each in matches)
+        with self.on(""):
+            _batch("tc", *commands)
 
     def unplug(self, machine: str) -> None:
         """Nobody is told: no reset or end of file leaves the machine any more."""

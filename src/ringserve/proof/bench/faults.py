@@ -27,9 +27,19 @@ SICKNESSES = (*sickness.LOST_PACKETS, "hang-stage", "unkillable-stage", "slow-st
 IN_A_RELOAD = ("lose-host-staging", "lose-host-placing", "lose-host-draining")
 """A host is lost in that phase of a reload."""
 LOSSES = ("lose-host", *IN_A_RELOAD)
-KINDS = ("reset", "replace", "kill-stage", "kill-agent", "kill-host", *LOSSES, *SICKNESSES)
+OF_GATEWAYS = ("kill-gateway", "lose-gateway")
+KINDS = (
+    "reset",
+    "replace",
+    "kill-stage",
+    "kill-agent",
+    "kill-host",
+    *LOSSES,
+    *SICKNESSES,
+    *OF_GATEWAYS,
+)
 WITH_STANDBY = (*LOSSES, *SICKNESSES)
-NEED_LINKS = ("reset", "slow-link", *sickness.LOST_PACKETS)
+NEED_LINKS = ("reset", "lose-gateway", "slow-link", *sickness.LOST_PACKETS)
 SLOWDOWN = 5
 REPLACE_LIMIT_S = 900
 RESTART_S = 1
@@ -56,8 +66,11 @@ def aim(
     usual = [hosts[middle]]
     if kind in NEED_LINKS and not setup.links:
         raise RingserveError(f"--fault {kind} needs --link")
+    gateways = [f"gw{number + 1}" for number in range(setup.gateways)]
+    if kind in OF_GATEWAYS:
+        known, usual = gateways, gateways[:1]
     if kind == "reset":
-        known += ["loader", *(f"gw{number + 1}" for number in range(setup.gateways))]
+        known += ["loader", *gateways]
         usual.append(hosts[(middle + 1) % len(hosts)])
     victims = victims or usual
     if len(victims) != len(usual) or len(set(victims) & set(known)) != len(usual):
@@ -79,7 +92,10 @@ def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack
             cluster.signal_stage(_first_stage(cluster, victim), signal.SIGSTOP)
         case "unkillable-stage":
             lasting.enter_context(sickness.unkillable(cluster, _first_stage(cluster, victim)))
-        case "kill-agent":
+        case "lose-gateway":
+            _unplug_gateway(cluster, cluster.node(victim))
+            cluster.kill(victim)
+        case "kill-agent" | "kill-gateway":
             cluster.kill(victim)
             time.sleep(RESTART_S)
             cluster.restart(victim)
@@ -99,6 +115,16 @@ def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack
         case _:
             lasting.enter_context(sickness.losing_packets(cluster, victim, fault.kind))
     return {}
+
+
+def _unplug_gateway(cluster: LocalCluster, gateway: Node) -> None:
+    def port(address: str) -> int:
+        return int(address.rpartition(":")[2])
+
+    assert cluster.machines
+    connections = _connections(cluster.machines, gateway)
+    dialled = [(port(near), port(far)) for near, far in connections if near != gateway.address]
+    cluster.machines.silence(port(gateway.address), dialled)
 
 
 def _first_stage(cluster: LocalCluster, host: str) -> history.StageProcess:

@@ -30,6 +30,7 @@ from ringserve.proof.bench.record import (
     Request,
     Traffic,
 )
+from ringserve.proof.bench.resuming import ResumingClient
 from ringserve.proof.bench.trace import TraceTraffic
 from ringserve.proof.history import Exchange, now
 from ringserve.protocol.node import raise_file_limit
@@ -54,6 +55,8 @@ class Part:
     first: int
     step: int
     spool: Path
+    resumes: bool = False
+    """Whether to leave a failed gateway for another, as the shipped transport does."""
 
 
 @dataclass
@@ -99,7 +102,8 @@ class _Player:
         self._progress = Progress()
         self._seconds: Counter[int] = Counter()
         self._gaps: Counter[int] = Counter()
-        self._client = client.Client(reuse_connections=True, patience_s=PATIENCE_S)
+        plain = client.Client(reuse_connections=True, patience_s=PATIENCE_S)
+        self._client = ResumingClient(plain, part.urls, self._keep) if part.resumes else plain
         self._scored_open = 0
         self._tasks: set[asyncio.Task[object]] = set()
 
@@ -234,7 +238,10 @@ class _Player:
             self._progress.failed += request.error is not None
             self._scored_open -= self._scored(due)
             self._book(request, exchange)
-            self._spool.write(msgspec.json.encode(exchange) + b"\n")
+            self._keep(exchange)
+
+    def _keep(self, exchange: Exchange) -> None:
+        self._spool.write(msgspec.json.encode(exchange) + b"\n")
 
     def _book(self, request: Request, exchange: Exchange) -> None:
         self._load.requests.append(request)

@@ -190,8 +190,9 @@ class Run:
         traffic = settings.traffic
         shards = settings.shard_count
         step = shards * settings.processes
+        resumes = bool(settings.fault and settings.fault.kind in faults.OF_GATEWAYS)
         parts = [
-            Part(traffic, target.urls, target.model, target.keys, first, step, spool)
+            Part(traffic, target.urls, target.model, target.keys, first, step, spool, resumes)
             for first, spool in zip(range(settings.shard, step, shards), self._spools, strict=True)
         ]
         with players.started(parts) as pipes:

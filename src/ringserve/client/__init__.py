@@ -1,0 +1,1 @@
+"""For programs that call the gateways. Nothing here imports any of the server."""

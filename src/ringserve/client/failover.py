@@ -1,0 +1,133 @@
+"""Which gateway a client asks next, when it leaves one, and from where it resumes a stream.
+
+This needs only the standard library, so the transport and the benchmark's client share it.
+"""
+
+import asyncio
+import math
+import random
+import re
+import time
+from collections.abc import Awaitable, Callable, Iterable
+from contextlib import suppress
+from typing import Any
+
+SILENT_S = 10.0
+"""A stream gets a keep-alive every 5 s, so one that has missed two has lost its gateway."""
+ASK_S = 2.0
+"""How often a gateway's `/live` is asked, while any request waits for its status line."""
+ANSWER_S = 6.0
+"""How long a gateway has to answer that, or to take a connection."""
+PATIENCE_S = 30.0
+"""No further gateway is tried this long after the first failure. Heads hold a stream no longer."""
+PAUSE_S = 1.0
+"""About how long a broken stream waits, once every gateway has turned it away."""
+UNAVAILABLE = (502, 503, 504)
+_ID = re.compile(rb"^id: (.*)$", re.MULTILINE)
+_STOPPING = re.compile(rb'(id: .*\n)?event: error\ndata: .*"gateway_stopping".*\n\n')
+
+
+class Gateways:
+    """A list of gateways, shared by all of a client's requests."""
+
+    def __init__(self, urls: Iterable[str], status_of: Callable[[str], Awaitable[int]]) -> None:
+        """`status_of` GETs a URL, and gives 0 if the connection fails."""
+        self.urls = [url.rstrip("/").removesuffix("/v1") for url in urls]
+        if not self.urls or not all(url.startswith(("http://", "https://")) for url in self.urls):
+            raise ValueError("give a list of gateways' URLs, such as ['https://gw1:8443']")
+        self._status_of = status_of
+        self._failed: set[str] = set()
+        self._probes: dict[str, tuple[float, asyncio.Task[bool]]] = {}
+
+    def pick(self, among: list[str]) -> str:
+        """A gateway that has failed comes last until its `/health` is good again."""
+        for url in list(self._failed):
+            self._probe(url, "/health")
+        return random.choice([url for url in among if url not in self._failed] or among)
+
+    def failed(self, url: str) -> None:
+        self._failed.add(url)
+
+    async def outlasts(self, url: str, waiting: "asyncio.Future[Any]") -> bool:
+        """Wait for `waiting`. Return False instead as soon as the gateway is found silent."""
+        while not (await asyncio.wait([waiting], timeout=ASK_S))[0]:
+            probe = self._probe(url, "/live")
+            await asyncio.wait([waiting, probe], return_when=asyncio.FIRST_COMPLETED)
+            if not waiting.done() and not probe.result():
+                return False
+        return True
+
+    async def close(self) -> None:
+        probes = [probe for _, probe in self._probes.values()]
+        for probe in probes:
+            probe.cancel()
+        await asyncio.gather(*probes, return_exceptions=True)
+
+    def _probe(self, url: str, page: str) -> "asyncio.Task[bool]":
+        """However many requests wait, a gateway is asked for each page once in `ASK_S`."""
+        asked_at, probe = self._probes.get(url + page, (0, None))
+        if probe is None or (probe.done() and time.monotonic() - asked_at > ASK_S):
+            probe = asyncio.create_task(self._reacts(url, page))
+            self._probes[url + page] = time.monotonic(), probe
+        return probe
+
+    async def _reacts(self, url: str, page: str) -> bool:
+        """Any status is a sign of life, since a proxy may keep the page to itself."""
+        status = 0
+        with suppress(TimeoutError):
+            async with asyncio.timeout(ANSWER_S):
+                status = await self._status_of(url + page)
+        if (page, status) == ("/health", 200):
+            self._failed.discard(url)
+        return status > 0
+
+
+class Attempts:
+    """One request, over all the gateways that it is sent to."""
+
+    def __init__(self, gateways: Gateways) -> None:
+        self.url = gateways.pick(gateways.urls)
+        self.last_event_id = ""
+        self.stopping = False
+        """The gateway has ended the stream because it is stopping, so another should go on."""
+        self._gateways = gateways
+        self._untried = list(gateways.urls)
+        self._give_up_at = math.inf
+        self._unfinished = b""
+
+    def whole_events(self, data: bytes) -> bytes:
+        """Take more of the stream. Half an event is kept back, since a resend repeats it whole."""
+        events, end, self._unfinished = (self._unfinished + data).rpartition(b"\n\n")
+        events += end
+        if b"event: error" in events:
+            events, count = _STOPPING.subn(b"", events)
+            self.stopping = count > 0
+        if ids := _ID.findall(events):
+            self.last_event_id = ids[-1].decode()
+            self._untried = list(self._gateways.urls)
+            self._give_up_at = math.inf
+        elif b"data:" in events:
+            self._give_up_at = -math.inf  # With no ids, a resend would repeat what was passed on.
+        return events
+
+    def may_pass(self, status: int) -> bool:
+        """Whether another try may fare better. A new request's 429 is for its caller to handle."""
+        return status in UNAVAILABLE or (status == 429 and bool(self.last_event_id))
+
+    async def move_on(self) -> bool:
+        """Leave this gateway for the next `url`. Return False if it is time to give up.
+
+        A request with no answer yet tries each gateway once. One with a part tries them in rounds.
+        """
+        self._gateways.failed(self.url)
+        self._untried.remove(self.url)
+        self._unfinished = b""
+        self.stopping = False
+        self._give_up_at = min(self._give_up_at, time.monotonic() + PATIENCE_S)
+        if time.monotonic() > self._give_up_at or not (self._untried or self.last_event_id):
+            return False
+        if not self._untried:
+            self._untried = list(self._gateways.urls)
+            await asyncio.sleep(random.uniform(0.5, 1.5) * PAUSE_S)
+        self.url = self._gateways.pick(self._untried)
+        return True

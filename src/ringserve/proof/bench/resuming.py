@@ -1,0 +1,76 @@
+"""The recording client, with the shipped transport's rules for leaving a gateway and resuming.
+
+The transport itself costs too much for one process to hold hundreds of streams and time them.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterable
+from contextlib import closing, suppress
+from dataclasses import replace
+from urllib.parse import urlsplit
+
+from ringserve.client.failover import SILENT_S, Attempts, Gateways
+from ringserve.proof.client import Call, Client
+from ringserve.proof.history import Exchange, now
+
+
+class ResumingClient:
+    def __init__(
+        self, client: Client, urls: Iterable[str], abandoned: Callable[[Exchange], None]
+    ) -> None:
+        """`abandoned` gets each try that brought no event, which is a request of its own."""
+        self._client = client
+        self._gateways = Gateways(urls, _status_of)
+        self._abandoned = abandoned
+
+    async def run(self, call: Call) -> Exchange:
+        """Record all tries as one exchange, as the transport's caller would see them."""
+        attempts = Attempts(self._gateways)
+        try:
+            while True:
+                got = await self._try(call, attempts)
+                has_failed = got.outcome == "broken" or attempts.stopping
+                if not ((has_failed or attempts.may_pass(got.status)) and await attempts.move_on()):
+                    break
+                if not call.chunks:
+                    self._abandoned(got)
+            call.end(
+                "error" if call.chunks and got.outcome == "refused" else got.outcome, got.error
+            )
+        finally:
+            call.hang_up()
+        return call.ended.result()
+
+    async def _try(self, whole: Call, attempts: Attempts) -> Exchange:
+        call = Call(replace(whole.request, gateway=attempts.url, event_id=attempts.last_event_id))
+        call.chunks = whole.chunks
+        read_at = 0.0
+
+        def sift(data: bytes) -> bytes:
+            nonlocal read_at
+            read_at = now()
+            return attempts.whole_events(data)
+
+        call.sift = sift
+        running = asyncio.create_task(self._client.run(call))
+        try:
+            if await self._gateways.outlasts(attempts.url, call.answered):
+                read_at = now()
+            if not call.request.event_id:
+                whole.status, whole.headers = call.status, call.headers
+            while not call.ended.done() and (left_s := read_at + SILENT_S - now()) > 0:
+                await asyncio.wait([call.ended], timeout=left_s)
+            call.end("broken", "silent")
+        finally:
+            running.cancel()
+        return call.ended.result()
+
+
+async def _status_of(url: str) -> int:
+    parts = urlsplit(url)
+    with suppress(OSError, IndexError):
+        reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
+        with closing(writer):
+            writer.write(f"GET {parts.path} HTTP/1.0\r\n\r\n".encode())
+            return int((await reader.readline()).split()[1])
+    return 0

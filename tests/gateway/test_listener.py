@@ -1,0 +1,35 @@
+"""A busy gateway's clients do not wait in the kernel's queue."""
+
+import asyncio
+import socket
+from contextlib import ExitStack
+
+import uvloop
+
+from ringserve.gateway.web.listener import EXTRA_ACCEPTS, Listener
+
+
+async def taken_in_each_turn(clients, room):
+    taken = []
+
+    def connection():
+        taken[-1] += 1
+        return asyncio.Protocol()
+
+    with socket.create_server(("127.0.0.1", 0)) as sock, ExitStack() as stack:
+        listener = Listener(sock, connection, lambda: room)
+        for _ in range(clients):
+            stack.enter_context(socket.create_connection(sock.getsockname()))
+        while sum(taken) < clients:
+            taken.append(0)
+            await asyncio.sleep(0)
+        listener.close()
+    return taken
+
+
+def test_all_waiting_connections_are_taken_in_one_turn():
+    assert max(uvloop.run(taken_in_each_turn(100, room=1000))) == 100
+
+
+def test_at_the_limit_of_connections_only_a_few_are_taken_at_a_time():
+    assert max(uvloop.run(taken_in_each_turn(100, room=0))) == EXTRA_ACCEPTS

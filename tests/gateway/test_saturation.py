@@ -1,0 +1,95 @@
+"""A gateway that has used up its core refuses at once, and says so."""
+
+import contextlib
+
+import httpx
+import pytest
+
+from ringserve.gateway.saturation import REPORTED_S, Saturation
+from ringserve.gateway.tenants import Budget
+from ringserve.proof.local import HANG_S, wait_for
+from ringserve.proof.plans import ring
+from tests.gateway.wire import HELLO, connect, post, receive
+
+SLOWED = """
+import sys, time
+from ringserve.cli import main
+from ringserve.gateway.site import Site
+
+def text(self, instruction, write=Site.text):
+    until = time.thread_time() + 0.002
+    while time.thread_time() < until:
+        pass
+    write(self, instruction)
+
+Site.text = text
+sys.exit(main())
+"""
+"""A gateway whose core carries only 500 tokens a second, so that a test can fill it."""
+
+
+def after(ticks):
+    """Each tick is how late it came, and the share of a core that was used since the last."""
+    saturation, now, cpu_s = Saturation(), 0, 0
+    for late_s, share in [(0, 0)] * 5 + ticks:
+        now += 0.25 + late_s
+        cpu_s += (0.25 + late_s) * share
+        saturation.tick(now, late_s, cpu_s)
+    return saturation, now
+
+
+@pytest.mark.parametrize(
+    ("ticks", "is_full"),
+    [
+        pytest.param([(0.1, 1)] * 3, True, id="behind"),
+        pytest.param([(0.01, 0.95)] * 9, False, id="busy but in time"),
+        pytest.param([(2, 1), (0.1, 1)], False, id="one burst"),
+        pytest.param([(0.5, 0.05)] * 9, False, id="a machine that stutters"),
+    ],
+)
+def test_a_gateway_is_full_only_if_its_own_work_keeps_it_behind(ticks, is_full):
+    assert after(ticks)[0].is_full == is_full
+
+
+def test_it_takes_requests_again_at_once_but_is_reported_for_a_while():
+    saturation, now = after([(0.1, 1)] * 9 + [(0, 0.8)] * 3)
+    assert not saturation.is_full
+    assert saturation.was_full(now) and not saturation.was_full(now + REPORTED_S)
+
+
+def test_a_tenant_with_few_requests_is_still_let_in():
+    connections = Budget(1000)
+    connections.take("large", 99)
+    connections.take("gone", 1)
+    connections.give_back("gone", 1)
+    connections.take("small", 30)
+    assert connections.is_small("small") and connections.is_small("new")
+    connections.take("small", 10)
+    assert not (connections.is_small("small") or connections.is_small("large"))
+
+
+def test_a_full_gateway_answers_every_request_and_status_names_it(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 1), stand_in={"batch_ms": 200}))
+    url, gateway = cluster.gateways[0], cluster.node("gw1")
+    gateway.argv[1 : gateway.argv.index("gateway")] = ["-c", SLOWED]
+    cluster.restart(gateway)
+
+    def status(**body):
+        with contextlib.suppress(httpx.ConnectError):
+            return httpx.post(f"{url}/v1/chat/completions", json=HELLO | body, timeout=HANG_S)
+
+    wait_for(lambda: (got := status(max_tokens=1)) and got.is_success, "the gateway")
+    with contextlib.ExitStack() as sockets:
+
+        def crowd(count):
+            clients = [sockets.enter_context(connect(url)) for _ in range(count)]
+            for client in clients:
+                client.sendall(post(HELLO | {"stream": True, "max_tokens": 300}))
+            return [got for got in map(receive, clients) if got.status != 200]
+
+        refusal = wait_for(lambda: crowd(30), "a refusal", within_s=30)[0]
+        assert (refusal.status, refusal.getheader("Retry-After")) == (503, "1")
+        assert b"gateway_full" in refusal.read()
+        assert httpx.get(f"{url}/live", timeout=HANG_S).is_success
+        wait_for(lambda: "gateway_full" in cluster.problems(), "the problem")
+    wait_for(lambda: status(max_tokens=1).is_success, "room again")
