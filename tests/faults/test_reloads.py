@@ -71,6 +71,27 @@ def test_an_old_cache_never_meets_new_weights(cluster, start, frozen):
     run.judge()
 
 
+def test_a_long_conversation_is_read_ahead_in_its_pause_and_billed_to_nobody(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2)
+    body = completion(3000, 200)
+    messages = [{"role": "user", "content": body.pop("prompt")}]
+    sent = run.send(body | {"messages": messages})
+    run.streams(1)
+    cluster.load(cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK))
+    first = sent.result()
+    rows = first.tokens[0] + first.tokens[2] - 1
+
+    def counts():
+        stages = cluster.json("usage", "--generation", 2)["stages"]
+        return {(stage["rows"], stage["warming_rows"]) for stage in stages}
+
+    wait_for(lambda: counts() == {(0, rows)}, "every stage to have read the history")
+    later = {"role": "assistant", "content": first.text}, {"role": "user", "content": "Go on"}
+    second = run.ask(body | {"messages": [*messages, *later], "max_tokens": 5}, gateway=1)
+    assert (first.generation, second.generation, second.tokens[1]) == (1, 2, rows // 16 * 16)
+    run.judge()
+
+
 def test_loading_a_then_b_then_a_makes_three_generations(cluster, start):
     a, b = (cluster.plan(EAST, model=cluster.model(seed), stand_in=BRISK) for seed in (1, 2))
     run = start(a)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from ringserve.backends.answer import Finish
 from ringserve.backends.prompts import checked_ids
 from ringserve.gateway import histories
+from ringserve.gateway.draining import DRAIN_S
 from ringserve.protocol.sessions import Cancel, Ended
 from tests.gateway.rig import DRAINING, PLACING, SERVING, Rig, load
 
@@ -74,6 +75,17 @@ def test_while_memory_is_short_no_turn_prolongs_the_drain_and_none_waits_for_it(
     assert not warmed(rig)
     assert goes_to(rig, 3000, max_tokens=200) == 1
     assert goes_to(rig, 3001, max_tokens=400) == goes_to(rig, 3002, max_tokens=None) == 2
+
+
+def test_a_gateway_that_starts_late_in_a_drain_gives_it_no_more_time():
+    first = turn(Rig(load(1, a=SERVING)), 3000)
+    rig = Rig()
+    rig.silence(1, "a")
+    rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
+    rig.report(2, "a", **BUSY)
+    held = ((first.conversation, 3000),)
+    rig.report(1, "a", running=1, conversations=held, drained_s=DRAIN_S - 15)
+    assert [goes_to(rig, 3000, max_tokens=tokens) for tokens in (50, 100)] == [1, 2]
 
 
 def test_long_histories_are_warmed_newest_first_for_their_own_tenant_once_there_is_room():

@@ -20,7 +20,7 @@ from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
 
-DRAIN_S = 265.0
+DRAIN_S = 280.0
 """With the time to place a ring, a reload then takes at most 5 minutes."""
 LONG_ANSWER_S = 150.0
 """Few answers take longer, however many tokens they are allowed. One that does is not cut."""
@@ -116,7 +116,7 @@ class Drains:
         # The ring may have filled its queue by the time that the turn arrives.
         start_s = limits.queue_s + ring.generation.first_token_target_s(rows)
         longest_s = start_s + tokens * ring.slow_gap_s
-        return _lingers(now + likely_s, ring) and now + longest_s <= self._cut_at(ring)
+        return _lingers(now, ring, likely_s) and now + longest_s <= self._cut_at(ring)
 
     def _is_replaced(self, ring: RingView, *, successor_up: bool) -> bool:
         return successor_up or any(each.begun for each in self._newer(ring))
@@ -162,8 +162,9 @@ def _is_unknown(now: float, ring: RingView) -> bool:
     return not (is_barred or is_ready) and now < ring.draining_since + FIRST_WORD_S
 
 
-def _lingers(now: float, ring: RingView) -> bool:
-    return now < ring.draining_since + DRAIN_S
+def _lingers(now: float, ring: RingView, for_s: float = 0) -> bool:
+    """Whether the ring has so long left of `DRAIN_S`."""
+    return max(now - ring.draining_since, ring.report.drained_s) + for_s < DRAIN_S
 
 
 def _tokens_until_start(ring: RingView) -> float:

@@ -21,7 +21,7 @@ class Closing:
     closed: bool = False
     _sequence: int = 0
     """Of the newest assignment, if by that the ring drains or rests."""
-    _served_s: float = 0
+    served_s: float = 0
     _settled_s: float = 0
     """For how long it has since served, in all and without a break."""
 
@@ -29,15 +29,15 @@ class Closing:
         self._sequence = sequence if leaving else 0
         if not leaving:
             self.closed = False
-            self._served_s = self._settled_s = 0
+            self.served_s = self._settled_s = 0
 
     def tick(self, served_s: float, *, empty: bool) -> None:
         if not self._sequence:
             return
-        self._served_s += served_s
+        self.served_s += served_s
         # A head that has just recovered has no sessions, although its streams wait at the gateways.
         self._settled_s = self._settled_s + served_s if served_s > 0 else 0
-        self.closed |= (empty and self._settled_s >= RETURN_S) or self._served_s >= OPEN_S
+        self.closed |= (empty and self._settled_s >= RETURN_S) or self.served_s >= OPEN_S
 
     def refuses(self, request: Open) -> bool:
         """A gateway with a newer assignment than the head's has heard that the rest is over."""

@@ -431,6 +431,7 @@ class Head:
             decode_tokens=totals.decode_tokens,
             rows_done=totals.rows_done,
             closed=self.closing.closed,
+            drained_s=self.closing.served_s,
             handed_over=self._handed_over,
         )
         return with_load(report, self._service, self._row_bytes, now) if self._service else report

@@ -235,6 +235,8 @@ class RingReport(Struct, frozen=True, tag=True):
     """The share of the running sessions' cache that the standby holds a copy of."""
     closed: bool = False
     """It starts no answer for a gateway that has not heard of a drain or a rest."""
+    drained_s: float = 0
+    """How long it has served in its present drain or rest, for a gateway that starts meanwhile."""
     handed_over: bool = False
     """The ring has moved, and this head only finishes the sessions that it has."""
     resumable: bool = False
