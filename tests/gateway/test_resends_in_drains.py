@@ -4,7 +4,7 @@ import pytest
 
 from ringserve.backends.answer import Finish
 from ringserve.gateway.draining import DRAIN_S
-from ringserve.protocol.control import Assignment
+from ringserve.protocol.control import Assignment, Unreachable
 from ringserve.protocol.fence import Tombstones
 from tests.gateway.rig import DRAINING, SERVING, SIGNER, WAITING, Rig, load, ring_id
 from tests.gateway.test_key_lookup import look_up
@@ -120,9 +120,11 @@ def test_a_gateway_that_starts_in_a_drain_takes_its_resends():
     assert [each.ring for each in rig.opens] == [OLD]
 
 
-@pytest.mark.parametrize(("successor", "wait_s"), [(SERVING, 11), (WAITING, 0)])
+@pytest.mark.parametrize(("successor", "wait_s"), [(SERVING, 11), (WAITING, 11), (WAITING, 0)])
 def test_a_gateway_that_starts_in_a_dead_ring_s_drain_lets_it_end(successor, wait_s):
     rig = restarted(load(1, a=DRAINING), load(2, b=successor))
+    if not wait_s:
+        rig.call("dial_failed", Unreachable("a", "a:1", "refused"))
     rig.wait(wait_s)
     assert rig.status.drained == (OLD,)
 

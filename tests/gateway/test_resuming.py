@@ -175,6 +175,21 @@ def test_a_draining_ring_is_kept_for_as_long_as_a_stream_may_be_resumed_there(sw
     assert other.status.drained
 
 
+def test_a_gateway_that_starts_in_a_swap_s_drain_waits_to_hear_what_the_ring_holds():
+    event_id = Gateway(load(1, a=SERVING)).send().run([b" a"], end=False).events[0][0]
+    fresh = Gateway(load(2, swap=True, a=WAITING))
+    fresh.silence(1, "a")
+    fresh.assign(load(1, a=DRAINING), load(2, swap=True, a=WAITING))
+    fresh.send(event_id).report(1, "a", running=1, resumable=True)
+    assert fresh.sent[Resume] and not fresh.status.drained
+
+
+def test_a_stream_that_was_taken_over_ends_and_is_not_replayed(broken):
+    [opened] = broken.opens
+    broken.hear(Ended(opened.ring, opened.session, "taken_over"))
+    assert (broken.client.code, len(broken.opens)) == ("stream_resumed", 1)
+
+
 def test_weights_that_were_rolled_back_resume_nothing():
     event_id = Gateway(load(1, a=SERVING)).send().run([b" a"], end=False).events[0][0]
     other = Gateway(load(1, a=SERVING))

@@ -64,10 +64,10 @@ def test_a_resumed_stream_has_every_token_and_runs_no_row_twice(noticed, tokens)
     assert ring.head.report(True, ring.now).rows_done == 39 + tokens
 
 
-def test_a_client_that_is_still_at_the_old_gateway_has_its_stream_replayed():
+def test_the_old_gateway_is_told():
     ring = Ring()
     ring.resume(request := ring.stream(500))
-    assert ring.told == [Ended(RING, request.session, "lost")]
+    assert ring.told == [Ended(RING, request.session, "taken_over")]
 
 
 @pytest.mark.parametrize("tokens", [15, 5000])

@@ -80,6 +80,7 @@ MUST_BE_REACHED = [
     "loader deposed",
     "epoch closed",
     "stream replayed",
+    "stream taken up by another gateway",
     "key bound elsewhere",
     "key given back",
     "prompt tokens cached",

@@ -38,8 +38,8 @@ from ringserve.gateway.instructions import (
 )
 from ringserve.gateway.pacing import Pacing
 from ringserve.gateway.questions import Questions
-from ringserve.gateway.requests import Arrival, Draft, Origin, Request, opening
-from ringserve.gateway.resuming import holder, mark_of
+from ringserve.gateway.requests import Arrival, Awaits, Draft, KeyState, Origin, Request, opening
+from ringserve.gateway.resuming import catches_up, holder, mark_of
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.tally import Tally
@@ -103,7 +103,7 @@ class Answers:
 
     def tokenized(self, now: float, client: int, load_id: int, result: Prompt | ApiError) -> None:
         if request := self.requests.get(client):
-            request.tokenizing = False
+            request.awaits = Awaits.RING
             if isinstance(result, Prompt):
                 request.prompts[load_id] = result
             if client not in self.waiting or (request.ring and request.ring.healthy):
@@ -160,24 +160,10 @@ class Answers:
                 self.waiting.pop(request.arrival.client, None)
                 self._router.turn_ended(now, request, draft)
                 self._detach(request)
-            if is_known:
-                self._catch_up(now, request, draft)
-            elif finish or request.arrival.ask.stream:
+            if catches_up(request, draft) if is_known else finish or request.arrival.ask.stream:
                 self._release(now, request, draft)
-
-    def _catch_up(self, now: float, request: Request, draft: Draft) -> None:
-        """Take a token of which the client has had some or all from an earlier sending."""
-        position = request.arrival.position
-        assert position
-        if request.made <= position.start:
-            draft.text.take_notes()
-        if request.made == position.start:
-            draft.known = "".join(draft.unsent)
-            draft.unsent.clear()
-        if request.made == position.end and (position.events or not draft.finish):
-            self._release(now, request, draft)
-        elif draft.finish:
-            self.fail(request, bad_id("lies beyond the end of the answer"))
+            elif finish:
+                self.fail(request, bad_id("lies beyond the end of the answer"))
 
     def progress(self, now: float, message: Progress) -> None:
         advancing = set(message.advancing)
@@ -195,6 +181,10 @@ class Answers:
         if not (request and request.ring and admits(request.ring.id, message.ring)):
             return
         ring = request.ring
+        # Safeguard: resuming adds no session
+        if message.reason == "taken_over":  # No head may refuse a replay, so it gets none.
+            self.fail(request, ApiError("stream_resumed", "a resend has taken this stream over"))
+            return
         if message.reason == "lost":
             self._interrupt(request, cancel=False)
         else:
@@ -234,7 +224,7 @@ class Answers:
         if request is None:
             return
         request.looking = None
-        request.looked_up = True
+        request.key_state = KeyState.FREE
         if not message.generation:
             if self._take_name(request, request.input_hash, message.born):
                 request.progress_at = now
@@ -249,7 +239,7 @@ class Answers:
         # Safeguard: the store's birth wins
         if not self._take_name(request, message.input_hash, message.born):
             return
-        request.must_bind = False
+        request.key_state = KeyState.BOUND
         request.fixed = message.generation
         request.origin = Origin(message.load_id, message.at)
         request.token_at = now
@@ -396,21 +386,22 @@ class Answers:
     def _place(self, now: float, request: Request, refusal: ApiError | None = None) -> None:
         """Open a session if some ring will do, and otherwise wait, or give the refusal."""
         self.waiting[request.arrival.client] = request
-        request.paced = False
         if request.tokenizing or request.looking:
             return
+        request.awaits = Awaits.RING
         try:
             ring = holder(self._rings, request) or self._router.choose(now, request)
             if refusal and not ring:
                 self.fail(request, refusal)
-            elif ring and request.must_bind and not request.looked_up:
+            elif ring and request.key_state is KeyState.UNKNOWN:
                 request.looking = ring.generation.load
                 self.questions.begin(now, request)
             elif ring and not self.births.admit(request, ring.generation.load):
                 return
             elif ring and (prompt := self._prompt(now, request, ring.generation)):
-                request.paced = self.pacing.must_wait(ring.head, request.arrival.client)
-                if not request.paced:
+                if self.pacing.must_wait(ring.head, request.arrival.client):
+                    request.awaits = Awaits.LINK
+                else:
                     self._open(now, request, ring, prompt)
             elif not (ring or request.draft or request.held):
                 self._hold(now, request)
@@ -430,13 +421,14 @@ class Answers:
         """Have a request wait for a ring. A key may show that it needs none, or a draining one."""
         generations = self._rings.of(self._router.model_of(request))
         newest = next(reversed(generations or self._rings.generations.values()), None)
-        if newest and request.must_bind and not request.looked_up:
+        if newest and request.key_state is KeyState.UNKNOWN:
             request.looking = newest.load
             self.questions.begin(now, request)
             return
         self._backlog.join(request)
         request.held = True
-        request.looked_up = False  # Another gateway may bind its key while it waits.
+        if request.must_bind:  # Another gateway may bind its key while it waits.
+            request.key_state = KeyState.UNKNOWN
         # Only a head can apply a tenant's own limits, and it applies none to a resumed request.
         share = request.arrival.share
         request.resumed |= not (share.sessions or share.cache_rows)
@@ -455,7 +447,7 @@ class Answers:
                 self._inline_left -= size
                 request.prompts[load_id] = prepare(*work)
             else:
-                request.tokenizing = True
+                request.awaits = Awaits.TOKENIZER
                 self._out.append(Tokenize(arrival.client, load_id, *work))
         return request.prompts.get(load_id)
 
@@ -474,7 +466,7 @@ class Answers:
                 draft.transcript = bytearray()
         if request.cached_on and not request.cached_on.healthy:
             request.cached_on.fled[request.arrival.client] = request.made
-        request.ring = ring
+        request.ring, request.awaits = ring, Awaits.TOKENS
         request.cached_on = None
         if not request.offered_at:
             request.offered_at = now

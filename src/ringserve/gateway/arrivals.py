@@ -14,7 +14,7 @@ from ringserve.gateway.api.ids import (
 )
 from ringserve.gateway.api.streams import HEADER, bad_id, parse_event_id
 from ringserve.gateway.conversation import recognise
-from ringserve.gateway.requests import Arrival, Origin, Request
+from ringserve.gateway.requests import Arrival, KeyState, Origin, Request
 
 
 def resuming(arrival: Arrival, event_id: bytes) -> Arrival:
@@ -45,7 +45,7 @@ def make_request(now: float, arrival: Arrival, random: Random) -> tuple[Request,
         nonce,
         arrival.ask.body_hash(arrival.ask.input_hash(arrival.tenant)),
         born=None,
-        must_bind=bool(key and not earlier),
+        key_state=KeyState.UNKNOWN if key and not earlier else KeyState.NONE,
         # Safeguard: a completion id fixes the generation
         fixed=earlier.generation if earlier else arrival.generation,
         origin=Origin(earlier.load_id) if earlier else None,

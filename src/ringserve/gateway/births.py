@@ -8,7 +8,7 @@
 """
 
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.requests import Request
+from ringserve.gateway.requests import Awaits, Request
 from ringserve.protocol.control import Load
 from ringserve.protocol.keys import birth_at
 from ringserve.protocol.usage import NEVER
@@ -48,9 +48,10 @@ class Births:
         is_from_client = request.born and request.origin and not request.origin.bound_at
         is_ahead = is_from_client and born_at > max(arrived_at, self.horizon or 0) + AHEAD_S
         if self.horizon is None:
-            request.awaits_horizon = bool(is_ahead) or born_at < arrived_at - RECENT_S
-            return not request.awaits_horizon
-        request.awaits_horizon = False
+            if is_ahead or born_at < arrived_at - RECENT_S:
+                request.awaits = Awaits.LEDGER
+                return False
+            return True
         # Safeguard: a resend is born since the horizon
         if born_at < self.horizon:
             text = "this request was first sent too long ago to be sent again; use a new key"

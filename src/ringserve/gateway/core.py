@@ -400,8 +400,9 @@ class Gateway:
                 unused = view.id.unplaced not in in_use and view.id.generation not in wanted
                 if view.id.generation in awaited and self.router.may_await(now, view):
                     continue
+            is_reachable = view.head not in self._unreachable
             # Safeguard: a ring is kept while its streams may be resumed
-            unused = unused and not may_be_resumed(view)
+            unused = unused and not may_be_resumed(now, view, is_reachable=is_reachable)
             if view.leaving and unused and not self.router.may_use(now, view):
                 view.drained = True
         self._send_status(now, only_news=True)
@@ -486,7 +487,7 @@ class Gateway:
         self._ringless_at = {
             client: self._ringless_at.get(client, now)
             for client, request in waiting.items()
-            if not (request.tokenizing or request.paced)
+            if not request.has_found_ring
         }
         for client, since in self._ringless_at.items():
             if now - since >= STOPPING_WAIT_S:

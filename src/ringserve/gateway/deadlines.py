@@ -9,7 +9,7 @@
 import math
 
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.requests import Request
+from ringserve.gateway.requests import Awaits, Request
 from ringserve.gateway.rings import Generation, Rings
 
 
@@ -72,7 +72,7 @@ class Deadlines:
         return self._now - max(request.token_at, request.progress_at)
 
     def _no_ring(self, request: Request) -> ApiError:
-        if request.awaits_horizon:
+        if request.awaits is Awaits.LEDGER:
             text = "the ledger cannot say now whether this resend is still known; try again later"
             return ApiError("store_unavailable", text)
         known = self._rings.assignment

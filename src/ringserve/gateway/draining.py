@@ -93,7 +93,7 @@ class Drains:
         """
         is_replaced = self._is_replaced(ring, successor_up=successor_up)
         if not _is_serving_out(ring):
-            return is_replaced and _is_unknown(now, ring)
+            return is_replaced and is_unknown(now, ring)
         in_use = ring.report.running + ring.report.waiting > 0
         in_time = now + ring.generation.limits.queue_s < self._cut_at(ring)
         if is_replaced and in_use and in_time and _lingers(now, ring):
@@ -155,7 +155,7 @@ def _is_serving_out(ring: RingView) -> bool:
     return ring.state == RingState.DRAINING and ring.usable and not is_barred
 
 
-def _is_unknown(now: float, ring: RingView) -> bool:
+def is_unknown(now: float, ring: RingView) -> bool:
     """Whether this gateway has just learnt of the ring, and cannot tell yet if it is in use."""
     is_barred = ring.resting or ring.outgoing or ring.generation.rolled_back
     is_ready = ring.report.asked_at and ring.generation.tokenizer

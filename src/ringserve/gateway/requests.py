@@ -2,6 +2,7 @@
 
 from array import array
 from dataclasses import dataclass, field
+from enum import Enum, auto
 
 from msgspec import Struct
 
@@ -35,6 +36,30 @@ class Arrival(Struct, frozen=True):
     """How long its body waited to be parsed."""
     position: Position | None = None
     """From the `Last-Event-ID` header. `key` is then the id of its completion."""
+
+
+class Awaits(Enum):
+    """What a request needs next. It goes through these in order, and again for each replay."""
+
+    RING = auto()
+    LEDGER = auto()
+    """It is an old resend, and the gateway has yet to hear how old one may be."""
+    TOKENIZER = auto()
+    LINK = auto()
+    """The link to its ring's head has too much to send."""
+    TOKENS = auto()
+    """Its newest session has been opened."""
+
+
+class KeyState(Enum):
+    """What the store has said of a request's own idempotency key."""
+
+    NONE = auto()
+    UNKNOWN = auto()
+    """No session may open until it has been looked up."""
+    FREE = auto()
+    """No token may leave until it has been bound."""
+    BOUND = auto()
 
 
 class Origin(Struct, frozen=True):
@@ -86,8 +111,7 @@ class Request:
     input_hash: bytes
     born: int | None
     """See `births`. None until its key has been looked up or, with no key, it has found a ring."""
-    must_bind: bool
-    """Nothing may leave until the store has said which generation the key is bound to."""
+    key_state: KeyState
     fixed: int | None
     """The only generation that may answer, once a header, an id, a key or a token has said so."""
     origin: Origin | None
@@ -105,9 +129,7 @@ class Request:
     id: bytes = field(init=False)
     prompts: dict[int, Prompt] = field(default_factory=dict)
     """By load id."""
-    tokenizing: bool = False
-    paced: bool = False
-    """A ring will take it, as soon as the link to that ring's head has room."""
+    awaits: Awaits = Awaits.RING
     draft: Draft | None = None
     """None until a ring has been tried."""
     ring: RingView | None = None
@@ -129,15 +151,11 @@ class Request:
     """Rings that turned it away, and until when that counts."""
     draw: float | None = None
     """Once it has drawn for a canary: a canary with a larger share than this takes it."""
-    looked_up: bool = False
-    """The store has said whether its key was bound before."""
     looking: Load | None = None
-    """While the store is asked that: the load that would answer."""
+    """While its key is looked up: the load that would answer."""
     question: int = 0
     """The unanswered `Bind`, if there is one."""
     asked_at: float = 0
-    awaits_horizon: bool = False
-    """It is an old resend, and the gateway has yet to hear the ledger."""
     has_asked_holder: bool = False
     """It has been sent to a head, so it will not take an earlier sending's session over."""
 
@@ -190,6 +208,19 @@ class Request:
         return Delivery(*known, *tokens, draft.completion_id, born=born)
 
     @property
+    def must_bind(self) -> bool:
+        return self.key_state in (KeyState.UNKNOWN, KeyState.FREE)
+
+    @property
+    def tokenizing(self) -> bool:
+        return self.awaits is Awaits.TOKENIZER
+
+    @property
+    def has_found_ring(self) -> bool:
+        """Whether it is about to be sent to one."""
+        return self.awaits in (Awaits.TOKENIZER, Awaits.LINK)
+
+    @property
     def made(self) -> int:
         return len(self.draft.tokens) if self.draft else 0
 
@@ -206,12 +237,12 @@ class Request:
     @property
     def may_be_resend(self) -> bool:
         """Whether it has a key that has yet to be looked up for the first time."""
-        return self.must_bind and not (self.looked_up or self.held or self.draft)
+        return self.key_state is KeyState.UNKNOWN and not (self.held or self.draft)
 
     @property
     def is_placed(self) -> bool:
         """Whether it has been on a ring, or has found one and is about to be sent there."""
-        return bool(self.draft or self.tokenizing or self.paced)
+        return bool(self.draft or self.has_found_ring)
 
     @property
     def wanted(self) -> int | None:

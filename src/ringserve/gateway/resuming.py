@@ -6,7 +6,8 @@ already. If it holds nothing, the request is routed as any resend is, and comput
 
 from xxhash import xxh32_intdigest
 
-from ringserve.gateway.requests import Request
+from ringserve.gateway.draining import is_unknown
+from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
@@ -28,9 +29,21 @@ def holder(rings: Rings, request: Request) -> RingView | None:
     return next(filter(_can_resume, named), None)
 
 
-def may_be_resumed(view: RingView) -> bool:
-    """Whether another gateway's client could yet come here for a stream of this leaving ring."""
-    return view.report.resumable and _can_resume(view)
+def catches_up(request: Request, draft: Draft) -> bool:
+    """Set the newest token aside if the client has it. Return whether the rest may now follow."""
+    position = request.arrival.position
+    assert position
+    if request.made <= position.start:
+        draft.text.take_notes()
+    if request.made == position.start:
+        draft.known = "".join(draft.unsent)
+        draft.unsent.clear()
+    return request.made == position.end and bool(position.events or not draft.finish)
+
+
+def may_be_resumed(now: float, view: RingView, *, is_reachable: bool) -> bool:
+    """Whether a client could yet come here for a stream of this leaving ring."""
+    return view.report.resumable if _can_resume(view) else is_reachable and is_unknown(now, view)
 
 
 def _can_resume(view: RingView) -> bool:

@@ -168,7 +168,6 @@ class Site:
         elif not (preflight or open_metrics or path == LIVE or _is_health(path)):
             exchange.tenant = self._keys.tenant(authorization)
         if path in POSTS and not preflight:
-            # Safeguard: a full gateway refuses
             if self._core.saturation.is_full and not self._busy_connections.is_small(
                 exchange.tenant
             ):

@@ -127,7 +127,7 @@ class Service:
         if stream is None:
             return None
         if session := stream.session:
-            self._send_back(session)  # Its first client may be there still.
+            self._out.append((session.gateway, Ended(self._ring, session.id, "taken_over")))
             sessions[request.session] = sessions.pop(session.id)
             session.id, session.gateway = request.session, gateway
         transcript = bytes(stream.transcript)

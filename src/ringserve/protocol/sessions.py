@@ -152,9 +152,9 @@ class Ended(Struct, frozen=True, tag=True):
 
     ring: RingId
     session: int
-    reason: Literal["overloaded", "lost", "too_large", "not_held"]
-    """`lost`: the ring lost its state or is not up, or another sending took the session over, so
-    replay. `too_large`: it can never fit. `not_held`: there is nothing to resume."""
+    reason: Literal["overloaded", "lost", "too_large", "not_held", "taken_over"]
+    """`lost`: the ring lost its state or is not up, so replay. `too_large`: it can never fit.
+    `not_held`: there is nothing to resume. `taken_over`: a `Resume` has the session now."""
     retry_after_s: float = 0
     why: str = ""
     """For the client, if the cause is not plain load."""

@@ -19,6 +19,7 @@ STATUS = {
     "generation_not_found": 404,
     "method_not_allowed": 405,
     "request_timeout": 408,
+    "stream_resumed": 409,
     "generation_retired": 410,
     "resend_expired": 410,
     "body_too_large": 413,

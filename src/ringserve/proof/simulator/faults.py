@@ -63,6 +63,7 @@ class Faults:
             "ambush of a stage": self._ambush_stage,
             "kill of an agent": self._kill_agent,
             "kill of a gateway": self._kill_gateway,
+            "ambush of a gateway": self._ambush_gateway,
             "kill of a loader": self._kill_loader,
             "cut": partial(self._cut, both_ways=True),
             "one-way cut": partial(self._cut, both_ways=False),
@@ -314,9 +315,19 @@ class Faults:
 
         return "agent", old.name, undo
 
-    def _kill_gateway(self) -> Injected:
+    def _ambush_gateway(self) -> None:
+        """Strike in the middle of a stream, which is too short here for chance to hit."""
+
+        def strike() -> None:
+            if not self.stopped:
+                self._strike("kill of a gateway", partial(self._kill_gateway, name))
+
+        name = self._random.choice(list(self._cluster.gateways))
+        self._cluster.gateways[name].after_token = strike
+
+    def _kill_gateway(self, name: str = "") -> Injected:
         gateways = self._cluster.gateways
-        name = self._random.choice(list(gateways))
+        name = name or self._random.choice(list(gateways))
         if not self._kill(gateways[name]):
             return None
         disk = gateways[name].core.rings.known if self._world.chance(0.7) else None

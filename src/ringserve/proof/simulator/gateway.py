@@ -82,6 +82,8 @@ class Gateway(Process):
         self.core = core.Gateway(self.clock, Random(site.world.random.getrandbits(64)), remembered)
         self.mark: Mark | None = None
         self.calls: dict[int, Call] = {}
+        self.after_token: Callable[[], None] | None = None
+        """Called once, soon after a token that is not its stream's last."""
         self._site = site
         self.incarnation = site.world.random.getrandbits(63)
         self._heads: dict[str, Dialler] = {}
@@ -236,6 +238,9 @@ class Gateway(Process):
         else:
             made = text.tokens
             call.position = Position(name, heading.cached_tokens, call.ring, made, made, 0)
+            if strike := self.after_token:
+                self.after_token = None
+                self.after(0, strike)
 
     def _begin(self, order: do.Begin) -> None:
         """A resumed stream is recorded with all that its client had, so that the seam is judged."""
