@@ -68,7 +68,7 @@ def take(run: str, cores: list[int], options: list[str]) -> bool:
         first, times = figures["first_120_s"], figures["reload"]
         line += f" first_120_s={first['good_share']:.4f}@{first['offered_tokens_per_s']:.0f}"
         line += f" reload_s={times['took_s']:.0f} prepared_s={times['prepared_s']:.0f}"
-        line += f" device_gb={figures['counted_gb']['device']:.1f}"
+        line += f" device_gb={figures['counted_gb'].get('device', 0):.1f}"
     sizes = figures["by_prompt_tokens"].items()
     print(line, "by_size=" + ",".join(f"{size}:{of['good_share']:.2f}" for size, of in sizes))
     return True

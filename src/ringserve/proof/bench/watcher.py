@@ -72,7 +72,7 @@ class Watcher:
         self.look()
         return {
             "problems": list(self._problems.values()),
-            "moves": sum(ring["placement"] for ring in self._latest.get("rings", ())),
+            "moves": sum(ring.get("placement", 0) for ring in self._latest.get("rings", ())),
             "counted_gb": {
                 name.removesuffix("_bytes"): most / 1e9
                 for name, most in sorted(self._most_bytes.items())
