@@ -8,6 +8,7 @@ As a command it is `ringserve`, with notes of the time in mapped files. A batch 
 first row's session and position. The Tessaly profile's costs are assumed.
 """
 
+import asyncio
 import bisect
 import itertools
 import mmap
@@ -18,7 +19,7 @@ from collections import defaultdict
 from pathlib import Path
 
 NOTE = struct.Struct("<dQIBBBH")
-EVENTS = "-", "given", "heard", "start", "computed", "end", "whole", "returned", "said"
+EVENTS = "-", "given", "start", "computed", "end", "whole", "returned", "said"
 files = {}
 
 
@@ -40,6 +41,9 @@ def patch():
         fields = key[0], key[1], key[2], EVENTS.index(event), stage, rows
         NOTE.pack_into(memory, next(places), at or now(), *fields)
 
+    def later(*arguments):
+        asyncio.get_running_loop().call_later(0.005, note, *arguments)
+
     def key_of(table):
         row = np.frombuffer(table, ENTRY, 1)[0]
         return int(row["session"]), int(row["position"]), int(row["flags"]) & 1
@@ -55,38 +59,33 @@ def patch():
         stage[0] = job.index
         old(job)
 
-    @wrap(core.StageCore, "_admit")
+    @wrap(core.StageCore, "_compute")
     def _(old, self, run):
-        times.clear()
-        times.update(given=run.sent_at, heard=now())
-        pending[:] = [run]
-        old(self, run)
+        """The step before is noted only now, when nothing waits for this stage."""
+        for event, at in times.items():
+            note(event, *pending, at)
+        result = old(self, run)
+        rows = sum(each[1] for each in run.batches)
+        pending[:] = key_of(self._io._arena.frame(*run.batches[0])), stage[0], rows
+        times["given"] = run.sent_at
+        return result
 
-    @wrap(process._BlockingIO, "wait_for_device")
-    async def _(old, self, started, *more):
+    async def wait_for_device(self, started, *more):
         times.update(start=started, computed=now())
-        batches = pending[0].batches
-        pending[:] = key_of(self._arena.frame(*batches[0])), stage[0], sum(b[1] for b in batches)
-        await old(self, started, *more)
+        self._layers.wait(started, *more)
         times["end"] = now()
 
-    @wrap(process._BlockingIO, "say")
-    def _(old, self, message):
-        old(self, message)
-        if "end" in times:
-            for event, at in times.items():
-                note(event, *pending, at)
-            times.clear()
+    process._BlockingIO.wait_for_device = wait_for_device
 
     @wrap(pipeline.Pipeline, "_return")
     def _(old, self, step, done, at):
         old(self, step, done, at)
-        note("said", (0, 0, not step.buffers[0].batch.lane), 11, 0, at)
+        later("said", (0, 0, not step.buffers[0].batch.lane), 11, 0, at)
 
     @wrap(pipeline.Pipeline, "receive_returned")
     def _(old, self, returned, at):
         old(self, returned, at)
-        note("returned", (0, 0, not returned.batches[0][0]), 0, 0, at)
+        later("returned", (0, 0, not returned.batches[0][0]), 0, 0, at)
 
     from ringserve.host.net import records
 

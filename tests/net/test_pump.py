@@ -138,12 +138,14 @@ def test_prefill_stops_at_the_window_and_at_an_order_and_decode_at_neither(pair)
 
 
 def test_a_receiver_hears_when_one_record_is_left(pair):
-    writer, nearly_whole, left = Writer(pair[:1], None), Mock(), 1001
-    writer.pace(100, 1 << 30, 1e9)
+    writer, nearly_whole, left = Writer(pair[:1], None), Mock(), 100_001
+    writer.pace(10_000, 1 << 30, 1e9)
     while left:
         left -= writer.write((LAST_ROWS, False, 7, bytes(left)))
-    run = Reader(pair[1:], None, 1).read(lambda *_: memoryview(bytearray(1001)), nearly_whole, None)
-    assert run == (LAST_ROWS, False, 7, bytes(1001))
+    run = Reader(pair[1:], None, 1).read(
+        lambda *_: memoryview(bytearray(100_001)), nearly_whole, None
+    )
+    assert run == (LAST_ROWS, False, 7, bytes(100_001))
     nearly_whole.assert_called_once_with(7)
 
 

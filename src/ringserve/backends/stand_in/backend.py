@@ -1,5 +1,6 @@
 """The stand-in behind the back-end interface, with its compute delay."""
 
+import os
 import time
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
@@ -38,6 +39,9 @@ MAX_SPIN_S = 250e-6
 MAX_SPIN_SHARE = 1 / 32
 """Of a delay, so that hundreds of small stages on one machine do not spin each other out."""
 OVERSLEEP_STEP_S = 5e-6
+YIELD_FROM_S = 0.006
+"""A GPU would leave the core to the stage or agent that has just been woken on it. So does a step
+whose fixed delay is this long, since it has time to spare."""
 
 
 class Config(Struct, frozen=True):
@@ -71,6 +75,8 @@ class StandInSlice:
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         tokens, self.row_sums = [], []
         for table, rows in batches:
+            if self._batch_s >= YIELD_FROM_S:
+                os.sched_yield()
             self.row_sums.append(run_layers(table, rows, self._embed, self._weights, self._memory))
             tokens.append(next_tokens(table, rows) if self._last else [])
         return tokens

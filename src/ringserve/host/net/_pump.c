@@ -10,6 +10,7 @@
 #include <endian.h>
 #include <errno.h>
 #include <poll.h>
+#include <stdlib.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
@@ -19,6 +20,8 @@
 #define MAX_RECORD_BYTES (256 << 10)
 /* Each socket may wait for the delayed acknowledgement of one packet of up to 64 KiB. */
 #define MIN_WINDOW_BYTES (256 << 10)
+#define PACKET_BYTES (64 << 10)
+#define LINE_BYTES 64
 #define MAX_SOCKETS 16
 #define TAG_BYTES 16
 #define MAX_READINGS 64
@@ -49,7 +52,7 @@ typedef struct {
 
 static void end_dealloc(End *end) {
     Py_XDECREF(end->cipher);
-    PyMem_Free(end->sealed);
+    free(end->sealed);
     free_object(end);
 }
 
@@ -59,7 +62,7 @@ static End *end_new(PyTypeObject *type, PyObject *sockets, PyObject *cipher) {
         return (End *)PyErr_Format(PyExc_ValueError, "a link has 1 to %d sockets", MAX_SOCKETS);
     End *end = (End *)PyType_GenericAlloc(type, 0);
     if (!end) return NULL;
-    if (!(end->sealed = PyMem_Malloc(MAX_RECORD_BYTES + TAG_BYTES))) PyErr_NoMemory();
+    if (!(end->sealed = aligned_alloc(LINE_BYTES, MAX_RECORD_BYTES + LINE_BYTES))) PyErr_NoMemory();
     for (; end->count < count && !PyErr_Occurred(); end->count++)
         end->sockets[end->count] = PyObject_AsFileDescriptor(PyTuple_GetItem(sockets, end->count));
     if (cipher != Py_None && !PyErr_Occurred()) end->cipher = PyObject_GetIter(cipher);
@@ -102,6 +105,10 @@ static int move_all(End *end, struct iovec *parts, int count, int sends) {
         moved = Py_MAX(moved, 0);
     }
 }
+
+/* Linux ends a time slice only at its next tick, up to 4 ms late, or when it is asked this. A stage
+ * that has woken on this core would wait for as long. */
+static void check_time_slice(void) { clock_gettime(CLOCK_THREAD_CPUTIME_ID, &(struct timespec){0}); }
 
 /* The sending end */
 
@@ -180,6 +187,7 @@ static int send_record(Writer *self, char *body, size_t size) {
     End *end = &self->end;
     int error = move_all(end, (struct iovec[]){{&end->prefix, sizeof(Prefix)}, {body, size}}, 2, 1);
     end->turn = (end->turn + 1) % end->count;
+    check_time_slice();
     size += sizeof(Prefix);
     self->written += size;
     self->backlog += size;
@@ -190,6 +198,13 @@ static int send_record(Writer *self, char *body, size_t size) {
 
 static int has_room(Writer *self, double deadline) {
     return !has_orders(self, 0) && drain(self, self->window_bytes, 1, deadline);
+}
+
+/* A run's records have about one size, so that the receiver can tell the last but one. */
+static size_t next_size(size_t left, size_t most) {
+    if (left <= most) return left;
+    size_t even = left / ((left + most - 1) / most);
+    return Py_MIN(even + -even % LINE_BYTES, most);
 }
 
 static PyObject *writer_write(Writer *self, PyObject *args) {
@@ -209,8 +224,7 @@ static PyObject *writer_write(Writer *self, PyObject *args) {
     }
     Py_ssize_t left = body.len;
     while (goes_on) {
-        /* Records of equal size, so that the receiver can tell the last but one. */
-        Py_ssize_t size = left / Py_MAX(1, (left + self->record_bytes - 1) / self->record_bytes);
+        Py_ssize_t size = next_size(left, self->record_bytes);
         char *from = (char *)body.buf + (body.len - left);
         left -= size;
         end->prefix = (Prefix){left && kind == LAST_ROWS ? ROWS : kind, announces && !left, steady,
@@ -290,9 +304,18 @@ static PyObject *reader_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     return (PyObject *)self;
 }
 
+/* Sleeps once for a whole body, and not for each of its packets. The read that follows needs no such
+ * wait, so it has a limit: a receive buffer may be too small for the body. */
+static void await_bytes(int sock, int bytes) {
+    setsockopt(sock, SOL_SOCKET, SO_RCVLOWAT, &bytes, sizeof bytes);
+    poll(&(struct pollfd){sock, POLLIN}, 1, POLL_S * 1000);
+    setsockopt(sock, SOL_SOCKET, SO_RCVLOWAT, &(int){1}, sizeof bytes);
+}
+
 static int receive_prefix(Reader *self) {
     End *end = &self->end;
     int was_due = end->prefix.steady;
+    check_time_slice();
     int error = move_all(end, &(struct iovec){&end->prefix, sizeof(Prefix)}, 1, 0);
     double now = clock_now();
     self->gap_began_at = was_due && now - self->came_at > self->gap_s ? self->came_at : 0;
@@ -300,8 +323,10 @@ static int receive_prefix(Reader *self) {
     size_t size = le32toh(end->prefix.size);
     if (error) return error;
     if (size > MAX_RECORD_BYTES) return EMSGSIZE;
+    if (!end->cipher) return 0;
+    if (size > PACKET_BYTES) await_bytes(end->sockets[end->turn], size + TAG_BYTES);
     /* An encrypted body needs no destination yet, and so no turn at the interpreter. */
-    return end->cipher ? move_all(end, &(struct iovec){end->sealed, size + TAG_BYTES}, 1, 0) : 0;
+    return move_all(end, &(struct iovec){end->sealed, size + TAG_BYTES}, 1, 0);
 }
 
 /* Takes the result of a call. In this and the next two, false means that an exception is set. */

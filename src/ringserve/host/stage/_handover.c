@@ -22,9 +22,9 @@
 #define WORDS (1 << 16)
 /* A word holds its flag's number with this bit until the flag is set. */
 #define PENDING_BIT (1u << 31)
-/* This close to when a flag is due, a waiter takes only naps, from which its core wakes sooner. */
-#define AWAKE_S 250e-6
-#define NAP_S 100e-6
+/* A waiter spins from this long before a flag is due until this long after, since a core that has
+ * gone idle takes 50 to 150 us to wake. */
+#define AWAKE_S 200e-6
 #define MAX_NOTICE_BYTES 64
 
 enum { SET, PENDING, VOID };
@@ -124,7 +124,8 @@ static PyObject *flags_wait(Flags *self, PyObject *number) {
     double now = clock_now(), deadline = now + self->patience_s;
     for (; outcome_of(shared, flag) == PENDING && now < deadline; now = clock_now()) {
         double due = shared->due[flag % WORDS];
-        double wake_at = now > due + AWAKE_S ? deadline : Py_MAX(due - AWAKE_S, now + NAP_S);
+        if (due - AWAKE_S <= now && now < due + AWAKE_S) continue;
+        double wake_at = now < due ? due - AWAKE_S : deadline;
         struct timespec sleep = timespec_of(Py_MIN(wake_at, deadline) - now);
         syscall(SYS_futex, &shared->words[flag % WORDS], FUTEX_WAIT, flag | PENDING_BIT, &sleep);
     }

@@ -188,7 +188,7 @@ class _BlockingIO:
         record: Record,
     ) -> None:
         self._channel = channel
-        self._incoming = channel.makefile("rb")
+        self._incoming = open(channel.fileno(), "rb", closefd=False)  # noqa: SIM115
         self._arena = arena
         self._flags = flags
         self._layers = loaded.layers
