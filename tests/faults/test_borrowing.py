@@ -35,9 +35,8 @@ def judge(run, generation):
 
 
 def test_400_streams_cross_a_reload_in_which_a_host_is_paused_for_20_s(cluster, start):
-    stand_in = {"batch_ms": 2, "device_gb": 73}
-    east = ring("east", "h1 h1 h2 h2 h3 h3 h4 h4 h5 h5 h6 h6", 96)
-    old, new = (cluster.plan(east, model=cluster.model(n, 96), stand_in=stand_in) for n in (1, 2))
+    stand_in = DEVICES | {"batch_ms": 6}
+    old, new = (plan(cluster, seed, stand_in=stand_in) for seed in (1, 2))
     run = start(old)
     run.traffic.start_clients(440, STREAMS)
     run.streams(400)

@@ -82,6 +82,13 @@ def test_equal_weights_need_no_room():
     assert device.weight_bytes == 30
 
 
+def test_a_stage_waits_for_equal_weights_that_are_still_loading():
+    device = Device(lambda stage: None)
+    first, second = add(device, 1, b"same"), add(device, 3, b"same")
+    assert device.admit(first, 0, 0)
+    assert not device.admit(second, 0, 0)
+
+
 def test_nothing_starts_beside_an_earlier_agents_memory_until_its_size_is_known():
     notes = {}
     device = Device(notes.get)
@@ -142,7 +149,8 @@ def test_a_ring_that_stays_down_loses_its_cache_to_new_weights():
     known = assignment(host.hosts, RING, RingId(8, 1, "east"), sequence=2)
     old, new = known.loads
     sizes = Sizes(4000 + 4 * cache_blocks(LIMITS.cache_rows), (1000,) * 12, (1,) * 12)
-    new = replace(new, load=replace(new.load, pin=replace(new.load.pin, sizes=sizes)))
+    pin = replace(new.load.pin, digests={"weights": "other"}, sizes=sizes)
+    new = replace(new, load=replace(new.load, pin=pin))
     host.call("assign", replace(known, loads=(old, new)))
     down_since = host.now
     while not host.take(do.ResizeCache):

@@ -85,12 +85,17 @@ def test_after_a_loss_no_row_goes_until_the_stages_have_the_caches_blocks():
     assert request.finished
 
 
-def test_two_generations_take_turns_at_room_for_one_long_prompt():
-    """The weights leave 40,000 rows, so neither prompt could start with half."""
-    ring = ModelRing(Shape((8, 8), 1, device_gb=47.72, limits=Limits(queue_s=60)))
+def test_answers_that_fill_the_shared_room_do_not_starve_the_other_generation():
+    """The weights leave 40,000 rows, and the first generation's answers take minutes."""
+    ring = ModelRing(Shape((8, 8), 1, batch_ms=10, device_gb=47.72, limits=Limits(queue_s=60)))
     ring.run(2)
     ring.load(2)
     ring.run(3)
-    requests = [ring.ask(30_000, 5, generation=number) for number in (1, 2)]
+    answers = [ring.ask(9000, 800) for _ in range(4)]
     ring.run(15)
-    assert [each.count for each in requests] == [5, 5]
+    assert all(each.count for each in answers)
+    other = ring.ask(15_000, 5, generation=2)
+    ring.run(15)
+    assert other.count == 5
+    ring.run(200)
+    assert [each.count for each in answers] == [800] * 4

@@ -4,9 +4,11 @@
 - A cache shrinks at once, by evicting idle blocks. It uses new blocks only after a heartbeat has
   found that every stage has memory for them. No epoch carries a session's rows before that is so.
 - Running answers keep their blocks and their room to grow, whatever the quota. New prompts wait.
+  Answers are preempted only if they would leave another generation no room for even one session.
 """
 
 import math
+import sys
 from collections.abc import Collection
 from itertools import accumulate
 
@@ -28,6 +30,8 @@ AHEAD_S = 1.0
 only for the blocks that it has would evict young ones for ever, while another kept old ones."""
 IDLE_AGES_S = tuple(2 ** (step / 2) for step in range(20))
 """Generations compare their idle blocks in these classes of age."""
+NEXT_ROWS = 256
+"""A generation's longest session is sure of room for so many more tokens."""
 STEP_BITS = 8
 """A quota is rounded down to so many binary digits, so that a cache is not resized for a trifle."""
 MOST_EVICTED = 8192
@@ -50,6 +54,8 @@ class Quota:
         self._released = b""
         self._asked = 0
         """How many of the pool's released blocks the stages have been asked to take back."""
+        self.most_held = sys.maxsize
+        """For this head's own sessions."""
         self.is_followed = False
         """In this epoch, every stage has memory for exactly the blocks that were asked for."""
 
@@ -84,6 +90,7 @@ class Quota:
             return True  # The devices have judged without knowing the demand.
         cache.quota = quota
         cache.most_quota = min(cache.whole_size, answer.most_quota - _PROBE_BLOCKS)
+        self.most_held = max(0, answer.most_held - _PROBE_BLOCKS - len(pool.withheld))
         if not self._is_shared:
             return False
         owned = cache.whole_size - len(pool.released)
@@ -103,7 +110,7 @@ class Quota:
     @property
     def free_rows(self) -> int:
         """What the cache could hold beyond its sessions' needs, if idle blocks gave way."""
-        return max(0, self._cache.reach - self._cache.held - sum(self._waiting())) * BLOCK_ROWS
+        return max(0, self._cache.reach - self._cache.held - self._waiting()) * BLOCK_ROWS
 
     def _target(self, quota: int, owned: int, *, serving: bool) -> int:
         if quota == self._cache.whole_size:
@@ -112,8 +119,8 @@ class Quota:
         rounded = quota - quota % (1 << max(0, quota.bit_length() - STEP_BITS))
         soonest = owned - self._cache.pool.free - MOST_EVICTED if serving else 0
         # Safeguard: running answers keep their room whatever the quota
-        running = min(owned, needs[Need.GROWTH])
-        return max(rounded, soonest, running, min(quota, needs[Need.NEXT_PROMPT]))
+        running = min(owned, needs[Need.GROWTH], self.most_held + len(self._cache.pool.withheld))
+        return max(rounded, soonest, running, needs[Need.HELD], min(quota, max(needs)))
 
     def _demand(self, blocks_per_s: float) -> Demand:
         cache = self._cache
@@ -129,11 +136,11 @@ class Quota:
         if self._forecast.stale:
             self._forecast.refresh(self._sessions, cache.held * BLOCK_ROWS)
         grown = max(cache.held, blocks_for(int(self._forecast.running_peak_rows)))
-        waiting = self._waiting()
-        needs = cache.held, grown, grown + max(waiting, default=0), grown + sum(waiting)
+        rows = (min(len(each.tokens) + NEXT_ROWS, each.most_rows) for each in self._sessions)
+        needs = blocks_for(max(rows, default=0)), cache.held, grown, grown + self._waiting()
         return tuple(len(cache.pool.withheld) + each for each in needs)
 
-    def _waiting(self) -> list[int]:
-        """The blocks that each session without any needs, to start and for its next tokens."""
+    def _waiting(self) -> int:
+        """The blocks that the sessions without any need, to start and for their next tokens."""
         waiting = (each for each in self._sessions if not each.blocks)
-        return [blocks_for(len(each.tokens) - each.borrowed_rows) + 1 for each in waiting]
+        return sum(blocks_for(len(each.tokens) - each.borrowed_rows) + 1 for each in waiting)

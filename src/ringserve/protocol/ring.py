@@ -53,10 +53,11 @@ class Lane(IntEnum):
 class Need(IntEnum):
     """The levels of a `Demand` that are for open sessions."""
 
-    HELD = 0
-    GROWTH = 1
-    NEXT_PROMPT = 2
-    ALL_PROMPTS = 3
+    LONGEST = 0
+    """For any one of them to advance. Every generation is sure of this (see `plan.fit`)."""
+    HELD = 1
+    GROWTH = 2
+    PROMPTS = 3
 
 
 class Hint(Struct, frozen=True, array_like=True):
@@ -145,6 +146,8 @@ class CacheSize(Struct, frozen=True, array_like=True):
     """The least that a device so far grants, the probes' blocks included."""
     most_quota: int = 2**32
     """What it would be if the other generations' idle blocks all gave way."""
+    most_held: int = 2**32
+    """What running answers may hold, so that each other generation can advance too."""
 
 
 class Heartbeat(Struct, frozen=True, tag=True):

@@ -248,10 +248,11 @@ class Supervisor:
         memory.demand = size.demand or memory.demand
         if released is not None:
             self._resize(released)
-        quota, most = map(min, self._device.quota(memory), (size.quota, size.most_quota))
+        so_far = size.quota, size.most_quota, size.most_held
+        quota, most, held = map(min, self._device.quota(memory), so_far)
         # Safeguard: a heartbeat says whether every stage has the blocks
         followed = size.followed and released is not None and released == memory.released
-        return replace(size, quota=quota, most_quota=most, followed=followed)
+        return replace(size, quota=quota, most_quota=most, most_held=held, followed=followed)
 
     def empty_cache(self) -> None:
         """Release every block but the probes'. The caller has closed the stage's epochs."""

@@ -3,7 +3,7 @@
 - Memory counts from the moment that a stage is told to take it, until the stage has said that it
   gave it up, or has ended and left nothing kept. So the device is never overfull, whatever is late.
 - A stage starts only when its weights fit. Until then their room comes off the others' quotas.
-- Stages with equal weights share one copy of them.
+- Stages with equal weights share one copy of them, so the second waits for the first to load.
 - The device only states a quota, and the head chooses what to release. A ring that has long been
   down has no head to ask, so it loses its whole cache to a generation that lacks room.
 """
@@ -16,7 +16,7 @@ from ringserve.host.keeper.holdings import Copy, StageId, StageNote
 from ringserve.host.memory.quotas import Cache, most, split
 from ringserve.host.stage.seals import PROBE_BLOCKS
 from ringserve.protocol.control import DeviceStatus
-from ringserve.protocol.ring import Demand
+from ringserve.protocol.ring import Demand, Need
 from ringserve.rows import BLOCK_ROWS
 
 Usable = Callable[[StageId], StageNote | None]
@@ -123,11 +123,13 @@ class Device:
                 new.copy, new.blocks = kept.copy, None
             return True
         blocks = new.stage.blocks
-        new.shares = kept is not None
         if self.budget_bytes and new.device_bytes:
+            present = {(each.stage.weights, each.stage.device) for each in self._staying()}
+            is_coming = not kept and (new.stage.weights, new.stage.device) in present
+            new.shares = is_coming or kept is not None
             room = self._free_bytes() - (0 if kept else new.weight_bytes)
             # Safeguard: a stage starts only when its weights fit
-            new.lacks_room = room < PROBE_BLOCKS * new.block_bytes
+            new.lacks_room = is_coming or room < PROBE_BLOCKS * new.block_bytes
             if new.lacks_room:
                 return False
             others = [each for each in self._awaited() if each is not new]
@@ -145,16 +147,22 @@ class Device:
         if not self.keeps(old):
             old.copy, old.blocks = None, 0
 
-    def quota(self, asker: Allocation) -> tuple[int, int]:
-        """A cache's share, as far as the others have left it, and `CacheSize.most_quota`."""
+    def quota(self, asker: Allocation) -> tuple[int, int, int]:
+        """The three limits of `CacheSize`. A quota counts only room that the others have left."""
         sharers = [each for each in self._staying() if each.block_bytes]
         if not self.budget_bytes or asker not in sharers:
-            return asker.stage.blocks, asker.stage.blocks
+            return (asker.stage.blocks,) * 3
         room = self._room_bytes() - sum(map(_least_bytes, self._awaited()))
         caches = [Cache(e.demand, e.block_bytes, e.stage.blocks - PROBE_BLOCKS) for e in sharers]
         index = sharers.index(asker)
         share = PROBE_BLOCKS + split(room, caches)[index]
-        return min(share, self._most_blocks(asker)), PROBE_BLOCKS + most(room, caches, index)
+        others = (each for each in sharers if each is not asker and each.demand)
+        left = self._room_bytes() - sum(e.demand[Need.LONGEST] * e.block_bytes for e in others)
+        return (
+            min(share, self._most_blocks(asker)),
+            PROBE_BLOCKS + most(room, caches, index),
+            PROBE_BLOCKS + max(0, left) // asker.block_bytes,
+        )
 
     def resize(self, asker: Allocation, released: bytes) -> bool:
         """Whether a stage may be told to hold all its blocks but these."""

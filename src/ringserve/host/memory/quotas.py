@@ -1,7 +1,7 @@
 """How the generations on one device split what their weights leave of it.
 
 Each head states its `Demand`: how many blocks it would hold at each of some levels of need, from
-its running answers down to its oldest idle blocks. The device fills one level for every generation
+its longest session down to its oldest idle blocks. The device fills one level for every generation
 before it begins the next. So two caches keep about what one cache of their joint size would.
 """
 
@@ -24,16 +24,13 @@ def split(room_bytes: int, caches: Sequence[Cache]) -> list[int]:
     even = [room_bytes // len(caches) // each.block_bytes for each in caches]
     whole = [each.whole_blocks for each in caches]
     levels = *zip_longest(*(each.demand for each in caches), fillvalue=0), even, whole
-    order = sorted(range(len(caches)), key=lambda index: caches[index].demand[:1])
     quotas = [0] * len(caches)
-    for need, level in enumerate(levels):
+    for level in levels:
         asked = [max(0, min(level[at], whole[at]) - quotas[at]) for at in range(len(caches))]
         asked_bytes = sum(n * each.block_bytes for n, each in zip(asked, caches, strict=True))
-        # Half of one prompt's room helps nobody, so there the cache that holds least goes first.
-        if need > Need.NEXT_PROMPT and asked_bytes > room_bytes:
+        if asked_bytes > room_bytes:
             asked = [blocks * room_bytes // asked_bytes for blocks in asked]
-        for index in order:
-            more = min(asked[index], room_bytes // caches[index].block_bytes)
+        for index, more in enumerate(asked):
             quotas[index] += more
             room_bytes -= more * caches[index].block_bytes
     return quotas

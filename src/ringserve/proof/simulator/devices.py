@@ -15,9 +15,9 @@ from ringserve.rows import cache_blocks
 
 WIDEST_STAGE = 2
 CACHE_ROWS = 400
-CONTEXT_TOKENS = 160
-LAYER_WEIGHTS = (2, 6, 10)
-"""In blocks of the layer's cache. The largest leaves two generations room for just one request."""
+CONTEXT_TOKENS = 96
+LAYER_WEIGHTS = (2, 5, 9)
+"""In blocks of the layer's cache. The largest leaves two generations room for one request each."""
 
 
 def sizes(layers: int, weights: int) -> Sizes:

@@ -1,7 +1,7 @@
 """Whether stages fit their devices, where a plan says how large those are (`device_gb`).
 
 A device is a host, a ring's name and a stage's index. Alone, a stage must fit with its whole cache.
-Beside others, it borrows from their caches, which must then still hold one request.
+Beside others, it borrows from their caches, which must then still hold one request each.
 """
 
 from collections.abc import Iterable, Sequence
@@ -60,7 +60,7 @@ def fit(index: int, rings: Sequence[Placed]) -> Fit | None:
     if not sized:
         return None
     weights: list[tuple[object, int]] = []
-    whole = probes = request = first_block = 0
+    whole = least = first_block = 0
     for ring, pin, limits in rings:
         layers = ring.stages[index].layers
         # A plan with no `device_gb` has no sizes either, and is taken to be like the others.
@@ -69,12 +69,11 @@ def fit(index: int, rings: Sequence[Placed]) -> Fit | None:
             weights.append(copy)
         longest = min(limits.cache_rows, limits.context_tokens, pin.context_tokens or 2**32)
         whole += cache_blocks(limits.cache_rows) * block
-        probes += cache_blocks(0) * block
-        request = max(request, (cache_blocks(longest) - cache_blocks(0)) * block)
+        least += cache_blocks(longest) * block
         first_block = first_block or block
     device = min(each.device_bytes for each in sized)
     held = sum(size for _, size in weights)
-    return Fit(device, len(weights), held, whole, probes + request, first_block)
+    return Fit(device, len(weights), held, whole, least, first_block)
 
 
 def fits_beside(new: Placed, others: Iterable[Placed]) -> dict[int, Fit]:
@@ -114,7 +113,7 @@ def check_fit(plan: Plan, pin: Pin, running: Sequence[Placed] = (), cure: str = 
                 if not both.is_possible:
                     needs = (
                         f"its weights and the running ones take {_gb(both.weights)}, and the "
-                        f"cache of one request of context_tokens {_gb(both.least_caches)}"
+                        f"caches for one request each of context_tokens {_gb(both.least_caches)}"
                     )
                     raise _refusal(ring, index, both, f"{needs}; {cure}")
 
