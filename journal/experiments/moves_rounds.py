@@ -105,10 +105,7 @@ class Rounds(ModelRing):
             each.held = needs
             self.held += needs
         while self.idle and self.held + self.idle_rows > self.size:
-            (generation, key), rows = self.idle.popitem(last=False)
-            self.idle_rows -= rows
-            if "evictions" in WORDS:
-                self.news[generation][key] = 0
+            self.idle_rows -= self.idle.popitem(last=False)[1]
         return each.held
 
     def _release(self, each, rows):
@@ -219,7 +216,7 @@ def run(case, level, seed):
     if WORDS & {"linger", "at_once"}:
         histories.LEAST_ROWS = math.inf
         draining.DRAIN_S = 120 if "linger" in WORDS else 0
-        draining.LONG_ANSWER_S = draining.ROOM_SHARE = 0
+        draining.LONG_ANSWER_S = draining.ROOM_SHARE = draining.RESERVE = 0
     return simulated_reload.run(case, level, seed, World)
 
 

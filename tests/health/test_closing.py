@@ -62,6 +62,15 @@ def test_a_head_stays_open_while_it_has_a_session():
     assert takes_all_after_a_while(agent)
 
 
+def test_a_head_says_how_long_it_has_drained():
+    agent = Leader()
+    takes_all_after_a_while(agent)
+    began = agent.now
+    tell(agent, 5, **LEAVING["drains"])
+    takes_all_after_a_while(agent)
+    assert agent.head.report(True, agent.now).drained_s == pytest.approx(agent.now - began)
+
+
 def test_a_busy_head_closes_before_the_loader_would_cut_its_answers():
     door = closing.Closing()
     door.assigned(5, leaving=True)

@@ -155,7 +155,6 @@ class Warming:
             if isinstance(done, History):
                 self._router.histories.drop(done)
         self._send_prefixes(now, view, job)
-        self._send_histories(now)
         return was_held and not self.holds(view.id)
 
     def ended(self, message: Ended) -> None:
