@@ -23,7 +23,7 @@ from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.instructions import Begin, Placed, Text
 from ringserve.gateway.reply import Reply
 from ringserve.gateway.requests import Arrival
-from ringserve.protocol.sessions import Cancel, Ended, Held, Resume, tokens_of, transcribed
+from ringserve.protocol.sessions import Cancel, Confirm, Ended, Held, Resume, tokens_of, transcribed
 from ringserve.protocol.usage import Delivery
 from tests.gateway.rig import DRAINING, SERVING, WAITING, Client, Rig, load
 from tests.gateway.wire import said
@@ -188,6 +188,12 @@ def test_a_stream_that_was_taken_over_ends_and_is_not_replayed(broken):
     [opened] = broken.opens
     broken.hear(Ended(opened.ring, opened.session, "taken_over"))
     assert (broken.client.code, len(broken.opens)) == ("stream_resumed", 1)
+
+
+def test_a_gateway_that_stops_tells_the_heads_to_keep_no_drain_open_for_it(broken):
+    broken.core.leave()
+    broken.drain()
+    assert {each.ring for each in broken.sent[Confirm] if each.is_last} == set(broken.reports)
 
 
 def test_weights_that_were_rolled_back_resume_nothing():

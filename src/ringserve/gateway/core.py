@@ -293,6 +293,10 @@ class Gateway:
             self.out.append(Fail(arrival.client, stopping()))
         for request in list(self.answers.requests.values()):
             self.answers.fail(request, stopping())
+        for view in self.rings.views.values():
+            if view.healthy:
+                last = Confirm(view.id, view.report.asked_at, is_last=True)
+                self.out.append(ToHead(view.head, last))
         self.left = True
         self.out.append(ToLoader(Leave()))
 

@@ -106,6 +106,8 @@ class Confirm(Struct, frozen=True, tag=True):
 
     ring: RingId
     asked_at: float
+    is_last: bool = False
+    """The gateway is stopping, and has passed on all that its clients are to get."""
 
 
 class Wrote(Struct, frozen=True, tag=True):

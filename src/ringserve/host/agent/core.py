@@ -499,7 +499,7 @@ class AgentCore:
                 head.cancel(message)
             case Confirm():
                 pipeline.member.confirm(message.asked_at, now)
-                head.confirmed(gateway, message.asked_at)
+                head.confirmed(gateway, now if message.is_last else message.asked_at)
             case Wrote():
                 pipeline.member.written.add(message)
                 if message.at_once:
