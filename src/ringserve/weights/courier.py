@@ -10,7 +10,7 @@ import socket
 import subprocess
 import sys
 import threading
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import NoReturn
@@ -33,14 +33,18 @@ MAX_CALLERS = 256
 _FROM_HELPER = Decoder(FromHelper)
 log = logging.getLogger(__name__)
 
-Start = Callable[[list[int]], Callable[[], None]]
+Start = Callable[[list[int]], Awaitable[Callable[[], None]]]
 """Runs `process.main` on these descriptors in a new process, and returns how to kill that."""
 
 
-def start_program(descriptors: list[int]) -> Callable[[], None]:
+async def start_program(descriptors: list[int]) -> Callable[[], None]:
     command = [sys.executable, "-P", "-m", "ringserve.weights.process", *map(str, descriptors)]
-    helper = subprocess.Popen(
-        command, stdin=subprocess.DEVNULL, stdout=subprocess.DEVNULL, pass_fds=descriptors
+    helper = await asyncio.to_thread(
+        subprocess.Popen,
+        command,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.DEVNULL,
+        pass_fds=descriptors,
     )
     threading.Thread(target=helper.wait, daemon=True).start()
     return helper.kill
@@ -137,7 +141,7 @@ class Courier:
             ours, theirs = map(stack.enter_context, socket.socketpair())
             door, far = map(stack.enter_context, socket.socketpair(type=socket.SOCK_SEQPACKET))
             with theirs, far:
-                stack.callback(start([theirs.fileno(), far.fileno()]))
+                stack.callback(await start([theirs.fileno(), far.fileno()]))
             door.setblocking(False)
             link = Link(*await asyncio.open_connection(sock=ours.dup()))
             stack.callback(link.abort)

@@ -185,7 +185,7 @@ class Shell:
         self._restarting = True
         self._send_status()
 
-    def start_weights_helper(self, descriptors: list[int]) -> Callable[[], None]:
+    async def start_weights_helper(self, descriptors: list[int]) -> Callable[[], None]:
         """The courier learns of its end from those descriptors."""
         if self.stages.stopping:
             raise OSError("the agent is stopping")
