@@ -1,11 +1,13 @@
 """`up` starts what the plan says, and whatever ends it, leaves nothing behind."""
 
+import errno
 import json
 import re
 import shlex
 import shutil
 import signal
 import socket
+from argparse import Namespace
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -15,6 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
+from ringserve.cli import up
 from ringserve.cli.local.ports import reserve
 from ringserve.cli.local.processes import MAX_LOG_BYTES
 from ringserve.cli.local.start import _digests
@@ -22,6 +25,7 @@ from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
 from ringserve.protocol.plan.schema import Limits, Plan, Reload
+from ringserve.system.errors import RingserveError
 from tests.cli.clients import answered_by, ask, placed
 
 EAST = ring("east", "h1 h2", 12)
@@ -262,3 +266,12 @@ def test_a_plan_is_known_by_the_digest_that_0_5_0_stored_for_it(settings, stored
     plan, pin = Plan("m", "/models/v7", (EAST,), **settings), Pin("fake", "1", 12, 8, {})
     assert stored in _digests(plan, pin)
     assert stored not in _digests(replace(plan, model="/models/v8"), pin)
+
+
+def test_up_names_the_folder_that_is_full(tmp_path, monkeypatch):
+    def no_space(folder):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr("ringserve.cli.local.start.lock_folder", no_space)
+    with pytest.raises(RingserveError, match=f"cannot write in {tmp_path}: No space"):
+        up.run(Namespace(cluster=tmp_path))

@@ -51,13 +51,17 @@ def test_staging_counts_bytes_and_the_slowest_host_and_its_time_outlives_the_loa
 
 
 @pytest.mark.parametrize(
-    ("strategy", "phases"),
-    [("overlap", ["staging", "placing", "draining"]), ("swap", ["staging", "draining", "placing"])],
+    ("strategy", "share", "phases"),
+    [
+        ("overlap", None, ["staging", "placing", "draining"]),
+        ("swap", None, ["staging", "draining", "placing"]),
+        ("overlap", 0.05, ["staging", "placing"]),
+    ],
 )
-def test_each_phase_comes_once_and_their_times_add_up(strategy, phases):
+def test_each_phase_comes_once_and_their_times_add_up(strategy, share, phases):
     world, seen = loaded("a", PAIR), []
     world.observers.append(lambda: seen.append(world.core.status().loads[-1].progress))
-    world.load(plan("b", PAIR, strategy=strategy))
+    world.load(plan("b", PAIR, strategy=strategy), share=share)
     seen = list(filter(None, seen))
     assert [phase for phase, _ in groupby(each.phase for each in seen)] == phases
     assert sum(seen[-1].phases_s.values()) == pytest.approx(seen[-1].elapsed_s, abs=1e-3)

@@ -1,8 +1,9 @@
 """What `check` says that a plan needs of each host's memory and devices, and whether that fits.
 
-- Caches count as full. An overlap holds two generations, and a swap stages the next weights.
+- Caches count as full. An overlap holds two generations, and the next weights are staged.
   With `device_gb`, two generations share what that leaves of their caches.
 - A standby stages every slice of its rings, mirrors their caches, and must run one host's stages.
+  In a reload it does so for two generations, if it has the room.
 - A need is compared with what is free now if all that runs there stays. If a running generation
   would give way, it is compared with all the memory there is.
 """
@@ -31,7 +32,7 @@ class Need(Struct):
     needs_bytes: int = 0
     """Of host memory, for running stages."""
     staged_bytes: int = 0
-    """Of host memory, for weights that wait: a standby's always, and others' during a swap."""
+    """Of host memory, for weights that wait: a standby's always, and others' during a reload."""
     mirror_bytes: int = 0
     devices: dict[str, int] = {}
     standby: bool = False
@@ -111,7 +112,8 @@ def _running(plan: Plan, footprints: Footprints, host: str, stages: list[Stage])
     for number, each in enumerate(filter(None, (footprints(host, stage) for stage in stages))):
         size = each.weight_bytes + cache_blocks(plan.limits.cache_rows) * each.block_bytes
         need.counted = each.memory == "counted"
-        if plan.reload.strategy == "swap":
+        # Weights that run in host memory are staged where they will run.
+        if plan.reload.strategy == "swap" or each.memory != "host":
             need.staged_bytes += each.weight_bytes
         if each.memory == "host":
             need.needs_bytes += size
@@ -168,10 +170,11 @@ def lines(found: Mapping[str, Need], plan: Plan, pin: Pin) -> list[str]:
     rows = []
     for host, need in found.items():
         device = max(need.devices.values(), default=0)
-        copies = 1 if need.standby else generations
         sizes = device, need.needs_bytes, need.staged_bytes, need.mirror_bytes
-        peak = min(copies * device, pin.sizes.device_bytes) if pin.sizes else copies * device
-        peaks = peak, need.host_bytes + (copies - 1) * need.needs_bytes
+        peak = generations * device
+        peak = min(peak, pin.sizes.device_bytes) if pin.sizes else peak
+        waiting = (need.staged_bytes + need.mirror_bytes) * (2 if need.standby else 1)
+        peaks = peak, waiting + generations * need.needs_bytes
         rows.append((host, *map(_size, (*sizes, *peaks, need.available_bytes))))
     header = ("HOST", "A DEVICE", "STAGES IN RAM", "STAGED", "MIRROR", "DEVICE PEAK", "RAM PEAK")
     found_lines = table((*header, "RAM FREE NOW"), rows)

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import errno
 import json
 import os
 import shlex
@@ -91,6 +92,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     folder = args.cluster.resolve()
+    try:
+        _up(args, folder)
+    except OSError as error:
+        if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            raise
+        raise RingserveError(f"cannot write in {folder}: {error.strerror}") from error
+
+
+def _up(args: argparse.Namespace, folder: Path) -> None:
     folder.mkdir(mode=0o700, parents=True, exist_ok=True)
     start.lock_folder(folder)
     start.refuse_foreign(folder)

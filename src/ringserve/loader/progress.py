@@ -38,7 +38,7 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
         phase = "draining"
     elif not has_begun and any(each.done_bytes < each.total_bytes for each in fetches):
         phase = "fetching"
-    elif not has_begun and going:
+    elif not has_begun and (going or live.held):
         phase = "staging"
     began = review.phases.setdefault(number, {})
     # The old stages stop after their drain, and a load that serves does not go back to placing.
@@ -113,12 +113,14 @@ def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Esti
     """A drain lasts as long as its longest answer, unless the plan cuts it short."""
     review = checks.review
     reports = [(ring, report) for ring in rings if (report := review.fleet.report(ring))]
+    sessions = sum(report.running + report.waiting for _, report in reports)
+    at_first = review.first(("sessions", checks.live.generation), sessions)
+    if rings and not any(report.healthy for _, report in reports):
+        return 0, None  # Their answers wait at the gateways, where no head counts them.
     left_s = 0.0
     for ring, report in reports:
         limit_s = drains.limit_s(review.state, ring) - review.drained_s(ring)
         left_s = max(left_s, min(limit_s, report.tokens_left * report.lap_s))
     if 0 < left_s <= LONGEST_FORECAST_S:
         return _by_the_clock(spent_s, left_s)
-    sessions = sum(report.running + report.waiting for _, report in reports)
-    at_first = review.first(("sessions", checks.live.generation), sessions)
     return 1 - sessions / max(1, sessions, at_first), None

@@ -23,9 +23,12 @@ from ringserve.host.stage import weights
 from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
 from ringserve.host.stage.messages import Launch, ReadAhead, Source
 from ringserve.host.stage.seals import PROBE_BLOCKS
-from ringserve.system import clock
+from ringserve.system import clock, host_memory
+from ringserve.system.errors import RingserveError
 
 MAX_CHECKING_THREADS = 8
+SPARE_MEMORY = 0.03
+"""Reading ahead leaves this share of the host's memory, or the kernel might kill a stage."""
 
 
 class DeviceRoom:
@@ -71,7 +74,7 @@ def map_blocks(cache: int, layout: Layout, blocks: int) -> Blocks:
 
 def read_ahead(job: ReadAhead, descriptor: int) -> Layout:
     done_at = clock.now() + backend_named(job.pin.backend).charges(job.settings).read_s
-    layout = _read(job, descriptor)
+    layout = _read(job, descriptor, SPARE_MEMORY)
     _sleep_until(done_at)
     return layout
 
@@ -141,12 +144,18 @@ def check_again(job: Launch, loaded: Loaded) -> None:
     _sleep_until(started + charges.check_s(checked_bytes))
 
 
-def _read(job: Launch | ReadAhead, descriptor: int) -> Layout:
+def _read(job: Launch | ReadAhead, descriptor: int, spare: float = 0) -> Layout:
     backend = backend_named(job.pin.backend)
     what = Path(job.folder), job.pin, _layers(job)
     layout = backend.layout(*what)
     with open(descriptor, "wb", closefd=False) as file:
-        file.writelines(weights.pack(layout, backend.read_weights(*what)))
+        for piece in weights.pack(layout, backend.read_weights(*what)):
+            if spare:
+                available, total = host_memory.available_and_total()
+                # Safeguard: reading ahead does not fill a host's memory
+                if available - len(piece) < spare * total:
+                    raise RingserveError("the host's memory has no room for the weights")
+            file.write(piece)
     return layout
 
 

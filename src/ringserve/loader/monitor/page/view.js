@@ -167,7 +167,7 @@ function endings(row, when) {
   const p95 = (name, seconds) => seconds && words.push(`p95 ${name} ${duration(seconds)}`);
   p95("first token", row.first_token_p95_s);
   p95("token gap", row.token_gap_p95_s);
-  return h("p", "quiet endings", `${when}: ${words.join(" · ")}`);
+  return h("p", "quiet endings", `${when}: ${words.map((word) => word.replaceAll(" ", "\u00a0")).join(" · ")}`);
 }
 
 function howFar({ phase, elapsed_s, left_s, fraction, done_bytes, total_bytes }) {
