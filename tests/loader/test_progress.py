@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ringserve.cli.status import render
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import Staged
+from ringserve.protocol.traffic import Traffic, Window
 from tests.loader.scenes import FOUR_STAGES, PAIR, begin, loaded, lose, with_standbys
 from tests.loader.world import PIN, World, plan
 
@@ -128,6 +129,13 @@ def test_a_canary_shows_its_own_cost():
     world["h2"].stage = stage
     world.load(plan("b", PAIR), share=0.05)
     assert [row.step_s for row in world.status().loads] == pytest.approx([0.02, 0.05])
+    late = Window({"completed": 10, "late": 5})
+    world.core.fleet.gateways["g1"].traffic = (
+        Traffic(1, late, late, before=Window({"completed": 99})),
+    )
+    status = world.core.status()
+    assert "with generation 2, which is 2.5 times as slow" in status.problems[0].text
+    assert [(row.completed, row.late) for row in status.traffic_before] == [(99, 0)]
 
 
 def test_a_further_model_is_no_outage_until_it_has_served():

@@ -1,7 +1,6 @@
 """What `status` and `history` show."""
 
 from collections.abc import Iterable, Iterator
-from statistics import median
 from typing import Any
 
 from msgspec.structs import replace
@@ -87,12 +86,7 @@ def _loads(state: State, past: list[int], live: Iterable[LoadRow]) -> tuple[Load
 
 
 def _load(fleet: Fleet, live: LiveLoad, outlook: Outlook) -> LoadRow:
-    costs = []
-    for ring in live.within(RingState.SERVING, RingState.DRAINING):
-        timed = [stage for stage in fleet.stages(ring) if stage and stage.fixed_s + stage.row_s]
-        if len(timed) == len(ring.ring.stages):
-            costs.append((sum(each.fixed_s for each in timed), sum(each.row_s for each in timed)))
-    step_s, row_s = map(median, zip(*costs or [(0, 0)], strict=True))
+    step_s, row_s = symptoms.own_cost(fleet, live)
     return replace(live.row(), progress=outlook.load, step_s=step_s, row_s=row_s)
 
 

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from statistics import median
 
 from ringserve.loader.fleet import Fleet, Node
-from ringserve.loader.live import LiveRing
+from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Problem, TrafficRow
@@ -20,6 +20,7 @@ LATE_SHARE = 0.05
 FEWEST_LATE = 3
 """More than that share of the answers, and at least this many, must miss an aim to be a problem."""
 NEARLY_FULL = 0.9
+COSTLIER = 1.3
 SLOW_LINK_RATIO = 4
 """A link is slow if it limits its ring, and the ring's median link is this many times as fast."""
 
@@ -46,6 +47,17 @@ def traffic_s(fleet: Fleet) -> float:
 
 def token_gap_s(fleet: Fleet) -> float | None:
     return percentile(merged(each.short for each in _reports(fleet)).token_gap, 0.5)
+
+
+def own_cost(fleet: Fleet, live: LiveLoad) -> tuple[float, float]:
+    """See `LoadRow.step_s`."""
+    costs = []
+    for ring in live.within(RingState.SERVING, RingState.DRAINING):
+        timed = [stage for stage in fleet.stages(ring) if stage and stage.fixed_s + stage.row_s]
+        if len(timed) == len(ring.ring.stages):
+            costs.append((sum(each.fixed_s for each in timed), sum(each.row_s for each in timed)))
+    step_s, row_s = map(median, zip(*costs or [(0, 0)], strict=True))
+    return step_s, row_s
 
 
 def bottleneck(ring: LiveRing, report: RingReport) -> str:
@@ -84,7 +96,19 @@ def problems(review: Review) -> Iterator[Problem]:
         yield Problem("requests_refused", text + _fullest(reports))
     for generation, among in _by_generation(fleet):
         own = [each for each in reports if generation in (0, each[0].id.generation)]
-        yield from _bad_answers(generation, merged(each.short for each in among), _fullest(own))
+        why = _fullest(own) + _costlier_neighbour(review, generation)
+        yield from _bad_answers(generation, merged(each.short for each in among), why)
+
+
+def _costlier_neighbour(review: Review, generation: int) -> str:
+    """Generations on the same hosts take turns, so a slow one makes the other late."""
+    state = review.state
+    step_s = own_cost(review.fleet, state.live[generation])[0] if generation in state.live else 0
+    hosts = {h for ring in state.rings() if ring.id.generation == generation for h in ring.hosts}
+    for other in {ring.id.generation for ring in state.rings() if hosts.intersection(ring.hosts)}:
+        if step_s and (ratio := own_cost(review.fleet, state.live[other])[0] / step_s) >= COSTLIER:
+            return f"; it shares hosts with generation {other}, which is {ratio:.1f} times as slow"
+    return ""
 
 
 def _can_use(gateway: Node, ring: LiveRing) -> bool:
