@@ -107,7 +107,7 @@ INLINE uint32_t product_lanes(float sums[][PANEL], const float *x, const char *w
     LANES_BELOW(width) keys[lane] = key_of(start + lane);
     for (int64_t input = 0; input < inputs; input++, weights += PANEL * weight_bytes) {
         const uint32_t *words = (const uint32_t *)weights + start;
-        __builtin_prefetch(weights + 2048);
+        __builtin_prefetch(weights + 4096);
         LANES_BELOW(width) {
             float first_half = from_bits(weight_bytes == 2 ? words[lane] << 16 : words[lane]);
             float second_half =
