@@ -59,6 +59,10 @@ def ask_once_a_check_has_failed(run, url):
     """Send requests only once HAProxy has seen that no gateway is healthy."""
     log = run.cluster.root / "haproxy.log"
     wait_for(lambda: "'ringserve' has no server available" in log.read_text(), "failed checks")
+    return ask_a_dozen(run, url)
+
+
+def ask_a_dozen(run, url):
     bodies = (completion(seed=seed, stream=bool(seed % 2)) for seed in range(12))
     return [run.traffic.send(Request(url, body)) for body in bodies]
 
@@ -71,7 +75,9 @@ def test_requests_wait_through_a_swap_behind_haproxy(cluster, start):
     run.streams(1)
     new = cluster.plan(east, model=cluster.model(2), stand_in=BRISK, reload=swap)
     cluster.load(new, "--no-wait")
-    sent = ask_once_a_check_has_failed(run, url)
+    wait_for(lambda: run.state(1) == "draining", "the drain")
+    assert run.health() == 200
+    sent = ask_a_dozen(run, url)
     sent.append(run.traffic.send(Request(url, completion(answer=500))))
     assert {each.result().outcome for each in (long, *sent)} == {"complete"}
     assert (long.result().generation, sent[-1].result().generation) == (1, 2)
