@@ -10,6 +10,7 @@
 #include <errno.h>
 #include <linux/futex.h>
 #include <pthread.h>
+#include <sched.h>
 #include <stdatomic.h>
 #include <string.h>
 #include <sys/socket.h>
@@ -23,7 +24,7 @@
 /* A word holds its flag's number with this bit until the flag is set. */
 #define PENDING_BIT (1u << 31)
 /* A waiter spins from this long before a flag is due until this long after, since a core that has
- * gone idle takes 50 to 150 us to wake. */
+ * gone idle takes 50 to 150 us to wake. On the writer's own core it would only be in the way. */
 #define AWAKE_S 200e-6
 #define MAX_NOTICE_BYTES 64
 
@@ -32,6 +33,7 @@ enum { SET, PENDING, VOID };
 typedef struct {
     _Atomic uint32_t words[WORDS];
     _Atomic double due[WORDS];
+    _Atomic uint16_t writers_core[WORDS];
 } Shared;
 
 typedef struct {
@@ -90,18 +92,23 @@ static PyObject *finish(Flags *self, PyObject *number, int outcome) {
 static PyObject *flags_set(Flags *self, PyObject *number) { return finish(self, number, SET); }
 static PyObject *flags_void(Flags *self, PyObject *number) { return finish(self, number, VOID); }
 
+static void expect(Shared *shared, uint32_t flag, double at) {
+    shared->writers_core[flag % WORDS] = sched_getcpu();
+    shared->due[flag % WORDS] = at;
+}
+
 static PyObject *flags_expect(Flags *self, PyObject *args) {
     uint32_t flag;
     double at;
     if (!PyArg_ParseTuple(args, "Id", &flag, &at)) return NULL;
-    self->shared->due[flag % WORDS] = at;
+    expect(self->shared, flag, at);
     Py_RETURN_NONE;
 }
 
 static PyObject *flags_expect_soon(Flags *self, PyObject *number) {
     uint32_t flag = PyLong_AsUnsignedLong(number);
     if (PyErr_Occurred()) return NULL;
-    self->shared->due[flag % WORDS] = clock_now() + AWAKE_S;
+    expect(self->shared, flag, clock_now() + AWAKE_S);
     wake_waiters(self->shared, flag);
     Py_RETURN_NONE;
 }
@@ -124,8 +131,9 @@ static PyObject *flags_wait(Flags *self, PyObject *number) {
     double now = clock_now(), deadline = now + self->patience_s;
     for (; outcome_of(shared, flag) == PENDING && now < deadline; now = clock_now()) {
         double due = shared->due[flag % WORDS];
-        if (due - AWAKE_S <= now && now < due + AWAKE_S) continue;
-        double wake_at = now < due ? due - AWAKE_S : deadline;
+        int may_spin = shared->writers_core[flag % WORDS] != sched_getcpu() && now < due + AWAKE_S;
+        if (may_spin && now >= due - AWAKE_S) continue;
+        double wake_at = may_spin ? due - AWAKE_S : deadline;
         struct timespec sleep = timespec_of(Py_MIN(wake_at, deadline) - now);
         syscall(SYS_futex, &shared->words[flag % WORDS], FUTEX_WAIT, flag | PENDING_BIT, &sleep);
     }
