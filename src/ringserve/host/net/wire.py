@@ -15,7 +15,7 @@ import socket
 import threading
 from collections import deque
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from typing import Protocol
 
 from cryptography.exceptions import InvalidTag
@@ -52,18 +52,25 @@ def shut_down(sockets: Sequence[socket.socket]) -> None:
             sock.shutdown(socket.SHUT_RDWR)
 
 
+def _start_thread(body: Callable[[], None]) -> threading.Thread:
+    thread = threading.Thread(target=body, daemon=True)
+    try:
+        thread.start()
+    except RuntimeError as error:  # At the limit on tasks, lose one link and not the host.
+        raise LinkError(f"cannot start a thread: {error}") from error
+    return thread
+
+
 class _Thread:
     def __init__(self, sockets: Sequence[socket.socket], ended: Callable[[str], object]) -> None:
         self.sockets = sockets
         self._ended = ended
         self._stopping = False
         self._stopped = threading.Event()
+        self._assistant: threading.Thread | None = None
 
     def start(self) -> None:
-        try:
-            threading.Thread(target=self.run, daemon=True).start()
-        except RuntimeError as error:  # At the limit on tasks, lose one link and not the host.
-            raise LinkError(f"cannot start a thread: {error}") from error
+        _start_thread(self.run)
 
     def stop(self) -> None:
         self._stopping = True
@@ -86,6 +93,8 @@ class _Thread:
                 with suppress(OSError):  # The agent may have hung up on a sender's process.
                     self._ended(why)
             self._stopped.wait()  # Until then, the event loop may use the sockets' numbers.
+            if self._assistant:
+                self._assistant.join()
             for sock in self.sockets:
                 sock.close()
 
@@ -115,7 +124,7 @@ class Handover:
     """`Orders` from another thread of this process."""
 
     def __init__(self) -> None:
-        self._bell, self._button = map(Descriptor, os.pipe())
+        self._bell = Descriptor(os.eventfd(0, os.EFD_SEMAPHORE | os.EFD_CLOEXEC))
         self._handed: deque[Handed | None] = deque()
 
     def fileno(self) -> int:
@@ -123,10 +132,10 @@ class Handover:
 
     def put(self, handed: Handed | None) -> None:
         self._handed.append(handed)
-        os.write(self._button.number, b"+")
+        os.eventfd_write(self._bell.number, 1)
 
     def take(self) -> Handed | None:
-        os.read(self._bell.number, 1)
+        os.eventfd_read(self._bell.number)
         return self._handed.popleft()
 
 
@@ -168,12 +177,15 @@ class Sender(_Thread):
     def _run(self) -> None:
         wake_on_time()
         meter, writer = self._meter, self._writer
-        while not self._stopping:
-            writer.pace(meter.record_bytes, meter.window_bytes, meter.rate)
-            self._take_orders()
-            self._take_turn(clock.now())
-            for reading in writer.take_readings():
-                meter.observe(*reading)
+        if self._is_remote:
+            self._assistant = _start_thread(writer.assist)
+        with closing(writer):
+            while not self._stopping:
+                writer.pace(meter.record_bytes, meter.window_bytes, meter.rate)
+                self._take_orders()
+                self._take_turn(clock.now())
+                for reading in writer.take_readings():
+                    meter.observe(*reading)
 
     def _take_orders(self) -> None:
         while self._writer.has_orders():
