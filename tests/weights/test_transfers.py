@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+import socket
 import subprocess
 from contextlib import asynccontextmanager
 from functools import wraps
@@ -16,7 +17,7 @@ from ringserve.backends.registry import backend_for
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.local import RINGSERVE
 from ringserve.protocol.cluster import Cluster
-from ringserve.protocol.handshake import Identity
+from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import advertised, bind, serve
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.weights import Route, Share, Shares
@@ -24,6 +25,7 @@ from ringserve.weights.arrival import Arrival
 from ringserve.weights.courier import Courier
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.messages import Setup
+from ringserve.weights.pipe import Pipe, invitation
 from tests.backends.models import tiny_model
 from tests.weights.sources import Web
 
@@ -227,5 +229,19 @@ async def test_a_supplier_writes_only_within_its_piece(tmp_path):
     write_model(tmp_path, 2, 7)
     pin = pinned(tmp_path)
     [piece] = (each for each in pin.inventory.pieces if each.tensor == "layers.0")
-    await Arrival(Place(tmp_path / "model.safetensors", piece)).add(bytes(2 * piece.size))
+    await Arrival(Place(tmp_path / "model.safetensors", piece)).add(lambda: bytes(2 * piece.size))
     assert not lacks(tmp_path, pin, [1])
+
+
+@pytest.mark.parametrize("harm", [lambda sealed: sealed, lambda sealed: bytes(len(sealed))])
+def test_chunks_are_unreadable_and_cannot_be_repeated_or_forged(tmp_path, harm):
+    (tmp_path / "file").write_bytes(b"some secret weights")
+    key, (near, far) = invitation().key, socket.socketpair()
+    with near, far:
+        Pipe(near, key).send(tmp_path / "file", 5, 14)
+        sealed = far.recv(100, socket.MSG_PEEK)
+        receiver = Pipe(far, key)
+        assert b"secret" not in sealed and receiver.receive(14) == b"secret weights"
+        near.sendall(harm(sealed))
+        with pytest.raises(LinkError, match="changed on its way"):
+            receiver.receive(14)

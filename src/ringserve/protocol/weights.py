@@ -4,14 +4,18 @@ The loader sends each node its `Shares` ahead of any assignment that needs them.
 neither signed nor stored, since every byte is checked against the pin. So they may hold a URL's
 credentials.
 
-On a link for weights the dialler sends one `Want` at a time. The listener answers with `Lack`, or
-with chunks and then `Whole`. A chunk is plain bytes.
+On a link for weights the listener first sends an `Invitation`. The dialler then sends one `Want` at
+a time, and the listener answers with `Lack`, or with each `Chunk` and then `Whole`.
 """
 
-from msgspec import Struct
+from typing import Annotated
+
+from msgspec import Meta, Struct
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.inventory import Inventory, Piece
+
+MAX_CHUNK_BYTES = 1 << 20
 
 
 class Route(Struct, frozen=True, array_like=True):
@@ -54,11 +58,24 @@ class Shares(Struct, frozen=True, tag=True):
     """The digests of the inventories that a live generation or a default rollback needs."""
 
 
+class Invitation(Struct, frozen=True, tag=True):
+    """To make the connection for chunks: see `weights.pipe`."""
+
+    ticket: bytes
+    key: Annotated[bytes, Meta(min_length=32, max_length=32)]
+
+
 class Want(Struct, frozen=True, tag=True):
     generation: int
     digest: str
     waits: bool
     """Whether to pass the piece on as it arrives, if the listener is fetching it too."""
+
+
+class Chunk(Struct, frozen=True, tag=True):
+    """The piece's next bytes are on that connection."""
+
+    size: int
 
 
 class Wait(Struct, frozen=True, tag=True):
@@ -78,9 +95,9 @@ class Lack(Struct, frozen=True, tag=True):
     """The listener has failed to get the piece, and will try again."""
 
 
-Supply = bytes | Wait | Again | Whole | Lack
+Supply = Chunk | Wait | Again | Whole | Lack
 
 
 def chunk_bytes(size: int) -> int:
     """Each host of a chain delays a piece by one chunk, so a chunk is a small part of it."""
-    return min(max(size // 64, 64 << 10), 1 << 20)
+    return min(max(size // 64, 64 << 10), MAX_CHUNK_BYTES)

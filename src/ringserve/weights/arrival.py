@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+from collections.abc import Callable
 
 from ringserve.weights.depot import Place
 
@@ -32,18 +33,19 @@ class Arrival:
         self.over = True
         self.tell()
 
-    async def add(self, data: bytes) -> None:
-        # Safeguard: a supplier writes only within its piece
-        data = data[: self.place.piece.size - self.written]
-        await asyncio.to_thread(self._write, data)
-        self.written += len(data)
+    async def add(self, read: Callable[[], bytes | memoryview]) -> None:
+        """Append the bytes that `read` returns. It runs on a thread."""
+        self.written += await asyncio.to_thread(lambda: self._write(read()))
         self.tell()
 
-    def _write(self, data: bytes) -> None:
+    def _write(self, data: bytes | memoryview) -> int:
+        # Safeguard: a supplier writes only within its piece
+        data = data[: self.place.piece.size - self.written]
         with self.place.path.open("r+b") as file:
             file.seek(self.place.piece.offset + self.written)
             file.write(data)
         self._hash.update(data)
+        return len(data)
 
     @property
     def is_right(self) -> bool:

@@ -5,6 +5,7 @@ import logging
 from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 from msgspec.msgpack import Decoder
@@ -16,13 +17,14 @@ from ringserve.backends.registry import backend_named
 from ringserve.backends.remote import MissingError, Source
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import cause_of
-from ringserve.protocol.weights import Again, Lack, Share, Supply, Want, Whole, chunk_bytes
+from ringserve.protocol.weights import Again, Chunk, Lack, Share, Supply, Want, Whole, chunk_bytes
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.weights.arrival import Arrival
 from ringserve.weights.choices import Choices, Miss, Search, Supplier, in_order
 from ringserve.weights.depot import Depot, Place
-from ringserve.weights.peers import SILENT_S, Peers
+from ringserve.weights.peers import Peers
+from ringserve.weights.pipe import SILENT_S
 from ringserve.weights.stock import Report
 
 STREAMS = 4
@@ -197,7 +199,7 @@ class Fetch:
         return True
 
     async def _add(self, arrival: Arrival, data: bytes) -> None:
-        await arrival.add(data)
+        await arrival.add(lambda: data)
         self._depot.note_activity()
 
     async def _ask(self, supplier: Supplier, arrival: Arrival) -> tuple[Miss, str]:
@@ -228,13 +230,13 @@ class Fetch:
 
     async def _receive(self, supplier: Supplier, arrival: Arrival) -> Lack | None:
         piece = arrival.place.piece
-        async with self._peers.link(supplier) as link:
+        async with self._peers.link(supplier) as (link, pipe):
             waits = self.choices.may_wait(piece, supplier)
             link.send(Want(self.choices.share.generation, piece.digest, waits))
             while not isinstance(said := await link.receive(_SUPPLY, SILENT_S), Whole | Lack):
                 self._depot.note_activity()
-                if isinstance(said, bytes):
-                    await arrival.add(said)
+                if isinstance(said, Chunk):
+                    await arrival.add(partial(pipe.receive, said.size))
                 elif isinstance(said, Again):
                     arrival.restart()
                 elif waits and not self.choices.may_wait(piece, supplier):

@@ -2,14 +2,17 @@
 
 import asyncio
 from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager
+
+from msgspec.msgpack import Decoder
 
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import Link, dial, dial_loader
+from ringserve.protocol.weights import Invitation
 from ringserve.weights.choices import Supplier
+from ringserve.weights.pipe import SILENT_S, Pipe
 
-SILENT_S = 8.0
-"""A supplier that says nothing for this long is given up."""
+_INVITATION = Decoder(Invitation)
 
 
 class Peers:
@@ -18,18 +21,21 @@ class Peers:
     def __init__(self, identity: Identity) -> None:
         self.addresses: dict[str, str] = {}
         self._identity = identity
-        self._idle: dict[Supplier, list[Link]] = {}
+        self._idle: dict[Supplier, list[tuple[Link, Pipe]]] = {}
 
     @asynccontextmanager
-    async def link(self, supplier: Supplier) -> AsyncIterator[Link]:
+    async def link(self, supplier: Supplier) -> AsyncIterator[tuple[Link, Pipe]]:
         idle = self._idle.setdefault(supplier, [])
-        link = idle.pop() if idle else await self._dial(supplier)
-        try:
-            yield link
-        except BaseException:
-            link.abort()
-            raise
-        idle.append(link)
+        link, pipe = idle.pop() if idle else (await self._dial(supplier), None)
+        with ExitStack() as on_failure:
+            on_failure.callback(link.abort)
+            if not pipe:
+                invited = await link.receive(_INVITATION, SILENT_S)
+                pipe = await Pipe.dial(link.socket, invited)
+            on_failure.callback(pipe.close)
+            yield link, pipe
+            on_failure.pop_all()
+        idle.append((link, pipe))
 
     async def _dial(self, supplier: Supplier) -> Link:
         causes = ["it gave no answer"]
@@ -43,6 +49,7 @@ class Peers:
             raise LinkError(causes[-1]) from error
 
     def close(self) -> None:
-        for links in self._idle.values():
-            while links:
-                links.pop().abort()
+        while self._idle:
+            for link, pipe in self._idle.popitem()[1]:
+                link.abort()
+                pipe.close()

@@ -28,11 +28,13 @@ from ringserve.weights.arrival import Arrival
 from ringserve.weights.depot import Depot
 from ringserve.weights.fetch import Fetch
 from ringserve.weights.messages import Idle, Orders, Setup
+from ringserve.weights.pipe import PIPE, TICKET_BYTES
 from ringserve.weights.supply import Supplies
 
 NICENESS = 10
 REPORT_S = 0.25
-MAX_THREADS = 64
+MAX_THREADS = 256
+"""Each transfer under way has one, which a peer that is paused holds up."""
 log = logging.getLogger(__name__)
 
 
@@ -89,12 +91,14 @@ class Helper:
     async def _attend(self, caller: socket.socket) -> None:
         try:
             async with asyncio.timeout(HANDSHAKE_S):
+                if ticket := await _ticket(caller):
+                    return self._supplies.join(ticket, caller)
                 link = await accept(self._identity, caller, _objection, self._links)
         except (OSError, RingserveError):
-            caller.close()
-            return
+            return caller.close()
         if link:
             await attend_to(self._identity, link, self._supplies.converse, self._links)
+        return None
 
     async def report(self) -> NoReturn:
         while True:
@@ -102,6 +106,22 @@ class Helper:
             for fetch, task in self._fetches.values():
                 if not task.done():
                     self._node.send(fetch.report)
+
+
+async def _ticket(caller: socket.socket) -> bytes:
+    """That of a connection for chunks. Any other is left unread, and has none."""
+    loop, readable = asyncio.get_running_loop(), asyncio.Event()
+    size = len(PIPE) + TICKET_BYTES
+    caller.setblocking(False)
+    caller.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, size)
+    loop.add_reader(caller.fileno(), readable.set)
+    try:
+        await readable.wait()
+    finally:
+        loop.remove_reader(caller.fileno())
+    caller.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)
+    is_pipe = caller.recv(len(PIPE), socket.MSG_PEEK) == PIPE
+    return caller.recv(size)[len(PIPE) :] if is_pipe else b""
 
 
 def _objection(peer: Hello) -> str | None:

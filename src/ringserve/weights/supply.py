@@ -4,19 +4,19 @@ A peer names only a digest. So it can get nothing but pieces of the models that 
 """
 
 import asyncio
+import socket
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import closing, suppress
 
 from msgspec.msgpack import Decoder
 
-from ringserve.backends.pieces import read_range
-from ringserve.protocol.handshake import MAX_HELLO_BYTES
+from ringserve.protocol.handshake import MAX_HELLO_BYTES, LinkError
 from ringserve.protocol.link import Link
-from ringserve.protocol.weights import Again, Lack, Shares, Wait, Want, Whole, chunk_bytes
+from ringserve.protocol.weights import Again, Chunk, Lack, Shares, Wait, Want, Whole, chunk_bytes
 from ringserve.system import clock
 from ringserve.weights.arrival import Arrival
 from ringserve.weights.depot import Depot, Place
-from ringserve.weights.peers import SILENT_S
+from ringserve.weights.pipe import SILENT_S, Pipe, invitation
 from ringserve.weights.window import Window, mark_as_bulk
 
 NEWS_S = 3.0
@@ -31,6 +31,7 @@ class Supplies:
         self._depot = depot
         self._coming = coming
         self._window = Window()
+        self._invited: dict[bytes, asyncio.Future[socket.socket]] = {}
         self._generations: set[int] = set()
         self._assigned = asyncio.Event()
 
@@ -39,18 +40,35 @@ class Supplies:
         self._assigned.set()
         self._assigned.clear()
 
+    def join(self, ticket: bytes, sock: socket.socket) -> None:
+        """Take the connection for chunks that a peer was invited to make."""
+        joined = self._invited.pop(ticket, None)
+        if joined and not joined.done():
+            joined.set_result(sock)
+        else:
+            sock.close()
+
+    async def _invite(self, link: Link) -> Pipe:
+        link.send(invited := invitation())
+        joined = self._invited[invited.ticket] = asyncio.get_running_loop().create_future()
+        try:
+            return Pipe(await asyncio.wait_for(joined, SILENT_S), invited.key)
+        except OSError as error:
+            raise LinkError("the peer made no connection for chunks") from error
+        finally:
+            self._invited.pop(invited.ticket, None)
+
     async def converse(self, link: Link) -> None:
-        mark_as_bulk(link)
-        while True:
-            want = await link.receive(_WANT, max_bytes=MAX_HELLO_BYTES)
-            reassuring = asyncio.create_task(self._reassure(link))
-            try:
-                link.send(await self._supply(link, want))
-            except OSError:
-                link.send(Lack())
-            finally:
-                reassuring.cancel()
-                self._window.leave(link)
+        with closing(await self._invite(link)) as pipe:
+            mark_as_bulk(pipe.socket)
+            while True:
+                want = await link.receive(_WANT, max_bytes=MAX_HELLO_BYTES)
+                reassuring = asyncio.create_task(self._reassure(link))
+                try:
+                    link.send(await self._supply(link, pipe, want))
+                finally:
+                    reassuring.cancel()
+                    self._window.leave(pipe.socket)
 
     async def _reassure(self, link: Link) -> None:
         while True:
@@ -58,7 +76,7 @@ class Supplies:
             if clock.now() - self._depot.active_at < STALLED_S:
                 link.send(Wait())
 
-    async def _supply(self, link: Link, want: Want) -> Whole | Lack:
+    async def _supply(self, link: Link, pipe: Pipe, want: Want) -> Whole | Lack:
         with suppress(TimeoutError):
             async with asyncio.timeout(NEWS_S):
                 while want.generation not in self._generations:
@@ -73,20 +91,19 @@ class Supplies:
                 elif arrival.failures != failures:
                     return Lack(trying=True)
                 elif sent < arrival.written:
-                    sent = await self._send(link, arrival.place, sent, arrival.written)
+                    sent = await self._send(link, pipe, arrival.place, sent, arrival.written)
                 else:
                     await arrival.news.wait()
         if not (place := await asyncio.to_thread(self._depot.find, want.digest)):
             return Lack()
         while sent < place.piece.size:
-            sent = await self._send(link, place, sent, place.piece.size)
+            sent = await self._send(link, pipe, place, sent, place.piece.size)
         return Whole()
 
-    async def _send(self, link: Link, place: Place, start: int, end: int) -> int:
+    async def _send(self, link: Link, pipe: Pipe, place: Place, start: int, end: int) -> int:
         """Send one chunk, and return where the next starts."""
         size = min(end - start, chunk_bytes(place.piece.size))
-        chunk = read_range(place.path, place.piece.offset + start, size)
-        data = await asyncio.to_thread(b"".join, chunk)
-        await link.drain()  # Only now, so that the read overlaps the last chunk's journey.
-        self._window.send(link, data)
+        link.send(Chunk(size))
+        self._window.admit(pipe.socket, size)
+        await asyncio.to_thread(pipe.send, place.path, place.piece.offset + start, size)
         return start + size

@@ -9,7 +9,6 @@ import socket
 from contextlib import suppress
 
 from ringserve.protocol import tcp
-from ringserve.protocol.link import Link
 from ringserve.system import clock
 
 WINDOW_BYTES = 128 << 10
@@ -22,28 +21,28 @@ LOWER_EFFORT = 0x04
 
 class Window:
     def __init__(self) -> None:
-        self._sending: set[Link] = set()
+        self._sending: set[socket.socket] = set()
         self._bytes_per_s = 0.0
         self._at = clock.now()
 
-    def send(self, link: Link, data: bytes) -> None:
+    def admit(self, sock: socket.socket, size: int) -> None:
+        """Call before sending that many bytes."""
         now = clock.now()
         self._bytes_per_s *= math.exp((self._at - now) / RATE_S)
-        self._bytes_per_s += len(data) / RATE_S
+        self._bytes_per_s += size / RATE_S
         self._at = now
-        self._sending.add(link)
-        with suppress(OSError, AttributeError):  # The link has ended.
-            path = tcp.path_of([link.socket])
+        self._sending.add(sock)
+        with suppress(OSError):  # The link has ended.
+            path = tcp.path_of([sock])
             window = WINDOW_BYTES + self._bytes_per_s * (WINDOW_S + path.round_trip_s)
             share = int(window / len(self._sending)) + 2 * path.packet_slack_bytes
-            link.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, share // 2)  # Doubled.
-        link.send(data)
+            sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, share // 2)  # Doubled.
 
-    def leave(self, link: Link) -> None:
-        self._sending.discard(link)
+    def leave(self, sock: socket.socket) -> None:
+        self._sending.discard(sock)
 
 
-def mark_as_bulk(link: Link) -> None:
-    with suppress(OSError, AttributeError):
-        link.socket.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, LOWER_EFFORT)
-        link.socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, LOWER_EFFORT)
+def mark_as_bulk(sock: socket.socket) -> None:
+    with suppress(OSError):
+        sock.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, LOWER_EFFORT)
+        sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, LOWER_EFFORT)
