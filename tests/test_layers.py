@@ -27,7 +27,7 @@ SHELLS = {
     "host/stage": "arena flags loading process",
     "loader": "backup key_store keys reserve shell store usage_service",
     "protocol": "cluster credentials handshake link lobby node state_file tcp trust",
-    "weights": "arrival courier depot fetch messages peers process supply window",
+    "weights": "arrival courier depot fetch messages peers pipe process supply window",
 }
 """Every other module of these packages is part of a core."""
 IO = {
