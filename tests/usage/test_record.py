@@ -1,3 +1,4 @@
+import ctypes
 import errno
 import itertools
 import math
@@ -18,6 +19,8 @@ from ringserve.usage import record
 from ringserve.usage.record import Label, Record
 from ringserve.usage.record_reader import RecordReader
 from tests.usage.model import batch, request_id, ring_id
+
+TRACE_ME, CONTINUE, SINGLE_STEP = 0, 7, 9
 
 
 @pytest.fixture
@@ -84,6 +87,53 @@ def test_the_agent_may_read_between_any_two_instructions_of_the_stage(path):
     assert len(ran) > 2 * len(reader.mapping.entries), "entries were never reused"
 
 
+def ptrace(request, pid=0):
+    assert ctypes.CDLL(None).ptrace(request, pid, None, None) == 0
+
+
+def write_when_traced(path, writing):
+    """Stop before each native call. `writing` counts the batches while one runs, and is else 0."""
+    writer, add, count = Record(path), record._record.add, 0
+
+    def traced(*arguments):
+        writing.value = count
+        signal.raise_signal(signal.SIGSTOP)
+        result = add(*arguments)
+        writing.value = 0
+        return result
+
+    record._record.add = traced
+    ptrace(TRACE_ME)
+    record.MIN_SPARE = 4  # Each instruction takes long, so entries must be reused soon.
+    for table, _ in traffic(1, 5):
+        count += 1
+        writer.add(table)
+
+
+@pytest.mark.slow
+def test_the_agent_may_read_between_any_two_machine_instructions_of_the_stage(path):
+    context = multiprocessing.get_context("spawn")
+    writing, reader, seen, ran = context.RawValue("q"), RecordReader(path), {}, {}
+    batches = [ends for _, ends in itertools.islice(traffic(1, 5), 14)]
+    stage = context.Process(target=write_when_traced, args=(path, writing))
+    stage.start()
+    rng, before = random.Random(1), b""
+    try:
+        while os.WIFSTOPPED(os.waitpid(stage.pid, 0)[1]) and writing.value <= len(batches):
+            if before != (before := reader.mapping.memory[:]):
+                ran.update(batches[writing.value - 1] if writing.value else {})
+                fresh = {}
+                reap(reader, fresh, confirm=rng.random() < 0.3)
+                assert all(end <= ran[session] for session, end in fresh.items())
+                seen.update(fresh)
+            ptrace(SINGLE_STEP if writing.value else CONTINUE, stage.pid)
+    finally:
+        stage.kill()
+        stage.join()
+    assert seen == ran == {session: end for ends in batches for session, end in ends.items()}
+    assert len(ran) > np.count_nonzero(reader.mapping.marks), "entries were never reused"
+
+
 def write_for_ever(path, seed, released):
     writer = Record(path)
     for table, _ in traffic(seed, 300):
@@ -128,6 +178,7 @@ def test_probes_count_for_nothing_and_running_sessions_wait_until_they_stand_sti
     assert seen == {14: 2, 7: 6}
 
 
+@pytest.mark.native
 def test_a_record_holds_a_long_outage_and_then_stops_growing(path):
     writer, reader, seen, ran = Record(path), RecordReader(path), {}, {}
     batches = traffic(2, 50)
@@ -147,6 +198,7 @@ def test_a_record_holds_a_long_outage_and_then_stops_growing(path):
     assert len(reader.windows()) == 1
 
 
+@pytest.mark.native
 @pytest.mark.parametrize("cause", ["full disk", "limit"])
 def test_a_record_with_no_room_says_so_and_recovers(path, monkeypatch, cause):
     def full(*_):
