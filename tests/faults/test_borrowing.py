@@ -48,6 +48,7 @@ def test_400_streams_cross_a_reload_in_which_a_host_is_paused_for_20_s(cluster, 
     assert loading.result().complete
     judge(run, 2)
     assert len(run.across(paused_at)) >= 300
+    assert cluster.logs(10_000).count("its weights were staged") == 4
 
 
 def test_a_canary_outlives_a_killed_stage_and_agent_and_gives_all_back_when_aborted(cluster, start):
@@ -105,3 +106,14 @@ def test_a_rollback_in_a_drain_shares_the_weights_and_all_three_generations_can_
     ends = [(each.result().outcome, each.result().generation) for each in long_answers]
     assert ends == [("complete", 1), ("complete", 2)]
     judge(run, 3)
+
+
+def test_a_load_that_leaves_out_a_dead_host_gets_the_room_of_the_broken_ring(cluster, start):
+    tables = {"stand_in": DEVICES, "limits": {"hung_s": 3}}
+    run = start(cluster.plan(ring("east", "h1 h1 h2 h3", 32), **tables), "--spare-hosts", "h7")
+    cluster.kill("h2", whole_host=True)
+    east = ring("east", "h1 h1 h7 h3 h3", [8, 7, 8, 5, 4])
+    cluster.load(cluster.plan(east, model=cluster.model(2, 32), **tables))
+    cluster.restart("h2")
+    run.load_up()
+    judge(run, 2)
