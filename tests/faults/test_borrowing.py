@@ -48,7 +48,7 @@ def test_400_streams_cross_a_reload_in_which_a_host_is_paused_for_20_s(cluster, 
     assert loading.result().complete
     judge(run, 2)
     assert len(run.across(paused_at)) >= 300
-    assert cluster.logs(10_000).count("its weights were staged") == 4
+    assert cluster.logs(10_000).count('were staged", "generation": 2,') == 4
 
 
 def test_a_canary_outlives_a_killed_stage_and_agent_and_gives_all_back_when_aborted(cluster, start):

@@ -197,8 +197,6 @@ class Head:
         quota = service.work.quota
         if heartbeat.size and not self._handed_over:
             self.wants_heartbeat |= quota.answered(heartbeat.size, serving=bool(epoch.costs))
-            # Safeguard: each generation has room for one session
-            service.work.allocator.most_held = quota.most_held
             service.make_room()
         # Safeguard: no session's rows go before their blocks have memory
         if not (epoch.costs or quota.is_followed):

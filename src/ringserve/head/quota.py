@@ -8,7 +8,6 @@
 """
 
 import math
-import sys
 from collections.abc import Collection
 from itertools import accumulate
 
@@ -54,8 +53,6 @@ class Quota:
         self._released = b""
         self._asked = 0
         """How many of the pool's released blocks the stages have been asked to take back."""
-        self.most_held = sys.maxsize
-        """For this head's own sessions."""
         self.is_followed = False
         """In this epoch, every stage has memory for exactly the blocks that were asked for."""
 
@@ -90,11 +87,10 @@ class Quota:
             return True  # The devices have judged without knowing the demand.
         cache.quota = quota
         cache.most_quota = min(cache.whole_size, answer.most_quota - _PROBE_BLOCKS)
-        self.most_held = max(0, answer.most_held - _PROBE_BLOCKS - len(pool.withheld))
         if not self._is_shared:
             return False
         owned = cache.whole_size - len(pool.released)
-        target = self._target(quota, owned, serving=serving)
+        target = self._target(quota, answer.most_held - _PROBE_BLOCKS, owned, serving=serving)
         # A cache that kept asking for more would never hear that it has any of it.
         if target == owned + self._asked or (target > owned + self._asked and not self.is_followed):
             return False
@@ -112,14 +108,17 @@ class Quota:
         """What the cache could hold beyond its sessions' needs, if idle blocks gave way."""
         return max(0, self._cache.reach - self._cache.held - self._waiting()) * BLOCK_ROWS
 
-    def _target(self, quota: int, owned: int, *, serving: bool) -> int:
+    def _target(self, quota: int, most_held: int, owned: int, *, serving: bool) -> int:
         if quota == self._cache.whole_size:
             return quota
         needs = self._needs()
         rounded = quota - quota % (1 << max(0, quota.bit_length() - STEP_BITS))
         soonest = owned - self._cache.pool.free - MOST_EVICTED if serving else 0
         # Safeguard: running answers keep their room whatever the quota
-        running = min(owned, needs[Need.GROWTH], self.most_held + len(self._cache.pool.withheld))
+        running = min(owned, needs[Need.GROWTH])
+        # Answers that find no block to grow into preempt the newest of them.
+        # Safeguard: each generation has room for one session
+        running = min(running, most_held)
         return max(rounded, soonest, running, needs[Need.HELD], min(quota, max(needs)))
 
     def _demand(self, blocks_per_s: float) -> Demand:
