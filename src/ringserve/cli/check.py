@@ -112,7 +112,7 @@ def _verdicts(checked: HostsChecked, everything: bool) -> list[str]:
     for noun, errors in (("host", checked.errors), ("gateway", checked.gateways)):
         faults = [f"  {name}: {error}" for name, error in errors.items() if error]
         sound = len(errors) - len(faults)
-        lines.append(f"Up, with the right bytes and links: {sound} of {count(len(errors), noun)}.")
+        lines.append(f"Up, with no fault found: {sound} of {count(len(errors), noun)}.")
         lines += _cut(faults, everything)
     return lines + [f"Note: {note}." for note in checked.notes]
 

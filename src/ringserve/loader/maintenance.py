@@ -228,7 +228,8 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
             errors[node.role][node.name] = fault
         errors[node.role].setdefault(node.name, "")
     if lacking := sorted({node.name for node, answer in findings.answers if answer.lacks_files}):
-        where = "" if is_url(plan.model) else ", which the loader's machine or a host must have"
+        is_public = is_url(plan.model) or (request.pin.inventory and request.pin.inventory.hub)
+        where = "" if is_public else ", which the loader's machine or a host must have"
         notes = *notes, f"{listed('node', lacking)} will first fetch from {plan.model}{where}"
     memory = {
         node.name: HostMemory.of(answer)

@@ -35,7 +35,7 @@ class Window:
         with suppress(OSError):  # The link has ended.
             path = tcp.path_of([sock])
             window = WINDOW_BYTES + self._bytes_per_s * (WINDOW_S + path.round_trip_s)
-            share = int(window / len(self._sending)) + 2 * path.packet_slack_bytes
+            share = max(int(window / len(self._sending)), 2 * path.packet_slack_bytes)
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, share // 2)  # Doubled.
 
     def leave(self, sock: socket.socket) -> None:
@@ -43,6 +43,10 @@ class Window:
 
 
 def mark_as_bulk(sock: socket.socket) -> None:
+    # Equal windows then give equal rates. Under BBR one peer got a sixth of what another did.
+    for name in tcp.CONGESTION_CONTROLS:
+        with suppress(OSError):
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
     with suppress(OSError):
         sock.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, LOWER_EFFORT)
         sock.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, LOWER_EFFORT)
