@@ -1,11 +1,9 @@
 """Records on real sockets: how runs are cut and paced, and what a receiver does with any bytes."""
 
-import contextlib
 import os
 import random
 import socket
 import struct
-import threading
 import time
 from unittest.mock import Mock
 
@@ -23,7 +21,7 @@ from ringserve.host.net._pump import (
     Writer,
     backlog_bytes,
 )
-from ringserve.host.net.cipher import decrypting, encrypting
+from ringserve.host.net.cipher import encrypting
 from ringserve.host.net.records import Inbox
 from ringserve.host.net.wire import Receiver
 from ringserve.host.stage.arena import frame_bytes
@@ -137,32 +135,6 @@ def test_prefill_stops_at_the_window_and_at_an_order_and_decode_at_neither(pair)
         button.send(b"+")
         assert writer.write(run, False, True) == 0
         assert writer.write(run) > 0
-
-
-@pytest.mark.parametrize("sockets", [1, 4])
-def test_two_threads_keep_records_in_order_through_changes_of_key(sockets, monkeypatch):
-    def write():
-        for ticket, left in enumerate(frames):
-            while left:
-                left = left[writer.write((LAST_ROWS, False, ticket, left), False, ticket % 2) :]
-
-    monkeypatch.setattr("ringserve.host.net.cipher.RECORDS_A_KEY", 7)
-    draw = random.Random(sockets)
-    frames = [draw.randbytes(draw.randint(1, 200_000)) for _ in range(100)]
-    with contextlib.ExitStack() as stack:
-        pairs = [map(stack.enter_context, socket.socketpair()) for _ in range(sockets)]
-        near, far = zip(*pairs, strict=True)
-        writer, reader = Writer(near, encrypting(SECRET)), Reader(far, decrypting(SECRET), 1)
-        writer.pace(5000, 100_000, 1e9)
-        threads = [threading.Thread(target=body, daemon=True) for body in (writer.assist, write)]
-        for thread in threads:
-            thread.start()
-        room = memoryview(bytearray(200_000))
-        for ticket, frame in enumerate(frames):
-            assert reader.read(lambda *_: room, Mock(), None) == (LAST_ROWS, False, ticket, frame)
-        threads[1].join()
-        writer.close()
-        threads[0].join()
 
 
 def test_a_receiver_hears_when_one_record_is_left(pair):

@@ -10,7 +10,6 @@
 #include <endian.h>
 #include <errno.h>
 #include <poll.h>
-#include <pthread.h>
 #include <stdlib.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -25,14 +24,11 @@
 #define LINE_BYTES 64
 #define MAX_SOCKETS 16
 #define TAG_BYTES 16
-#define SEALED_BYTES (MAX_RECORD_BYTES + LINE_BYTES)
 #define MAX_READINGS 64
 /* The longest sleep between two readings of the backlog. */
 #define POLL_S 0.005
 /* A write returns after this long, so that a slow link's meter hears of it. */
 #define TURN_S 0.02
-/* Bytes a second that one thread encrypts and sends with time to spare. */
-#define ONE_THREAD_RATE 0.4e9
 
 enum { HEADER, ROWS, LAST_ROWS, ABORT, PADDING };
 
@@ -48,9 +44,10 @@ typedef struct {
 /* One end of a link. Records take its sockets in turn. */
 typedef struct {
     PyObject_HEAD
-    int sockets[MAX_SOCKETS], count;
+    int sockets[MAX_SOCKETS], count, turn;
     PyObject *cipher; /* Gives a call and a nonce for each record. NULL on a Unix socket. */
-    char *sealed;     /* Room for one encrypted body for each thread. */
+    char *sealed;     /* Room for one encrypted body. */
+    Prefix prefix;
 } End;
 
 static void end_dealloc(End *end) {
@@ -65,7 +62,7 @@ static End *end_new(PyTypeObject *type, PyObject *sockets, PyObject *cipher) {
         return (End *)PyErr_Format(PyExc_ValueError, "a link has 1 to %d sockets", MAX_SOCKETS);
     End *end = (End *)PyType_GenericAlloc(type, 0);
     if (!end) return NULL;
-    if (!(end->sealed = aligned_alloc(LINE_BYTES, 2 * SEALED_BYTES))) PyErr_NoMemory();
+    if (!(end->sealed = aligned_alloc(LINE_BYTES, MAX_RECORD_BYTES + LINE_BYTES))) PyErr_NoMemory();
     for (; end->count < count && !PyErr_Occurred(); end->count++)
         end->sockets[end->count] = PyObject_AsFileDescriptor(PyTuple_GetItem(sockets, end->count));
     if (cipher != Py_None && !PyErr_Occurred()) end->cipher = PyObject_GetIter(cipher);
@@ -73,14 +70,13 @@ static End *end_new(PyTypeObject *type, PyObject *sockets, PyObject *cipher) {
     return end;
 }
 
-/* Encrypts or decrypts one body, and uses up the cipher's `next`. False means an exception. */
-static int apply_cipher(PyObject *next, Prefix *prefix, char *from, size_t from_size, char *into,
-                        size_t into_size) {
-    PyObject *call, *nonce, *result = NULL;
+/* Encrypts or decrypts one body. False means that an exception is set. */
+static int apply_cipher(End *end, char *from, size_t from_size, char *into, size_t into_size) {
+    PyObject *next = PyIter_Next(end->cipher), *call, *nonce, *result = NULL;
     if (next && PyArg_UnpackTuple(next, "cipher", 2, 2, &call, &nonce))
         result = PyObject_CallFunction(
             call, "ONy#N", nonce, PyMemoryView_FromMemory(from, from_size, PyBUF_READ),
-            (char *)prefix, (Py_ssize_t)sizeof(Prefix),
+            (char *)&end->prefix, (Py_ssize_t)sizeof(Prefix),
             PyMemoryView_FromMemory(into, into_size, PyBUF_WRITE));
     Py_XDECREF(next);
     Py_XDECREF(result);
@@ -96,13 +92,15 @@ static int succeeded(int error) {
 }
 
 /* Sends or receives every part whole. Returns 0, an errno, or -1 at the socket's end. */
-static int move_all(int sock, struct iovec *parts, int count, int sends) {
+static int move_all(End *end, struct iovec *parts, int count, int sends) {
+    int sock = end->sockets[end->turn];
     for (ssize_t moved = 0;;) {
         for (; count && (size_t)moved >= parts->iov_len; parts++, count--) moved -= parts->iov_len;
         if (!count) return 0;
         *parts = (struct iovec){(char *)parts->iov_base + moved, parts->iov_len - moved};
         struct msghdr message = {.msg_iov = parts, .msg_iovlen = count};
-        moved = sends ? sendmsg(sock, &message, MSG_NOSIGNAL) : recvmsg(sock, &message, MSG_WAITALL);
+        moved = sends ? sendmsg(sock, &message, MSG_NOSIGNAL)
+                      : recvmsg(sock, &message, MSG_WAITALL);
         if (!moved) return -1;
         if (moved < 0 && errno != EINTR) return errno;
         moved = Py_MAX(moved, 0);
@@ -111,7 +109,9 @@ static int move_all(int sock, struct iovec *parts, int count, int sends) {
 
 /* Linux ends a time slice only at its next tick, up to 4 ms late, or when it is asked this. A stage
  * that has woken on this core would wait for as long. */
-static void check_time_slice(void) { clock_gettime(CLOCK_THREAD_CPUTIME_ID, &(struct timespec){0}); }
+static void check_time_slice(void) {
+    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &(struct timespec){0});
+}
 
 /* The sending end */
 
@@ -121,40 +121,17 @@ typedef struct {
     double at;
 } Reading;
 
-/* The caller's thread decides and measures. A second thread, in `assist`, only sends records. */
 typedef struct {
     End end;
     int orders; /* Readable when the sender has been handed something. */
     long long record_bytes, window_bytes;
     double rate;
+    long long written;
+    long long backlog; /* At most this many written bytes are unacknowledged. */
+    long long unread;  /* Bytes written since the last reading of the backlog. */
     Reading readings[MAX_READINGS];
     int reading_count;
-    _Atomic long long backlog; /* At most this many bytes are begun and not acknowledged. */
-
-    pthread_mutex_t lock; /* For all that follows. Nobody waits for it with the interpreter held. */
-    pthread_cond_t has_work, has_moved;
-    Prefix run;
-    char *next; /* What is left of the run. */
-    size_t left;
-    int is_open, yields;
-    int sealing; /* Threads that still read the run's memory. */
-    long long begun, sent[MAX_SOCKETS];  /* Records: in all, and on each socket. */
-    long long begun_bytes, unsent_bytes; /* In all, and of the records that a thread holds. */
-    long long unread_bytes;              /* Begun since the last reading of the backlog. */
-    int error;                           /* After one, nothing more is sent. */
 } Writer;
-
-/* Between these two, a thread holds the writer's lock and not the interpreter. */
-static PyThreadState *enter(Writer *self) {
-    PyThreadState *thread = PyEval_SaveThread();
-    pthread_mutex_lock(&self->lock);
-    return thread;
-}
-
-static void leave(Writer *self, PyThreadState *thread) {
-    pthread_mutex_unlock(&self->lock);
-    PyEval_RestoreThread(thread);
-}
 
 static PyObject *writer_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     PyObject *sockets, *cipher;
@@ -166,15 +143,13 @@ static PyObject *writer_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     self->record_bytes = MAX_RECORD_BYTES;
     self->window_bytes = LLONG_MAX;
     self->rate = 1;
-    pthread_mutex_init(&self->lock, NULL);
-    pthread_cond_init(&self->has_work, NULL);
-    pthread_cond_init(&self->has_moved, NULL);
     return (PyObject *)self;
 }
 
 static PyObject *writer_pace(Writer *self, PyObject *args) {
     long long record_bytes;
-    if (!PyArg_ParseTuple(args, "LLd", &record_bytes, &self->window_bytes, &self->rate)) return NULL;
+    if (!PyArg_ParseTuple(args, "LLd", &record_bytes, &self->window_bytes, &self->rate))
+        return NULL;
     self->record_bytes = Py_MAX(1, Py_MIN(record_bytes, MAX_RECORD_BYTES));
     Py_RETURN_NONE;
 }
@@ -185,15 +160,14 @@ static int backlog_of(int sock) {
 }
 
 static void read_backlog(Writer *self, int had_work) {
-    self->unread_bytes = 0;
-    self->backlog = self->unsent_bytes;
+    self->backlog = self->unread = 0;
     for (int each = 0; each < self->end.count; each++)
         self->backlog += backlog_of(self->end.sockets[each]);
     int was_busy = had_work || self->backlog >= MIN_WINDOW_BYTES;
     if (self->reading_count == MAX_READINGS)
         was_busy &= self->readings[--self->reading_count].was_busy;
     self->readings[self->reading_count++] =
-        (Reading){self->begun_bytes - self->backlog, was_busy, clock_now()};
+        (Reading){self->written - self->backlog, was_busy, clock_now()};
 }
 
 static int has_orders(Writer *self, double within_s) {
@@ -201,23 +175,29 @@ static int has_orders(Writer *self, double within_s) {
     return ppoll(&(struct pollfd){self->orders, POLLIN}, 1, &limit, NULL) > 0;
 }
 
-static int await_orders(Writer *self, double within_s) {
-    pthread_mutex_unlock(&self->lock);
-    int ordered = has_orders(self, within_s);
-    pthread_mutex_lock(&self->lock);
-    return ordered;
-}
-
 /* Sleeps until the backlog is under `bytes`. False if orders or the deadline came first. */
 static int drain(Writer *self, long long bytes, int has_work, double deadline) {
-    if (self->backlog >= bytes && self->unread_bytes) read_backlog(self, 1);
+    if (self->backlog >= bytes && self->unread) read_backlog(self, 1);
     while (self->backlog >= bytes) {
         double excess = Py_MAX(self->backlog - self->window_bytes, self->window_bytes / 2);
-        int ordered = await_orders(self, Py_MIN(excess / self->rate, POLL_S));
+        int ordered = has_orders(self, Py_MIN(excess / self->rate, POLL_S));
         read_backlog(self, has_work);
         if (ordered || clock_now() > deadline) return 0;
     }
     return 1;
+}
+
+static int send_record(Writer *self, char *body, size_t size) {
+    End *end = &self->end;
+    int error = move_all(end, (struct iovec[]){{&end->prefix, sizeof(Prefix)}, {body, size}}, 2, 1);
+    end->turn = (end->turn + 1) % end->count;
+    check_time_slice();
+    size += sizeof(Prefix);
+    self->written += size;
+    self->backlog += size;
+    self->unread += size;
+    if (self->unread >= self->window_bytes / 2) read_backlog(self, 1);
+    return error;
 }
 
 static int has_room(Writer *self, double deadline) {
@@ -231,111 +211,52 @@ static size_t next_size(size_t left, size_t most) {
     return Py_MIN(even + -even % LINE_BYTES, most);
 }
 
-/* Sends the run's next record. It lets go of the lock while it encrypts and while it writes. */
-static void send_record(Writer *self, PyThreadState *thread, char *sealed) {
-    End *end = &self->end;
-    size_t size = next_size(self->left, self->record_bytes);
-    size_t sealed_size = size + (end->cipher ? TAG_BYTES : 0), bytes = sizeof(Prefix) + sealed_size;
-    char *body = self->next;
-    self->next += size;
-    self->left -= size;
-    self->is_open = self->left > 0;
-    Prefix prefix = self->run;
-    prefix.size = htole32(size);
-    if (self->left) prefix.announces = 0;
-    if (self->left && prefix.kind == LAST_ROWS) prefix.kind = ROWS;
-    long long number = self->begun++;
-    int turn = number % end->count;
-    self->begun_bytes += bytes;
-    self->unsent_bytes += bytes;
-    self->unread_bytes += bytes;
-    self->backlog += bytes;
-    if (self->left && self->rate > ONE_THREAD_RATE) pthread_cond_signal(&self->has_work);
-    if (end->cipher) {
-        self->sealing++;
-        PyEval_RestoreThread(thread);
-        PyObject *next = PyIter_Next(end->cipher); /* Under the lock, so it is this record's. */
-        pthread_mutex_unlock(&self->lock);
-        int is_sealed = apply_cipher(next, &prefix, body, size, sealed, sealed_size);
-        body = sealed;
-        enter(self);
-        self->sealing--;
-        if (!is_sealed) self->error = ECANCELED;
-        pthread_cond_broadcast(&self->has_moved);
-    }
-    while (!self->error && self->sent[turn] < number / end->count)
-        pthread_cond_wait(&self->has_moved, &self->lock);
-    if (self->error) return;
-    pthread_mutex_unlock(&self->lock);
-    struct iovec parts[] = {{&prefix, sizeof prefix}, {body, sealed_size}};
-    int error = move_all(end->sockets[turn], parts, 2, 1);
-    check_time_slice();
-    pthread_mutex_lock(&self->lock);
-    if (error) self->error = error;
-    self->sent[turn]++;
-    self->unsent_bytes -= bytes;
-    pthread_cond_broadcast(&self->has_moved);
-}
-
 static PyObject *writer_write(Writer *self, PyObject *args) {
-    int kind, announces, steady = 0, yields = 0, waited = 0;
+    End *end = &self->end;
+    int kind, announces, steady = 0, yields = 0, waited = 0, goes_on = 1, error = 0;
     unsigned long long ticket;
     Py_buffer body;
     if (!PyArg_ParseTuple(args, "(ipKy*)|ppp", &kind, &announces, &ticket, &body, &steady, &yields,
                           &waited))
         return NULL;
     double deadline = clock_now() + TURN_S;
-    PyThreadState *thread = enter(self);
     if (waited) read_backlog(self, 0);
-    self->run = (Prefix){kind, announces, steady, .ticket = htole64(ticket)};
-    self->next = body.buf;
-    self->left = body.len;
-    self->yields = yields;
-    self->is_open = !yields || has_room(self, deadline);
-    while (self->is_open && !self->error) {
-        send_record(self, thread, self->end.sealed);
-        if (self->unread_bytes >= self->window_bytes / 2) read_backlog(self, 1);
-        if (clock_now() > deadline || (self->is_open && yields && !has_room(self, deadline))) break;
+    if (yields) {
+        Py_BEGIN_ALLOW_THREADS
+        goes_on = has_room(self, deadline);
+        Py_END_ALLOW_THREADS
     }
-    self->is_open = 0;
-    while (self->sealing) pthread_cond_wait(&self->has_moved, &self->lock);
-    size_t written = body.len - self->left;
-    int error = self->error;
-    leave(self, thread);
+    Py_ssize_t left = body.len;
+    while (goes_on) {
+        Py_ssize_t size = next_size(left, self->record_bytes);
+        char *from = (char *)body.buf + (body.len - left);
+        left -= size;
+        end->prefix = (Prefix){left && kind == LAST_ROWS ? ROWS : kind, announces && !left, steady,
+                               0, htole32(size), htole64(ticket)};
+        if (end->cipher) {
+            if (!apply_cipher(end, from, size, end->sealed, size + TAG_BYTES)) break;
+            from = end->sealed;
+            size += TAG_BYTES;
+        }
+        Py_BEGIN_ALLOW_THREADS
+        error = send_record(self, from, size);
+        goes_on = !error && left && clock_now() < deadline && (!yields || has_room(self, deadline));
+        Py_END_ALLOW_THREADS
+    }
+    Py_ssize_t written = body.len - left;
     PyBuffer_Release(&body);
-    return PyErr_Occurred() || !succeeded(error) ? NULL : PyLong_FromSize_t(written);
-}
-
-static PyObject *writer_assist(Writer *self, PyObject *unused) {
-    PyThreadState *thread = enter(self);
-    /* Plain records are sent from the run's own memory, which `write` holds only until it returns. */
-    while (self->end.cipher && !self->error) {
-        if (self->is_open && (!self->yields || self->backlog < self->window_bytes))
-            send_record(self, thread, self->end.sealed + SEALED_BYTES);
-        else
-            pthread_cond_wait(&self->has_work, &self->lock);
-    }
-    leave(self, thread);
-    return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
-}
-
-static PyObject *writer_close(Writer *self, PyObject *unused) {
-    PyThreadState *thread = enter(self);
-    self->error = ECANCELED;
-    pthread_cond_signal(&self->has_work);
-    leave(self, thread);
-    Py_RETURN_NONE;
+    return PyErr_Occurred() || !succeeded(error) ? NULL : PyLong_FromSsize_t(written);
 }
 
 static PyObject *writer_rest(Writer *self, PyObject *args) {
     double deadline;
     if (!PyArg_ParseTuple(args, "d", &deadline)) return NULL;
-    PyThreadState *thread = enter(self);
+    Py_BEGIN_ALLOW_THREADS
     if (drain(self, MIN_WINDOW_BYTES, 0, deadline)) {
-        await_orders(self, deadline - clock_now());
+        has_orders(self, deadline - clock_now());
         read_backlog(self, 0);
     }
-    leave(self, thread);
+    Py_END_ALLOW_THREADS
     Py_RETURN_NONE;
 }
 
@@ -361,8 +282,6 @@ static PyObject *writer_take_readings(Writer *self, PyObject *unused) {
 static PyMethodDef writer_methods[] = {
     {"pace", (PyCFunction)writer_pace, METH_VARARGS},
     {"write", (PyCFunction)writer_write, METH_VARARGS},
-    {"assist", (PyCFunction)writer_assist, METH_NOARGS},
-    {"close", (PyCFunction)writer_close, METH_NOARGS},
     {"rest", (PyCFunction)writer_rest, METH_VARARGS},
     {"has_orders", (PyCFunction)writer_has_orders, METH_NOARGS},
     {"backlog", (PyCFunction)writer_backlog, METH_NOARGS},
@@ -374,8 +293,7 @@ static PyMethodDef writer_methods[] = {
 
 typedef struct {
     End end;
-    Prefix prefix;
-    int has_prefix; /* The next record's prefix has been read, and its body has not. */
+    int has_prefix; /* The next record's prefix has been read, and its body not yet placed. */
     double gap_s, came_at;
     double gap_began_at; /* If the prefix that was read came late, or else 0. */
     long long records;
@@ -390,8 +308,8 @@ static PyObject *reader_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     return (PyObject *)self;
 }
 
-/* Sleeps once for a whole body, and not for each of its packets. The read that follows needs no such
- * wait, so it has a limit: a receive buffer may be too small for the body. */
+/* Sleeps once for a whole body, and not for each of its packets. The sleep has a limit, since a
+ * receive buffer may be too small for the body. */
 static void await_bytes(int sock, int bytes) {
     setsockopt(sock, SOL_SOCKET, SO_RCVLOWAT, &bytes, sizeof bytes);
     poll(&(struct pollfd){sock, POLLIN}, 1, POLL_S * 1000);
@@ -400,20 +318,19 @@ static void await_bytes(int sock, int bytes) {
 
 static int receive_prefix(Reader *self) {
     End *end = &self->end;
-    int sock = end->sockets[self->records % end->count];
-    int was_due = self->prefix.steady;
+    int was_due = end->prefix.steady;
     check_time_slice();
-    int error = move_all(sock, &(struct iovec){&self->prefix, sizeof(Prefix)}, 1, 0);
+    int error = move_all(end, &(struct iovec){&end->prefix, sizeof(Prefix)}, 1, 0);
     double now = clock_now();
     self->gap_began_at = was_due && now - self->came_at > self->gap_s ? self->came_at : 0;
     self->came_at = now;
-    size_t size = le32toh(self->prefix.size);
+    size_t size = le32toh(end->prefix.size);
     if (error) return error;
     if (size > MAX_RECORD_BYTES) return EMSGSIZE;
     if (!end->cipher) return 0;
-    if (size > PACKET_BYTES) await_bytes(sock, size + TAG_BYTES);
+    if (size > PACKET_BYTES) await_bytes(end->sockets[end->turn], size + TAG_BYTES);
     /* An encrypted body needs no destination yet, and so no turn at the interpreter. */
-    return move_all(sock, &(struct iovec){end->sealed, size + TAG_BYTES}, 1, 0);
+    return move_all(end, &(struct iovec){end->sealed, size + TAG_BYTES}, 1, 0);
 }
 
 /* Takes the result of a call. In this and the next two, false means that an exception is set. */
@@ -435,18 +352,17 @@ static int next_prefix(Reader *self, PyObject *waited) {
 
 static int take_body(Reader *self, char *into, size_t room) {
     End *end = &self->end;
-    int sock = end->sockets[self->records % end->count];
-    size_t size = le32toh(self->prefix.size);
+    size_t size = le32toh(end->prefix.size);
     int error = 0;
     if (size > room) return succeeded(EMSGSIZE);
     if (end->cipher) {
-        PyObject *next = PyIter_Next(end->cipher);
-        if (!apply_cipher(next, &self->prefix, end->sealed, size + TAG_BYTES, into, size)) return 0;
+        if (!apply_cipher(end, end->sealed, size + TAG_BYTES, into, size)) return 0;
     } else {
         Py_BEGIN_ALLOW_THREADS
-        error = move_all(sock, &(struct iovec){into, size}, 1, 0);
+        error = move_all(end, &(struct iovec){into, size}, 1, 0);
         Py_END_ALLOW_THREADS
     }
+    end->turn = (end->turn + 1) % end->count;
     self->has_prefix = 0;
     self->records++;
     return succeeded(error);
@@ -456,9 +372,10 @@ static PyObject *reader_read(Reader *self, PyObject *args) {
     PyObject *destination, *nearly_whole, *waited;
     if (!PyArg_UnpackTuple(args, "read", 3, 3, &destination, &nearly_whole, &waited)) return NULL;
     if (!next_prefix(self, waited)) return NULL;
-    Prefix *next = &self->prefix, last = *next;
+    Prefix *next = &self->end.prefix, last = *next;
     unsigned long long ticket = le64toh(last.ticket);
-    PyObject *view = PyObject_CallFunction(destination, "iKI", last.kind, ticket, le32toh(last.size));
+    PyObject *view =
+        PyObject_CallFunction(destination, "iKI", last.kind, ticket, le32toh(last.size));
     Py_buffer into;
     if (!view || PyObject_GetBuffer(view, &into, PyBUF_WRITABLE)) {
         Py_XDECREF(view);

@@ -15,7 +15,7 @@ import socket
 import threading
 from collections import deque
 from collections.abc import Callable, Sequence
-from contextlib import closing, suppress
+from contextlib import suppress
 from typing import Protocol
 
 from cryptography.exceptions import InvalidTag
@@ -52,25 +52,18 @@ def shut_down(sockets: Sequence[socket.socket]) -> None:
             sock.shutdown(socket.SHUT_RDWR)
 
 
-def _start_thread(body: Callable[[], None]) -> threading.Thread:
-    thread = threading.Thread(target=body, daemon=True)
-    try:
-        thread.start()
-    except RuntimeError as error:  # At the limit on tasks, lose one link and not the host.
-        raise LinkError(f"cannot start a thread: {error}") from error
-    return thread
-
-
 class _Thread:
     def __init__(self, sockets: Sequence[socket.socket], ended: Callable[[str], object]) -> None:
         self.sockets = sockets
         self._ended = ended
         self._stopping = False
         self._stopped = threading.Event()
-        self._assistant: threading.Thread | None = None
 
     def start(self) -> None:
-        _start_thread(self.run)
+        try:
+            threading.Thread(target=self.run, daemon=True).start()
+        except RuntimeError as error:  # At the limit on tasks, lose one link and not the host.
+            raise LinkError(f"cannot start a thread: {error}") from error
 
     def stop(self) -> None:
         self._stopping = True
@@ -93,8 +86,6 @@ class _Thread:
                 with suppress(OSError):  # The agent may have hung up on a sender's process.
                     self._ended(why)
             self._stopped.wait()  # Until then, the event loop may use the sockets' numbers.
-            if self._assistant:
-                self._assistant.join()
             for sock in self.sockets:
                 sock.close()
 
@@ -177,15 +168,12 @@ class Sender(_Thread):
     def _run(self) -> None:
         wake_on_time()
         meter, writer = self._meter, self._writer
-        if self._is_remote:
-            self._assistant = _start_thread(writer.assist)
-        with closing(writer):
-            while not self._stopping:
-                writer.pace(meter.record_bytes, meter.window_bytes, meter.rate)
-                self._take_orders()
-                self._take_turn(clock.now())
-                for reading in writer.take_readings():
-                    meter.observe(*reading)
+        while not self._stopping:
+            writer.pace(meter.record_bytes, meter.window_bytes, meter.rate)
+            self._take_orders()
+            self._take_turn(clock.now())
+            for reading in writer.take_readings():
+                meter.observe(*reading)
 
     def _take_orders(self) -> None:
         while self._writer.has_orders():
