@@ -10,7 +10,7 @@ At 4,300 tokens/s of the chat mix, by arithmetic:
 
 | Candidate | Rows | Verdict |
 |---|---|---|
-| The histories of running conversations | About 700,000, of which 59% would never have another turn | Not built. It is 28 s of the whole ring, and those conversations can stay on the draining ring |
+| The histories of running conversations | About 700,000, of which 59% would never have another turn | Not built here (see [moving-conversations.md](moving-conversations.md)). It is 28 s of the whole ring, and those conversations can stay on the draining ring |
 | **Popular system prompts and tools** | 36,000, which is 1.5 s of the ring | Little for this mix, but much for an agent's long prompt |
 
 The gateway counts the openings of new conversations by tenant and salt, and keeps up to 256 that it

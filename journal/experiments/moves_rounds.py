@@ -8,6 +8,7 @@ It takes the cases of `bench/simulated_reload.py`, and is about twenty times qui
     at_once      every later turn moves
     late_movers  a turn that has to move gets only the time that the others leave
     borrow       790,000 rows of cache for both generations
+    cores        the real head and agent cores after all
     NAME=VALUE   sets a constant of draining.py, histories.py or warming.py
 
 A round lasts 196 ms. Each generation's streams fill whole microbatches, and what is left is cut
@@ -216,8 +217,10 @@ def run(case, level, seed):
     if WORDS & {"linger", "at_once"}:
         histories.LEAST_ROWS = math.inf
         draining.DRAIN_S = 120 if "linger" in WORDS else 0
-        draining.LONG_ANSWER_S = draining.ROOM_SHARE = draining.RESERVE = 0
-    return simulated_reload.run(case, level, seed, World)
+        draining.LONG_ANSWER_S = draining.ROOM_SHARE = draining.CACHE_RESERVE = 0
+    return simulated_reload.run(
+        case, level, seed, simulated_reload.World if "cores" in WORDS else World
+    )
 
 
 if __name__ == "__main__":

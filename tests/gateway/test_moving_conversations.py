@@ -46,7 +46,7 @@ def warmed(rig):
 
 def test_the_less_room_there_is_the_shorter_a_history_must_be_to_move():
     sizes = 100, 1000, 5000
-    for spare, generations in (0, [1, 1, 1]), (2500, [2, 1, 1]), (4000, [2, 2, 1]):
+    for spare, generations in (0, [1, 1, 1]), (5500, [2, 1, 1]), (7000, [2, 2, 1]):
         rig = Rig(load(1, a=SERVING))
         for words in sizes:
             turn(rig, words)

@@ -9,7 +9,8 @@ which there is no room, and resends of its own answers, as long as they will end
   is the end of the ring's longest running answer. So nothing prolongs the shortage.
 - A plan's `drain_s` can only bring it nearer.
 
-Weights that were rolled back take no new request at all. `journal/moves.md` has the measurements.
+Weights that were rolled back take no new request at all.
+`journal/moving-conversations.md` has the measurements.
 """
 
 import math
@@ -20,14 +21,16 @@ from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
 
-DRAIN_S = 280.0
+DRAIN_S = 270.0
 """With the time to place a ring, a reload then takes at most 5 minutes."""
 LONG_ANSWER_S = 150.0
 """Few answers take longer, however many tokens they are allowed. One that does is not cut."""
 ROOM_SHARE = 0.5
 """A move may take this share of the target for its turn's first token."""
-RESERVE = 0.2
-"""The share of a ring's time for prompts, and of its cache, that moves leave for bursts."""
+TIME_RESERVE = 0.5
+CACHE_RESERVE = 0.2
+"""The shares of a ring's time for prompts, and of its cache, that moves leave for bursts. With
+less of the time held back, moves made other prompts late."""
 FIRST_WORD_S = 10.0
 """How long a gateway that starts in a drain may take to hear the head and load the tokenizer."""
 
@@ -140,7 +143,7 @@ class Drains:
 def room_rows(ring: RingView, within_s: float) -> float:
     """How many rows the ring could read in that time, and hold, at no cost to any client."""
     report = ring.report
-    rows_per_s = max(0, report.spare_rows_per_s - RESERVE * report.rows_per_s)
+    rows_per_s = max(0, report.spare_rows_per_s - TIME_RESERVE * report.rows_per_s)
     return max(0, min(rows_per_s * (within_s - ring.wait_s), _spare_cache_rows(ring)))
 
 
@@ -174,7 +177,7 @@ def _tokens_until_start(ring: RingView) -> float:
 
 
 def _spare_cache_rows(ring: RingView) -> float:
-    return ring.report.free_cache_rows - RESERVE * ring.generation.limits.cache_rows
+    return ring.report.free_cache_rows - CACHE_RESERVE * ring.generation.limits.cache_rows
 
 
 def _has_room(home: Home, old: RingView, new: RingView) -> bool:
