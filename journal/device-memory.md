@@ -42,6 +42,10 @@ only young idle blocks, since it was short, so it asked for nothing older and st
 while the old one kept over 16 s. The old one also held 47,000 rows of headroom for its last two answers. The hit rate fell
 from 55% to 25%.
 
+Seeds 2 and 3 were 100% good at 3,018 tokens/s with none refused, 88.6 and 99.4% at a mean of 3,981, and 78.1 and 95.1% at 4,190.
+Near 4,000, running answers hold about 700,000 of the 811,000 rows. The rest keeps a conversation for about 5 s, which is the
+median pause, so about half of the later turns are read again. Only a tier in host memory can move that limit.
+
 On shaped hosts at 10 Gbit/s, with every answer checked, a warm-up of 60 s, and one run of each:
 
 | Version | Offered | Good | Worst 10 s | Reload | Fullest device |
