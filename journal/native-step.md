@@ -45,11 +45,11 @@ Each pair differs only by this change. Runs alternated, and no answer was wrong.
 | chat on shaped hosts, 32 idle cores, `--rate 4300`: stages' cores | 2.00, 1.87, 1.86 | 1.12, 1.09, 1.13 |
 
 - Twelve Tessaly stages would take 73 to 79 µs a row by the closed loops. Chat's ratio, applied to 169, gives about 100.
-  **Both miss the aim.**
+  With native flags too, one traced chat run at 2.5 Gbit/s took 81. **All miss the aim.**
 - "Before" is somewhat flattering to this change. It had just put the cache behind the back end, with block sums in
   plain Python: 194 µs for those 70 streams.
 - In `saturate` the stages were then 16% busy, and one thread of each link took a whole core. Requests waited
-  for the links at the head, which is why first tokens came later. The slowest took 9.7 s, against 1.0 before.
+  for the links at the head, which is probably why first tokens came later. The slowest took 9.7 s, against 1.0 before.
 - The chat runs were cut off before their answers ended, so their rows were not counted, and only cores compare.
 
 **What is left.** In those chat runs a stage spent 56% of its time in the layers, 22% in Python, 13% in the
