@@ -7,6 +7,7 @@ import asyncio
 import socket
 from collections.abc import Callable
 from contextlib import closing, suppress
+from functools import partial
 
 from msgspec.msgpack import Decoder
 
@@ -23,6 +24,10 @@ NEWS_S = 3.0
 """A peer may hear of a generation this long before this node does."""
 STALLED_S = 30.0
 """Peers stop waiting for a node whose disk and suppliers have given it nothing for this long."""
+TURNS = 4
+TURN_S = 0.5
+"""So many chunks leave at once, in the order of asking, so that all chains advance alike. One that
+takes longer goes on without its turn."""
 _WANT = Decoder(Want)
 
 
@@ -31,6 +36,7 @@ class Supplies:
         self._depot = depot
         self._coming = coming
         self._window = Window()
+        self._turns = asyncio.Semaphore(TURNS)
         self._invited: dict[bytes, asyncio.Future[socket.socket]] = {}
         self._generations: set[int] = set()
         self._assigned = asyncio.Event()
@@ -103,7 +109,12 @@ class Supplies:
     async def _send(self, link: Link, pipe: Pipe, place: Place, start: int, end: int) -> int:
         """Send one chunk, and return where the next starts."""
         size = min(end - start, chunk_bytes(place.piece.size))
-        link.send(Chunk(size))
-        self._window.admit(pipe.socket, size)
-        await asyncio.to_thread(pipe.send, place.path, place.piece.offset + start, size)
+        send = partial(pipe.send, place.path, place.piece.offset + start, size)
+        async with self._turns:
+            link.send(Chunk(size))
+            self._window.admit(pipe.socket, size)
+            sending = asyncio.get_running_loop().run_in_executor(None, send)
+            await asyncio.wait([sending], timeout=TURN_S)
+        await sending
+        self._window.leave(pipe.socket)
         return start + size

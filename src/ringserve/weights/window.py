@@ -43,7 +43,7 @@ class Window:
 
 
 def mark_as_bulk(sock: socket.socket) -> None:
-    # Equal windows then give equal rates. Under BBR one peer got a sixth of what another did.
+    # Under BBR, some peers got a sixth of what others did (journal/weights-by-digest.md).
     for name in tcp.CONGESTION_CONTROLS:
         with suppress(OSError):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
