@@ -136,6 +136,19 @@ async def test_only_what_a_host_lacks_is_sent(tmp_path, web):
 
 
 @in_a_loop
+async def test_a_node_that_restarts_fetches_only_the_rest(tmp_path, web):
+    web.allow(2.5 * LAYER)
+    async with some_hosts(tmp_path) as hosts:
+        hosts.tell("a", web.model, web.pin, range(4))
+        while hosts.couriers["a"].stock.status[0].done_bytes != max(web.sent, 2 * LAYER):
+            await asyncio.sleep(0.02)
+    with Web(web.folder) as again:
+        async with some_hosts(tmp_path) as hosts:
+            folder = await hosts.fetch("a", f"{again.url}/v7", web.pin, range(4))
+    assert not lacks(folder, web.pin, range(4)) and again.sent < 2.1 * LAYER
+
+
+@in_a_loop
 async def test_a_damaged_peer_is_worked_round(tmp_path, web):
     async with some_hosts(tmp_path) as hosts:
         # An order that stays open keeps the helper alive, and so sure of what it has written.
