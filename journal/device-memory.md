@@ -52,6 +52,7 @@ On shaped hosts at 10 Gbit/s, with every answer checked, a warm-up of 60 s, and 
 |---|---|---|---|---|---|
 | The first row above | 3,460 | 95.6% | 69% | 237 s | 73.0 GB |
 | The third row, with other work on hops and steps | 3,544 | 99.8% | 97% | 200 s | 73.0 GB |
+| The same, with room assured for one session of each generation | 3,652 | 98.3% | 85% | 174 s | 73.0 GB |
 
 ## What else was changed on the way
 
