@@ -47,6 +47,12 @@ def completion(prompt=20, answer=20, *, seed=0, stream=True, **options):
     return body | {"ignore_eos": True} | options
 
 
+def never_whole(cluster):
+    """A plan of other weights. Ring east is placed, and then waits for a host that never joins."""
+    rings = EAST, ring("west", "absent", 12)
+    return cluster.plan(*rings, model=cluster.model(2), stand_in=BRISK, reload={"place_s": 600})
+
+
 def in_background(work, *arguments, **keywords):
     pool = ThreadPoolExecutor(1)
     future = pool.submit(work, *arguments, **keywords)

@@ -24,6 +24,7 @@ from tests.faults.scenario import (
     TWELVE,
     completion,
     in_background,
+    never_whole,
 )
 
 SHORT = replace(KEYLESS, answer=8, sigma=0.3)
@@ -210,7 +211,7 @@ def test_a_paused_loader_wakes_deposed_and_can_neither_command_nor_report(
     first = leader(cluster)
     (second,) = (node for node in cluster.role("loader") if node is not first)
     # The paused loader believes in generation 2, and has a command waiting for it to complete.
-    doomed = cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK | {"load_s": 20})
+    doomed = never_whole(cluster)
     waiting = in_background(cluster.load, doomed, check=False)
     wait_for(lambda: len(run.stages(2)) == 4, "the stages of generation 2")
     cluster.pause(first)

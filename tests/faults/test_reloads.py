@@ -19,6 +19,7 @@ from tests.faults.scenario import (
     WEST,
     completion,
     in_background,
+    never_whole,
 )
 
 RETIRED = ("generation_retired",)
@@ -205,12 +206,15 @@ def test_a_rollback_takes_every_new_request_finishes_the_old_ones_and_keeps_the_
         assert {each.generation for each in asked if each.at > serving_at} == {3}
 
 
-def test_a_load_issued_during_another_supersedes_it(cluster, start):
+@pytest.mark.parametrize("phase", ["staging", "placing"])
+def test_a_load_issued_during_another_supersedes_it(cluster, start, phase):
     run = start(cluster.plan(EAST, stand_in=BRISK))
     run.load_up()
     slow = cluster.plan(EAST, model=cluster.model(2), stand_in={"load_s": 600})
-    waiting = in_background(cluster.load, slow, check=False)
-    wait_for(lambda: len(run.stages(2)) == 4, "the slow load's stages")
+    waiting = in_background(
+        cluster.load, slow if phase == "staging" else never_whole(cluster), check=False
+    )
+    wait_for(lambda: run.state(2) and len(run.stages(2)) == 4 * (phase == "placing"), phase)
     assert cluster.load(cluster.plan(EAST, model=cluster.model(3), stand_in=BRISK)).generation == 3
     assert waiting.result().error
     run.answers(generation=3)
@@ -228,7 +232,7 @@ def test_unload_succeeds_in_every_state_any_number_of_times(cluster, start):
             assert (command.error, command.unconfirmed_hosts) == ("", ())
             assert run.stages(generation) == []
 
-    cluster.load(cluster.plan(EAST, model=cluster.model(2), stand_in={"load_s": 600}), "--no-wait")
+    cluster.load(never_whole(cluster), "--no-wait")
     wait_for(lambda: run.stages(2), "a stage of the new load")
     unload(2, "placing")
     run.answers(generation=1)
