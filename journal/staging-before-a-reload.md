@@ -34,6 +34,11 @@ memory, so a full standby says so, and the kernel kills nothing.
 | Phase | Settings | Gap, p50 and p99 | Trouble | Lost; refused | Standby's memory | Stolen |
 |---|---|---|---|---|---|---|
 | Draining | `load_s = 10`, `--rate 3000` (2,707 offered) | 4.4 s, 12.6 s | 15 s | 0 of 385; 9 | 634 GB | 0.3% |
+| Placing | The same with `device_gb = 73` (2,664 offered) | 4.1 s, 9.4 s | 15 s | 0 of 335; 0 | 627 GB | 0.5% |
+| Draining | `load_s = 120`, `device_gb = 73`, `--row-us 20 --rate 750` (673 offered), on two cores | 4.9 s, 13.6 s | Over 45 s | 0 of 106; 257 | 579 GB | 0.1% |
+
+The gap no longer depends on the load time. The last run missed the aim of 30 s of trouble, and had not recovered when its window
+ended. Its ring was already at 93% of capacity and late when the fault came. The cause of its refusals was not looked into.
 
 ## Wrong guesses
 
