@@ -94,6 +94,17 @@ Our first guess was that no room should mean staying here too. It was the worst:
 staying saves little, and the shortage lasts until the old weights go. No turn waits at the gateway. The cores gave
 99.6; 94.6; 190 s at 3,600 tokens/s, on 2 seeds.
 
+## With the single rule for admission
+
+| Cores, the final constants, an early version of that rule | Good; worst; length | Good, by seed |
+|---|---|---|
+| Chat at 4,680 tokens/s, hops of 0.4 ms | 96.6; 83.0; 295 s | 96.8, 94.4, 98.5 |
+| The same with no `max_tokens` | 95.8; 77.8; 285 s | 96.4, 93.1, 97.9 |
+| Chat at 4,080, hops of 0.8 ms | 97.9; 79.6; 292 s | 99.4, 96.5, 97.9 |
+| 40 agents | 100; 100; 130 s | 100, 100, 100 |
+
+Under the earlier modes those agents had 99.3; 88.4; 143 s. A head then took warming only when it was idle, so 84,000 rows were read ahead, against 715,000.
+
 ## Real processes
 
 One run each, on 8 cores and shaped hosts at 10 Gbit/s, after a warm-up of 60 or 70 s. At most 0.5% was stolen. None was refused, and no answer was wrong.
@@ -104,4 +115,4 @@ One run each, on 8 cores and shaped hosts at 10 Gbit/s, after a warm-up of 60 or
 | 4,053, the same seed with quicker hops | Room for two | 20% | 99.5; 94.1; 264 s |
 | 3,544 | 73 GB | 20% | 99.8; 97; 200 s |
 
-The second run's worst 10 s began 44 s after the command, when early moves are at their peak.
+The second run's worst 10 s began 44 s after the command, when early moves are at their peak. None of these runs had the final 50%.
