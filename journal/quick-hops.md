@@ -119,4 +119,4 @@ a sender spends 62% of its time in the kernel, 28% in the cipher and 9% in Pytho
 - That a mirror's low priority stalls the rest of its host. `experiments/nice_stalls.py` shows no such thing. Twelve runs
   of the mirror's takeover test, on three cores beside twelve busy loops, did not bring back the stall of a link for rows that
   had been seen under starvation, so its cause is still unknown. Eight passed, one waited in vain for the starved mirror's
-  copies, and three were stopped for time.
+  copies, one failed and lost its report, and two were stopped for time. No log of those showed a stuck link.
