@@ -64,13 +64,17 @@ The source sent 1.05 or 1.06 copies in all but the smallest runs.
 | 4 at once, sharing the window among only those. Chains stayed within a quarter of each other by the end | 8, 1.5 | 1.19 | 1.18 |
 
 An uneven source looks harmless, since its link is full either way. But the last chain then runs at its hosts' full speed, where each host added
-0.3 to 0.4 s. That would be 30 s in a chain of 84. One whole chain of 84 hosts, with a sixth of the source's link, took 1.12. All 504 hosts were not run together here.
+0.3 to 0.4 s. That would be 30 s in a chain of 84. One whole chain of 84 hosts, with a sixth of the source's link, took 1.12. Fourteen rings at full size took 1.23 before Cubic and turns, and 1.16 after. All 504 hosts were not run together here.
 
 | A ring and a standby, at 2.5 Gbit/s | Cores | Chat | Times the floor |
 |---|---|---|---|
 | Chunks as messages in the link's TLS | 8 | 2,860 tokens/s | 2.19 |
 | Chunks on threads, on a second connection | 4 | Almost none | 1.35 |
 | The same, with Cubic and turns | 4 | Almost none | 1.45 |
+| The same | 8 | 2,480 tokens/s | 1.34 |
+
+That last run took 20.6 s from the command, where the aim was 20.0. All 306 of its requests were good, and no packet was dropped.
+Its chat was set to 3,000 tokens/s, but so short a window happened to offer less.
 
 The wrong guess was that one event loop could do a standby's TLS. It was 72% busy at 165 MB/s. Threads cut the standby's user time from 8.6 s to 5.2 s for
 2.4 GB, about half of which is now SHA-256 (`experiments/weights_chain.py`; the machine was short of memory in these trials). These gained nothing: a window eight times as large,
