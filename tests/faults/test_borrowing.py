@@ -117,3 +117,34 @@ def test_a_load_that_leaves_out_a_dead_host_gets_the_room_of_the_broken_ring(clu
     cluster.restart("h2")
     run.load_up()
     judge(run, 2)
+
+
+def test_a_rollback_to_a_plan_with_no_device_gb_borrows_too(cluster, start):
+    unsized = plan(cluster, 1, stand_in={"batch_ms": 1.2})
+    run = start(unsized)
+    run.load_up(10, ONCE)
+    cluster.load(plan(cluster, 2))
+    whole = {"2": CACHE_ROWS}
+    wait_for(lambda: all(d["cache_rows"] == whole for d in devices(cluster)), "full devices")
+    at = now()
+    cluster.run("rollback")
+    cluster.history.append(LoadCommand(at, now(), str(unsized.model), unsized.rings, 3, True))
+    run.answers(generation=3)
+    run.judge()
+    assert "out of memory" not in cluster.logs(10_000)
+
+
+def test_a_load_waits_past_place_s_for_the_answers_that_hold_its_room(cluster, start):
+    """The new weights leave 2,000 of the cache's rows, and the answers need 3,600 for 20 s."""
+    tables = {
+        "stand_in": {"batch_ms": 5, "device_gb": 46.47},
+        "limits": {"cache_rows": 4000, "context_tokens": 800},
+    }
+    east = ring("east", "h1", 8)
+    run = start(cluster.plan(east, **tables))
+    answers = [run.send(completion(100, 500, seed=seed)) for seed in range(6)]
+    run.streams(6)
+    cluster.load(cluster.plan(east, model=cluster.model(2, 8), reload={"place_s": 10}, **tables))
+    assert {(e.result().outcome, e.result().generation) for e in answers} == {("complete", 1)}
+    assert run.ask(completion()).generation == 2
+    run.judge()

@@ -11,7 +11,7 @@ from ringserve.host.memory.device import Allocation, Device
 from ringserve.host.memory.quotas import Cache, split
 from ringserve.host.stage.messages import Resized
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.ring import CacheSize
+from ringserve.protocol.ring import CacheSize, Need
 from ringserve.rows import cache_blocks
 from tests.safeguards.rig import EPOCH, LIMITS, RING, Follower, assignment
 
@@ -68,6 +68,16 @@ def test_a_cache_grows_only_by_what_another_has_released_and_gets_all_back_in_th
     assert device.quota(old)[0] == 4 + 60
     device.ended(new)
     assert device.quota(old)[0] == 4 + 100
+
+
+def test_a_stage_awaits_answers_only_if_their_end_will_make_its_room():
+    device, old = full_device()
+    new, too_large = add(device, 2, b"new"), add(device, 3, b"large")
+    too_large.weight_bytes = 100
+    for held in 66, 67:
+        old.demand = (held,) * len(Need)
+        assert device.answers_hold_room_of(new) == (held == 67)
+        assert not device.answers_hold_room_of(too_large)
 
 
 def test_equal_weights_need_no_room():

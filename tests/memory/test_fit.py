@@ -12,12 +12,12 @@ from tests.loader.world import PIN, World, plan, why
 EAST = {"east": "h1 h2"}
 
 
-def save(world, model, device_gb=73, rows=1_500_000, **reload):
+def save(world, model, device_gb=73, rows=1_500_000, name="m", **reload):
     """Each stage has the brief's 23 GB of weights and 49 GB of cache."""
     sizes = Sizes(device_gb * 10**9, (3_866_000_000,) * 12, (87_381,) * 12)
     pin = replace(PIN, digests={"weights": model}, sizes=sizes)
-    written = replace(plan(model, EAST, **reload), limits=Limits(cache_rows=rows))
-    answer = world.ask(operator.Save(ord(model), written, pin))
+    written = replace(plan(model, EAST, **reload), name=name, limits=Limits(cache_rows=rows))
+    answer = world.ask(operator.Save(ord(model), written, pin, beside=True))
     world.run(10)
     return answer
 
@@ -34,6 +34,15 @@ def test_an_overlap_on_devices_for_one_set_of_weights_is_refused_and_a_swap_is_n
     assert world.states() == {1: "serving"}
     assert save(world, "c", 46, 500_000, strategy="swap").generation == 2
     assert generations(world) == {2}
+
+
+def test_a_load_must_fit_beside_all_the_models_on_its_devices_together():
+    world = World()
+    save(world, "a", 70, 500_000)
+    assert save(world, "b", name="second").generation == 2
+    assert "rename the ring" in why(save(world, "c", name="third"))
+    assert '"swap"' in why(save(world, "d"))
+    assert save(world, "e", strategy="swap").generation == 3
 
 
 @pytest.mark.parametrize(

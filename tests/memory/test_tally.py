@@ -66,6 +66,7 @@ def test_a_stand_in_stage_that_would_take_more_than_device_gb_fails(tmp_path):
     new.hold(cache_blocks(11_000))
     with pytest.raises(OutOfMemoryError):
         new.hold(cache_blocks(12_000))
+    old.hold(cache_blocks(799_984))  # The device is still overfull, which is not this one's fault.
 
 
 def test_taking_a_gigabyte_costs_a_millisecond_and_giving_it_up_no_less():

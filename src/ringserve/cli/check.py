@@ -13,7 +13,8 @@ from ringserve.cli import changes, memory, options, predictions
 from ringserve.cli.client import Client, NoLoaderError
 from ringserve.cli.terminal import count, listed, show_result, table
 from ringserve.protocol.cluster import SETTINGS_FILE
-from ringserve.protocol.operator import CheckHosts, HostsChecked
+from ringserve.protocol.control import Load
+from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostsChecked
 from ringserve.protocol.plan import diff
 from ringserve.protocol.plan.fit import Placed, check_fit
 from ringserve.protocol.plan.schema import Plan
@@ -37,7 +38,7 @@ class Comparison(Struct):
     """For a swap: how long no ring will answer."""
     advice: list[str] = []
     misfit: str = ""
-    """Why its devices cannot hold it beside the running generation."""
+    """Why its devices cannot hold it beside the running generations."""
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -153,10 +154,15 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
         return Comparison(f"Not compared with the running plan: {error}", outage=None)
     try:
         found = changes.running_load(client, plan, "newest", replace=replace)
+        # With --replace, the loader chooses which of them ends.
+        names = () if replace else (name for name in found.models if name != plan.name)
+        others = [client.call(GetLoad("newest", name), Fetched).load for name in names]
     except NoLoaderError as error:
         return Comparison(f"Not compared with the running plan: {error}", outage=None)
     if (load := found.load) is None:
-        return _as_a_new_model(plan, found.models, replace=replace)
+        comparison = _as_a_new_model(plan, found.models, replace=replace)
+        comparison.misfit = _misfit(plan, pin, None, others)
+        return comparison
     differences = list(diff.differences(load.plan, load.pin, plan, pin))
     moves = [
         f"Ring {ring.name} has moved, and runs as placement {placement} on {listed(ring.hosts)}."
@@ -169,11 +175,7 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
     cause = diff.outage(load.plan, plan)
     summary = f"Compared with generation {load.generation}:"
     comparison = Comparison(summary, load.generation, differences, bool(cause), cause)
-    if plan.reload.strategy == "overlap":
-        try:
-            check_fit(plan, pin, [Placed(r, load.pin, load.plan.limits) for r in load.plan.rings])
-        except PlanError as error:
-            comparison.misfit = str(error)
+    comparison.misfit = _misfit(plan, pin, load, others)
     if diff.swap_stops_all(load.plan, plan):
         comparison.outage_s = SWITCH_S
         limit = "" if plan.reload.drain_s is None else f", at most {plan.reload.drain_s:g} s"
@@ -185,6 +187,18 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
     if diff.only_hosts_differ(load.plan, plan) and diff.same_model(load.pin, pin):
         comparison.advice.append("`load --amend` would move only these stages, and cut no answer.")
     return comparison
+
+
+def _misfit(plan: Plan, pin: Pin, running: Load | None, others: list[Load | None]) -> str:
+    def placed(*loads: Load | None) -> list[Placed]:
+        return [Placed(r, e.pin, e.plan.limits) for e in loads if e for r in e.plan.rings]
+
+    overlapped = placed(running) if plan.reload.strategy == "overlap" else []
+    try:
+        check_fit(plan, pin, overlapped, placed(*others))
+    except PlanError as error:
+        return str(error)
+    return ""
 
 
 def _as_a_new_model(plan: Plan, live: tuple[str, ...], *, replace: bool) -> Comparison:

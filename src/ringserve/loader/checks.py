@@ -210,8 +210,17 @@ class LoadChecks:
         for index, stage in enumerate(self.fleet.stages(ring)):
             if stage and cannot_start(stage) and ring.ring.stage_hosts[index] not in relieved:
                 self._fail(f"{place(ring, index)} failed: {stage.error}", ring.id, index)
-        self.wait(trouble(self.fleet, ring), "start", ring.id)
+        if self._awaits_answers(ring):
+            self.waits.append(f"{ring.id}: waiting for running answers to end and leave room")
+        else:
+            self.wait(trouble(self.fleet, ring), "start", ring.id)
         return False
+
+    def _awaits_answers(self, ring: LiveRing) -> bool:
+        """As in a drain, only `drain_s` limits the wait for answers."""
+        if not any(stage and stage.awaits_answers for stage in self.fleet.stages(ring)):
+            return False
+        return self.review.waited("answers", ring.id) < self.live.load.plan.reload.drain_limit_s
 
     def unhealthy(self, ring: LiveRing) -> None:
         """All serving rings share one deadline, since they may break by turns."""

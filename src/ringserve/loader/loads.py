@@ -100,10 +100,10 @@ def examine(
             "no load is serving that a canary could be held beside; see `ringserve status`"
         )
     generations.check_limits(state, lineage, plan, request.pin)
-    if plan.reload.strategy == "overlap" and lineage:
-        check_fit(plan, request.pin, list(map(review.placed, state.answering(lineage))))
-    others = [review.placed(ring) for ring in state.answering() if ring.lineage != lineage]
-    check_fit(plan, request.pin, others, "another model has that device, so rename the ring")
+    running = state.answering(lineage) if plan.reload.strategy == "overlap" else []
+    # A model that is in a reload counts once, since the load can wait for that to end.
+    others = {(r.lineage, r.name): r for r in state.answering() if r.lineage != lineage}.values()
+    check_fit(plan, request.pin, [*map(review.placed, running)], [*map(review.placed, others)])
     return lineage, plan, notes, None
 
 

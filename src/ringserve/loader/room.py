@@ -144,6 +144,8 @@ def _has_bytes(ring: Seen, hosts: set[str], others: Collection[Seen]) -> bool:
     for index in range(len(ring.placed.ring.stages) if ring.placed else 0):
         there = {key: each for key, each in rings.items() if hosts_at(each.ring, index) & hosts}
         found = fit(index, list(there.values())) if ring.id in there and len(there) > 1 else None
-        if found and not found.is_possible:
+        # A third set of weights would leave the caches next to nothing, so it borrows none.
+        # Safeguard: a third set of weights waits for room
+        if found and found.borrowed and (found.weight_sets > 2 or not found.is_possible):
             return False
     return True

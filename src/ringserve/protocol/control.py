@@ -168,6 +168,8 @@ class StageStatus(Struct, frozen=True):
     """For how long that has been measured."""
     awaits_room: bool = False
     """It is `starting`, but its device has no room for its weights yet."""
+    awaits_answers: bool = False
+    """Running answers hold that room."""
 
 
 class DeviceStatus(Struct, frozen=True):

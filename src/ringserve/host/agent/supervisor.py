@@ -362,6 +362,7 @@ class Supervisor:
             shown = "hung"
         else:
             shown = "ready" if leased else "suspended"
+        awaits_room = self.state is State.DOWN and self.memory.lacks_room
         return StageStatus(
             self.ring_id,
             self.index,
@@ -377,7 +378,8 @@ class Supervisor:
             round(self._stalled_s, 3),
             self._usual.least,
             self._usual.age_s,
-            awaits_room=self.state is State.DOWN and self.memory.lacks_room,
+            awaits_room=awaits_room,
+            awaits_answers=awaits_room and self._device.answers_hold_room_of(self.memory),
         )
 
     def check_invariants(self) -> None:

@@ -30,11 +30,11 @@ class Allocation:
     """What one stage holds of its device, from one process to the next."""
 
     stage: StageId
-    device_bytes: int = 0
-    """The device's size by this stage's plan, or 0 for no limit."""
+    sizes: Sizes | None = None
+    """None if its plan has no `device_gb`."""
     weight_bytes: int = 0
     block_bytes: int = 0
-    """With no limit, these two are known only once the stage has been ready."""
+    """With no `sizes`, these two are 0 or a guess until the stage has been ready."""
     copy: Copy | None = None
     """Of the weights. It is None while the stage holds nothing."""
     blocks: int | None = 0
@@ -56,16 +56,20 @@ class Allocation:
 
     @staticmethod
     def of(stage: StageId, sizes: Sizes | None) -> "Allocation":
-        if sizes is None:
-            return Allocation(stage)
-        first, last = stage.weights.layers
-        return Allocation(stage, sizes.device_bytes, *sizes.of(range(first, last + 1)))
+        made = Allocation(stage, sizes)
+        made.measure_by(sizes)
+        return made
+
+    def measure_by(self, sizes: Sizes | None) -> None:
+        if sizes and not self.block_bytes:
+            first, last = self.stage.weights.layers
+            self.weight_bytes, self.block_bytes = sizes.of(range(first, last + 1))
 
     def blocks_without(self, released: bytes) -> int:
         return self.stage.blocks - int.from_bytes(released).bit_count()
 
     def ready(self, layout: Layout | None, lacks: int) -> None:
-        if layout and not self.device_bytes:
+        if layout and not self.sizes:
             self.weight_bytes, self.block_bytes = layout.weight_bytes, layout.block_bytes
         self.blocks = self.stage.blocks - lacks
         self.released = None if lacks else b""
@@ -88,7 +92,7 @@ class Device:
     @property
     def budget_bytes(self) -> int:
         """The least that a plan says the device has, or 0 for no limit."""
-        return min(filter(None, (each.device_bytes for each in self.allocations)), default=0)
+        return min((each.sizes.device_bytes for each in self.allocations if each.sizes), default=0)
 
     @property
     def weight_bytes(self) -> int:
@@ -117,13 +121,18 @@ class Device:
         On a device with a limit, a new cache gets room only for the blocks that a mirror may have
         saved. Its head asks for the rest, since a cache that has no head could give nothing back.
         """
+        # A plan with no `device_gb` is taken to be like the others, as in `plan.fit`.
+        sizes = next((each.sizes for each in self.allocations if each.sizes), None)
+        for each in self.allocations:
+            each.measure_by(sizes)
+        new.lacks_room = False
         kept = self._usable(new.stage)
         if kept and self.keeps(new):
             if new.copy is None:
                 new.copy, new.blocks = kept.copy, None
             return True
         blocks = new.stage.blocks
-        if self.budget_bytes and new.device_bytes:
+        if self.budget_bytes and new.block_bytes:
             present = {(each.stage.weights, each.stage.device) for each in self._staying()}
             is_coming = not kept and (new.stage.weights, new.stage.device) in present
             new.shares = is_coming or kept is not None
@@ -140,6 +149,12 @@ class Device:
         new.copy = kept.copy if kept else (new.stage.ring.generation, now)
         new.blocks = blocks
         return True
+
+    def answers_hold_room_of(self, new: Allocation) -> bool:
+        """Whether a stage will have its room once enough running answers have ended."""
+        awaited = self._awaited()
+        held = sum(e.demand[Need.GROWTH] * e.block_bytes for e in self._staying() if e.demand)
+        return new in awaited and held + sum(map(_least_bytes, awaited)) > self._room_bytes()
 
     def ended(self, old: Allocation) -> None:
         """A stage's process has gone."""

@@ -48,7 +48,7 @@ class Claim:
     def blocks(self, count: int) -> None:
         os.lseek(self._file.number, count, os.SEEK_SET)
 
-    def hold(self, inode: int, size: int) -> None:
+    def hold(self, inode: int, size: int, *, grows: bool = True) -> None:
         """Set the size of the memory file with this inode. Stages that share one count it once."""
         start = inode % _RANGES * _RANGE_PAGES
         pages = min(size // _PAGE_BYTES, _RANGE_PAGES - 1)
@@ -57,7 +57,7 @@ class Claim:
         if pages:
             _lock(number, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, start, pages)
         # Safeguard: a stage that would overfill its device fails
-        if (held := held_bytes(number)) > self._device_bytes:
+        if grows and (held := held_bytes(number)) > self._device_bytes:
             raise OutOfMemoryError(
                 f"the device is out of memory: it has {self._device_bytes / 1e9:g} GB "
                 f"(device_gb), and would hold {held / 1e9:.3f} GB"

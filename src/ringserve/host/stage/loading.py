@@ -49,7 +49,7 @@ class DeviceRoom:
         """Have room for so many blocks, and return how long a simulated device takes for that."""
         before, after = self.blocks * self._block_bytes, blocks * self._block_bytes
         self._claim.blocks = blocks
-        self._claim.hold(self._cache, after)
+        self._claim.hold(self._cache, after, grows=after > before)
         return self._charges.resize_s(before, after)
 
 
@@ -106,7 +106,8 @@ def load(
     blocks = Blocks(cache, layout, job.blocks, owner_of(job.ring, job.index), memory)
     records = 0 if saved is None else os.fstat(saved).st_size // blocks.record.itemsize
     records = min(records, job.blocks - job.lacks - PROBE_BLOCKS)
-    taking_s = room.hold(room.blocks or (PROBE_BLOCKS + records if job.pin.sizes else job.blocks))
+    fresh = PROBE_BLOCKS + records if job.pin.sizes or job.lacks else job.blocks
+    taking_s = room.hold(room.blocks or fresh)
     layers = backend.open_slice(
         Path(job.folder),
         job.pin,

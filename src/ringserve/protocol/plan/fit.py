@@ -16,6 +16,7 @@ from ringserve.rows import BLOCK_ROWS, cache_blocks
 MAX_CACHE_ROWS = 2**24
 """An order to resize a cache has a bit for each block, and must fit in a socket's buffer."""
 SWAP = 'use strategy = "swap"'
+RENAME = "another model has that device, so rename the ring"
 
 
 class Placed(NamedTuple):
@@ -48,10 +49,7 @@ class Fit(NamedTuple):
 
     @property
     def is_possible(self) -> bool:
-        """A third set of weights would leave the caches next to nothing, so it borrows none."""
-        # Safeguard: a third set of weights waits for room
-        can_borrow = self.weight_sets <= 2 and self.weights + self.least_caches <= self.device
-        return can_borrow or not self.borrowed
+        return self.weights + self.least_caches <= self.device
 
 
 def fit(index: int, rings: Sequence[Placed]) -> Fit | None:
@@ -93,9 +91,12 @@ def hosts_at(ring: Ring, index: int) -> set[str]:
     return {stage.host for stage in ring.stages[index : index + 1]}
 
 
-def check_fit(plan: Plan, pin: Pin, running: Sequence[Placed] = (), cure: str = SWAP) -> None:
-    """Refuse a plan that cannot fit its devices alone, or beside any one of the `running` rings."""
-    loads = [(pin, plan.limits), *((each.pin, each.limits) for each in running)]
+def check_fit(
+    plan: Plan, pin: Pin, running: Sequence[Placed] = (), others: Sequence[Placed] = ()
+) -> None:
+    """Refuse a plan that cannot fit its devices: alone, beside all the rings of `others` models,
+    or beside those and any one of its own model's `running` rings."""
+    loads = [(pin, plan.limits), *((each.pin, each.limits) for each in (*running, *others))]
     if any(p.sizes for p, _ in loads) and any(e.cache_rows > MAX_CACHE_ROWS for _, e in loads):
         raise PlanError(f"beside a plan with device_gb, cache_rows is at most {MAX_CACHE_ROWS}")
     for ring in plan.rings:
@@ -108,14 +109,14 @@ def check_fit(plan: Plan, pin: Pin, running: Sequence[Placed] = (), cure: str = 
                     f"its weights take {_gb(alone.weights)} and its cache {_gb(alone.whole_caches)}"
                 )
                 raise _refusal(ring, index, alone, f"{needs}; {less}use more stages")
-        for other in running:
-            for index, both in fits_beside(new, [other]).items():
-                if not both.is_possible:
+        for beside, cure in (others, RENAME), *(([each, *others], SWAP) for each in running):
+            for index, found in fits_beside(new, beside).items():
+                if not found.is_possible:
                     needs = (
-                        f"its weights and the running ones take {_gb(both.weights)}, and the "
-                        f"caches for one request each of context_tokens {_gb(both.least_caches)}"
+                        f"its weights and the running ones take {_gb(found.weights)}, and the "
+                        f"caches for one request each of context_tokens {_gb(found.least_caches)}"
                     )
-                    raise _refusal(ring, index, both, f"{needs}; {cure}")
+                    raise _refusal(ring, index, found, f"{needs}; {cure}")
 
 
 def _refusal(ring: Ring, index: int, found: Fit, why: str) -> PlanError:
