@@ -143,8 +143,10 @@ def read(request):
         [event(3)[:-1]],
         [HANG],
         [b"id: e2\nevent: error\ndata: %b\n\n" % error("gateway_stopping"), b""],
+        [b"id: e2\nevent: error\ndata: %b\n\n" % error("stream_resumed"), b""],
+        [b""],
     ],
-    ids=["broken", "within an event", "silent", "stopping"],
+    ids=["broken", "within an event", "silent", "stopping", "taken over", "ended by a proxy"],
 )
 def test_a_stream_goes_on_at_the_other_gateway_after_its_last_whole_event(script, read, ending):
     script.steps = [[event(1), b": keep-alive\n", event(2), *ending], [event(3), DONE, b""]]
@@ -152,7 +154,9 @@ def test_a_stream_goes_on_at_the_other_gateway_after_its_last_whole_event(script
     assert script.ids == [None, "e2"] and len({server for server, _ in script.seen}) == 2
 
 
-@pytest.mark.parametrize("failure", [HANG, 503], ids=["silent", "full"])
+@pytest.mark.parametrize(
+    "failure", [HANG, 503, [b": keep-alive\n"]], ids=["silent", "full", "after an early 200"]
+)
 def test_a_request_with_no_answer_yet_is_sent_to_the_other_gateway(script, read, failure):
     script.steps = [failure, [event(1), DONE, b""]]
     assert (read(script.urls), script.ids) == ("1", [None, None])
@@ -176,6 +180,13 @@ def test_any_other_refusal_reaches_the_caller(script, read, steps):
     with pytest.raises(openai.OpenAIError, match=f"code_{steps[-1]}"):
         read(script.urls)
     assert len(script.seen) == len(steps)
+
+
+def test_any_other_error_event_ends_the_stream(script, read):
+    script.steps = [[event(1), b"id: e1\nevent: error\ndata: %b\n\n" % error("stalled"), b""]]
+    with pytest.raises(openai.OpenAIError, match="stalled"):
+        read(script.urls)
+    assert len(script.seen) == 1
 
 
 def test_a_stream_with_no_ids_is_never_repeated(script, read):

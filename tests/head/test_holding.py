@@ -1,6 +1,7 @@
 """A head holds a lost gateway's streams, and hands them to another with no row run twice."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.head import holding
 from ringserve.protocol.sessions import HOLD_S, Cancel, Ended, Held, Resume, tokens_of
@@ -68,6 +69,18 @@ def test_the_old_gateway_is_told():
     ring = Ring()
     ring.resume(request := ring.stream(500))
     assert ring.told == [Ended(RING, request.session, "taken_over")]
+
+
+def test_of_two_sendings_the_one_that_lost_its_gateway_is_taken_over():
+    ring = Ring()
+    first = ring.stream(500)
+    ring.deaf.add(second := first.session + 1000)
+    opened = ring.head._service.work.sessions[first.session].request
+    ring.head.open(2, replace(opened, session=second), ring.now)
+    ring.run(1)
+    ring.head.gateway_left(2)
+    ring.resume(first)
+    assert ring.told == [Ended(RING, second, "taken_over")]
 
 
 @pytest.mark.parametrize("tokens", [15, 5000])

@@ -24,7 +24,12 @@ PAUSE_S = 1.0
 """About how long a broken stream waits, once every gateway has turned it away."""
 UNAVAILABLE = (502, 503, 504)
 _ID = re.compile(rb"^id: (.*)$", re.MULTILINE)
-_STOPPING = re.compile(rb'(id: .*\n)?event: error\ndata: .*"gateway_stopping".*\n\n')
+_END = re.compile(rb"^(data: \[DONE\]|event: error)$", re.MULTILINE)
+_PASSING = re.compile(
+    rb'(id: .*\n)?event: error\ndata: .*"(gateway_stopping|stream_resumed)".*\n\n'
+)
+"""Errors after which a stream can go on. It may be taken over by a try that was given up, when a
+gateway wakes from a pause and finds that waiting."""
 
 
 class Gateways:
@@ -88,8 +93,8 @@ class Attempts:
     def __init__(self, gateways: Gateways) -> None:
         self.url = gateways.pick(gateways.urls)
         self.last_event_id = ""
-        self.stopping = False
-        """The gateway has ended the stream because it is stopping, so another should go on."""
+        self.has_ended = False
+        """The caller has `[DONE]` or an error. Until then, a stream that stops is broken."""
         self._gateways = gateways
         self._untried = list(gateways.urls)
         self._give_up_at = math.inf
@@ -100,8 +105,8 @@ class Attempts:
         events, end, self._unfinished = (self._unfinished + data).rpartition(b"\n\n")
         events += end
         if b"event: error" in events:
-            events, count = _STOPPING.subn(b"", events)
-            self.stopping = count > 0
+            events = _PASSING.sub(b"", events)
+        self.has_ended |= bool(_END.search(events))
         if ids := _ID.findall(events):
             self.last_event_id = ids[-1].decode()
             self._untried = list(self._gateways.urls)
@@ -122,7 +127,6 @@ class Attempts:
         self._gateways.failed(self.url)
         self._untried.remove(self.url)
         self._unfinished = b""
-        self.stopping = False
         self._give_up_at = min(self._give_up_at, time.monotonic() + PATIENCE_S)
         if time.monotonic() > self._give_up_at or not (self._untried or self.last_event_id):
             return False

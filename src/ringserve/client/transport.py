@@ -80,8 +80,8 @@ class _Exchange(httpx2.AsyncByteStream):
                 chunks = self._response.aiter_raw()
                 while data := await _next_in_time(chunks):
                     yield attempts.whole_events(data)
-                    if attempts.stopping:
-                        raise httpx2.ReadError("the gateway has stopped")
+                if not attempts.has_ended:
+                    raise httpx2.ReadError("the stream was cut")
                 return
             except _BROKEN:
                 await self._response.aclose()

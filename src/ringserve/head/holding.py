@@ -98,9 +98,9 @@ class Holding:
         return True
 
     def take(self, request: bytes, new_id: int) -> Stream | None:
-        """Return the request's longest stream. The caller gives its session the new id."""
+        """Return one of the request's streams. The caller gives its session the new id."""
         streams = filter(_is_usable, self._by_request.get(request, ()))
-        stream = max(streams, key=lambda each: len(each.transcript), default=None)
+        stream = max(streams, key=_preference, default=None)
         if stream is None or len(stream.transcript) > self._allowance:
             return None
         self._allowance -= len(stream.transcript)
@@ -141,3 +141,8 @@ def _is_closed(stream: Stream) -> bool:
 
 def _is_usable(stream: Stream) -> bool:
     return bool(stream.transcript) and not _is_closed(stream)
+
+
+def _preference(stream: Stream) -> tuple[bool, int]:
+    """A request may have been sent twice, and a stream that has a gateway may still be read."""
+    return stream.until < math.inf, len(stream.transcript)

@@ -29,7 +29,7 @@ class ResumingClient:
         try:
             while True:
                 got = await self._try(call, attempts)
-                has_failed = got.outcome == "broken" or attempts.stopping
+                has_failed = got.outcome in ("broken", "cut")
                 if not ((has_failed or attempts.may_pass(got.status)) and await attempts.move_on()):
                     break
                 if not call.chunks:
