@@ -196,6 +196,12 @@ def test_a_gateway_that_stops_tells_the_heads_to_keep_no_drain_open_for_it(broke
     assert {each.ring for each in broken.sent[Confirm] if each.is_last} == set(broken.reports)
 
 
+def test_a_gateway_that_stops_leaves_its_streams_for_the_heads_to_hold(broken):
+    broken.core.leave()
+    broken.drain()
+    assert (broken.client.code, broken.sent[Cancel]) == ("gateway_stopping", [])
+
+
 def test_weights_that_were_rolled_back_resume_nothing():
     event_id = Gateway(load(1, a=SERVING)).send().run([b" a"], end=False).events[0][0]
     other = Gateway(load(1, a=SERVING))

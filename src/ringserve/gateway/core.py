@@ -293,6 +293,8 @@ class Gateway:
             self.out.append(Fail(arrival.client, stopping()))
         for request in list(self.answers.requests.values()):
             self.answers.fail(request, stopping())
+        # Heads close the sessions once the links close, but hold those that can be resumed.
+        self.out[:] = [each for each in self.out if not _is_cancel(each)]
         for view in self.rings.views.values():
             if view.healthy:
                 last = Confirm(view.id, view.report.asked_at, is_last=True)
@@ -505,6 +507,10 @@ class Gateway:
             self.out.append(ToHead(host, Confirm(busy.id, busy.report.asked_at)))
         else:
             self._dial(now, host, self._dialled.get(host))
+
+
+def _is_cancel(instruction: Instruction) -> bool:
+    return isinstance(instruction, ToHead) and isinstance(instruction.message, Cancel)
 
 
 def _news(status: GatewayStatus) -> tuple[object, ...]:
