@@ -9,23 +9,8 @@ from ringserve.gateway.saturation import REPORTED_S, Saturation
 from ringserve.gateway.tenants import Budget
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
+from tests.gateway.slowed import restart_slowed
 from tests.gateway.wire import HELLO, connect, post, receive
-
-SLOWED = """
-import sys, time
-from ringserve.cli import main
-from ringserve.gateway.site import Site
-
-def text(self, instruction, write=Site.text):
-    until = time.thread_time() + 0.002
-    while time.thread_time() < until:
-        pass
-    write(self, instruction)
-
-Site.text = text
-sys.exit(main())
-"""
-"""A gateway whose core carries only 500 tokens a second, so that a test can fill it."""
 
 
 def after(ticks):
@@ -70,9 +55,8 @@ def test_a_tenant_with_few_requests_is_still_let_in():
 
 def test_a_full_gateway_answers_every_request_and_status_names_it(cluster):
     cluster.up(cluster.plan(ring("east", "h1", 1), stand_in={"batch_ms": 200}))
-    url, gateway = cluster.gateways[0], cluster.node("gw1")
-    gateway.argv[1 : gateway.argv.index("gateway")] = ["-c", SLOWED]
-    cluster.restart(gateway)
+    url = cluster.gateways[0]
+    restart_slowed(cluster, "gw1")
 
     def status(**body):
         with contextlib.suppress(httpx.ConnectError):

@@ -22,6 +22,8 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.mix import Mix
 from ringserve.proof.plans import ring
 from ringserve.proof.traffic import Traffic
+from tests.faults.scenario import LEISURELY
+from tests.gateway.slowed import restart_slowed
 from tests.loader.test_full_disk import ON_A_SMALL_DISK, kept_full
 from tests.monitor.conftest import CHROMIUM
 from tests.monitor.statuses import fleet
@@ -39,6 +41,7 @@ SYMPTOMS = {
     "streams_cut": "StreamsCut",
     "nothing_loaded": "NoService",
 }
+OF_GATEWAYS = {"ApiKeysStale", "DiskFull", "GatewayFull"}
 OF_MARKS = {"AwaitingMarks", "Halted"}
 OF_STANDBYS = {"HostSick", "NoStandby", "Problem"}
 
@@ -180,7 +183,7 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     prometheus.fires("LoadStuck", "Generation 4")
     cluster.kill("loader")
     prometheus.fires("NoLoader")
-    elsewhere = {*SYMPTOMS.values(), *OF_STANDBYS, *OF_MARKS, "DiskFull", "ApiKeysStale"}
+    elsewhere = {*SYMPTOMS.values(), *OF_STANDBYS, *OF_MARKS, *OF_GATEWAYS}
     assert prometheus.fired | elsewhere == set(re.findall(r"alert: Ringserve(\w+)", RULES))
 
 
@@ -217,6 +220,15 @@ def test_a_model_that_is_being_renamed_pages_only_if_it_cannot_answer(cluster, p
     wait_for(lambda: prometheus.query(f"({idle}) unless on () ({rule})"), "no page")
     cluster.kill("h1", whole_host=True)
     prometheus.fires("CannotAnswer", "answer m.")
+
+
+@pytest.mark.parametrize("rings", [[ring("east", "h1", 12)]])
+def test_a_full_gateway_raises_an_alert(cluster, prometheus, rings):
+    cluster.load(cluster.plan(*rings, stand_in=LEISURELY))
+    restart_slowed(cluster, "gw1")
+    with closing(Traffic(cluster.gateways, "m", [])) as traffic:
+        traffic.start_clients(130, Mix(prompt=4, answer=300, sigma=0, may_stop=0, unstreamed=0))
+        prometheus.fires("GatewayFull")
 
 
 class TestWithApiKeys:
