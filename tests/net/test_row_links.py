@@ -2,9 +2,16 @@
 
 import asyncio
 import contextlib
+import ctypes
+import errno
+import fcntl
+import platform
 import socket
+import struct
+import termios
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -242,6 +249,34 @@ def test_timing_a_link_disturbs_no_live_one_and_leaves_out_a_failure(connect):
     assert list(speeds) == ["h2"] and 0 < speeds["h2"].bytes_per_s < 40e6
     hop.send(1)
     assert hop.next().batch.rows == 1 and hop.far.changes.empty()
+
+
+def refuse_to_report_backlogs():
+    """Have the kernel answer this thread, and those that it starts, as gVisor does (seccomp(2))."""
+    ioctl = {"x86_64": 16, "aarch64": 29}[platform.machine()]
+    load, unless_equal_skip, answer = 0x20, 0x15, 0x06
+    steps = [
+        (load, 0, 0),  # The call's number.
+        (unless_equal_skip, 3, ioctl),
+        (load, 0, 24),  # Its second argument.
+        (unless_equal_skip, 1, termios.TIOCOUTQ),
+        (answer, 0, 0x50000 | errno.ENOTTY),
+        (answer, 0, 0x7FFF0000),  # Allowed.
+    ]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HxBI", *step) for step in steps))
+    prctl, no_new_privileges, set_filter = ctypes.CDLL(None).prctl, (38, 1, 0, 0, 0), (22, 2)
+    assert prctl(*map(ctypes.c_ulong, no_new_privileges)) == 0
+    assert prctl(*set_filter, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
+    with socket.socket() as sock, pytest.raises(OSError, match="Inappropriate ioctl"):
+        fcntl.ioctl(sock, termios.TIOCOUTQ, bytes(4))
+
+
+def test_rows_cross_where_the_kernel_does_not_report_a_backlog(connect):
+    with ThreadPoolExecutor(1, initializer=refuse_to_report_backlogs) as thread:
+        hop = thread.submit(connect, bytes).result()
+    for _ in range(3):
+        hop.send(200)
+        assert (hop.rows(hop.next()) == ord("r")).all()
 
 
 def test_a_socket_that_is_shut_does_not_wait_out_a_pause():

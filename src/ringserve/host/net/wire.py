@@ -78,7 +78,6 @@ class _Thread:
             self._run()
         except (OSError, BufferError, LinkError) as error:
             why = str(error)
-        # Safeguard: a record that fails its tag ends the link
         except InvalidTag:
             why = "its bytes were changed on the way"
         finally:
@@ -217,6 +216,7 @@ class Receiver(_Thread):
         ended: Callable[[str], object],
     ) -> None:
         super().__init__(sockets, ended)
+        # Safeguard: a record that fails its tag ends the link
         self._reader = Reader(tuple(sockets), decrypting(secret), SHORT_S)
         self._inbox = inbox
         self._gaps = Gaps()
