@@ -36,6 +36,12 @@ are written by row and read by dimension. So it adds up one term for each word, 
 The chosen term takes 7 vector instructions. It is weaker on these patterns than an ideal 32 bits (2.3e-10), and on average
 stronger than the 24 bits that a batch had (6e-8). Any change within one word is always caught.
 
+**The first shift is 17, and was 16 in that table.** Many memory buses are 16 bits wide, so a bad line flips one bit in both
+halves of a word. A shift of 16 cancelled the lower flip, and a multiplication cannot spread a top bit. In
+`experiments/checksum_narrow_bus.c`, the worst such line passed in half of the bursts of two words, and in 3 of 10 of eight.
+With 17, none of a million passed, for the same instructions. Some pattern always stays weak under one multiplication. It is now
+bits 14 and 31 together, which share no line of any bus.
+
 ## What it costs
 
 Twelve layers of SmolLM2-135M, on three threads of a busy machine with AVX-512. `bench/step.py` gave the times, in ms, and the same

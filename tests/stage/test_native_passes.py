@@ -213,3 +213,14 @@ def test_the_checksum_notices_damage_that_cancels_in_a_plain_sum(fill):
             continue
         [sound] = np.frombuffer(sums.of_rows(row, 1), np.uint32)
         assert sound not in np.frombuffer(sums.of_rows(rows, len(rows)), np.uint32)
+
+
+@pytest.mark.parametrize("bus", [np.uint8, np.uint16, np.uint32, np.uint64])
+@pytest.mark.parametrize("burst", [4, 16])
+def test_a_line_of_a_bus_that_is_inverted_for_a_burst_changes_the_checksum(bus, burst):
+    rows = np.random.default_rng(1).integers(256, size=(200, 256), dtype=np.uint8)
+    sound = np.frombuffer(sums.of_rows(rows, len(rows)), np.uint32)
+    for line in range(np.iinfo(bus).bits):
+        damaged = rows.copy()
+        damaged.view(bus)[:, :burst] ^= bus(1 << line)
+        assert (np.frombuffer(sums.of_rows(damaged, len(rows)), np.uint32) != sound).all(), line
