@@ -160,6 +160,10 @@ class Pipeline:
         self.head.open(0, message, self.now)
         self._settle()
 
+    def make_urgent(self, request):
+        """As if it were about to pass the longest silence."""
+        self.head.work.waiting.urgent[self.head.work.sessions[request.session]] = None
+
     def break_link(self, down_s=0.05):
         """Lose every batch in flight, wherever it has got to."""
         self._losses += 1

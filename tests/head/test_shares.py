@@ -208,12 +208,9 @@ def test_a_tenant_that_waited_for_room_has_not_saved_up_its_share_of_the_prefill
     assert held.finished and waiting.finished
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the prompt needs that room, or it is never read"
-)
 def test_a_prompt_that_nearly_fills_the_cache_leaves_another_tenant_its_share():
     ring = Pipeline(1, step_s=0.01, row_s=0.001, cache_rows=32_000)
-    ring.ask(30_000, 5, tenant="a")
+    long = ring.ask(30_000, 5, tenant="a")
     ring.run(3)
     short = []
     for _ in range(8):
@@ -221,6 +218,7 @@ def test_a_prompt_that_nearly_fills_the_cache_leaves_another_tenant_its_share():
         ring.run(8)
     ring.run_dry()
     assert [each.ended for each in short if not each.finished] == []
+    assert long.finished and long.times[0] - long.arrived < 120
 
 
 def test_a_prompt_that_a_turn_pauses_sends_no_more_rows_in_that_step():

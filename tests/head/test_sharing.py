@@ -193,7 +193,7 @@ def test_refusals_and_rests_end_with_the_crowd_that_caused_them():
     steady = [ring.offer(rate, 120, 50, 30, tenant=name) for name, rate in (("a", 3), ("b", 1))]
     crowd = ring.offer(200, 5, 3, 60, tenant="a")
     ring.run(6)
-    assert ring.head.work.shares.has_rests
+    assert ring.head.work.shares.is_throttling
     while not all(request.finished or request.ended for request in crowd):
         ring.run(0.25)
     ended_at = ring.now
@@ -201,19 +201,18 @@ def test_refusals_and_rests_end_with_the_crowd_that_caused_them():
     later = [each for requests in steady for each in requests if each.arrived > ended_at]
     assert len(later) > 60
     assert not refused(later)
-    assert not ring.head.work.shares.has_rests
+    assert not ring.head.work.shares.is_throttling
 
 
 def test_warming_takes_only_idle_time_and_a_trial_is_never_refused():
     ring = small(sessions=2)
     prompt = list(range(5000))
     warm = ring.ask(prompt, 1, purpose="warm")
-    assert ring.ask(100, 1, purpose="warm").ended == "overloaded"
-    client = ring.ask(100, 1)
+    client, _ = ring.ask(100, 1), ring.ask(100, 1)
     trial = ring.ask(10, 1, purpose="trial")
     ring.run_dry()
     assert client.times[0] < warm.times[0]
-    assert trial.finished
+    assert trial.finished and not refused(ring.requests.values())
     later = ring.ask([*prompt, 1], 1)
     ring.run_dry()
     assert later.cached > 5000 - BLOCK_ROWS

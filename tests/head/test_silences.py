@@ -66,7 +66,7 @@ def test_two_long_prompts_leave_another_tenant_its_share():
 
 
 @pytest.mark.parametrize(("tenants", "streams"), [("aa", 0), ("aa", 60), ("acde", 0), ("bbb", 0)])
-def test_long_prompts_that_are_pressed_get_no_short_ones_refused(tenants, streams):
+def test_long_prompts_that_are_urgent_get_no_short_ones_refused(tenants, streams):
     ring = Pipeline(1, step_s=0.005, row_s=0.0024)
     for _ in range(streams):
         ring.ask(2, 3000, options=FIXED, tenant="a")
@@ -74,7 +74,7 @@ def test_long_prompts_that_are_pressed_get_no_short_ones_refused(tenants, stream
     long = [ring.ask(30_000, 5, tenant=tenant, resumed=True) for tenant in tenants]
     ring.run(3)
     for request in long:
-        ring.head.work.sessions[request.session].pressed = True
+        ring.make_urgent(request)
     short = []
     for _ in range(60):
         short.append(ring.ask(70, 2, tenant="b"))
@@ -84,12 +84,12 @@ def test_long_prompts_that_are_pressed_get_no_short_ones_refused(tenants, stream
     assert all(each.longest_standstill(ring.now) < 5 for each in long)
 
 
-def test_pressed_prompts_keep_no_other_tenant_from_its_share_of_the_cache():
+def test_urgent_prompts_keep_no_other_tenant_from_its_share_of_the_cache():
     ring = Pipeline(1, step_s=0.002, row_s=0.001, cache_rows=61_000)
     long = [ring.ask(30_000, 5, tenant="a") for _ in range(2)]
     ring.run(3)
     for request in long:
-        ring.head.work.sessions[request.session].pressed = True
+        ring.make_urgent(request)
     short = []
     for _ in range(10):
         short.append(ring.ask(1000, 20, options=FIXED, tenant="b"))
@@ -99,7 +99,7 @@ def test_pressed_prompts_keep_no_other_tenant_from_its_share_of_the_cache():
     assert all(each.finished and each.longest_standstill(ring.now) < SILENCE_S for each in long)
 
 
-def test_pressed_prompts_pause_no_stream_of_a_tenant_within_its_share():
+def test_urgent_prompts_pause_no_stream_of_a_tenant_within_its_share():
     ring = Pipeline(1, step_s=0.01, row_s=0.001, cache_rows=61_000)
     ring.offer(20, 1, 20, 1000, 10, tenant="a")  # Most answers are short.
     ring.run(5)
@@ -108,7 +108,7 @@ def test_pressed_prompts_pause_no_stream_of_a_tenant_within_its_share():
     long = [ring.ask(30_000, 10, tenant="a", resumed=True) for _ in range(2)]
     ring.run(3)
     for request in long:
-        ring.head.work.sessions[request.session].pressed = True
+        ring.make_urgent(request)
     ring.run_dry()
     assert all(each.finished and each.longest_gap < 10 for each in streams)
     assert all(each.finished for each in long)
@@ -155,11 +155,11 @@ def test_short_prompts_pass_an_answer_that_waits_for_anothers_turn_to_end():
     assert 10 < max(each.longest_gap for each in large) < 30
 
 
-def test_a_pressed_prompt_leaves_its_own_tenants_short_ones_a_part():
+def test_an_urgent_prompt_leaves_its_own_tenants_short_ones_a_part():
     ring = Pipeline(1, step_s=0.005, row_s=0.0024)
     long = ring.ask(30_000, 5)
     ring.run(3)
-    ring.head.work.sessions[long.session].pressed = True
+    ring.make_urgent(long)
     short = ring.offer(1, 40, 20, 5)
     ring.run(SILENCE_S)
     assert long.finished and all(each.finished for each in short)
@@ -251,31 +251,28 @@ def test_taking_turns_changes_no_answer(seed, tmp_path, monkeypatch):
     assert ring.head.report(True, 0).preempted
 
 
-@pytest.fixture(scope="module")
-def outgrown():
-    """Four answers that each come to fill the cache, on a ring that needs 140 s to read one."""
-    ring = Pipeline(1, step_s=0.1, row_s=0.02, cache_rows=8000)
-    ring.offer(1, 20, 5, 7000, 5)
+def outgrow(tokens):
+    """Four answers that each come to fill the cache, on a ring that reads 50 rows a second."""
+    ring = Pipeline(1, step_s=0.1, row_s=0.02, cache_rows=tokens + 1000)
+    ring.offer(1, 20, 5, tokens, 5)
     ring.run(30)
-    requests = [ring.ask(5, 7000) for _ in range(4)]
+    requests = [ring.ask(5, tokens) for _ in range(4)]
     ring.run_dry(6000)
     return ring, requests
 
 
-def test_answers_that_outgrow_a_slow_rings_cache_all_finish_and_pause_for_a_stated_time(outgrown):
-    ring, requests = outgrown
-    assert all(len(each.tokens) == 7000 and each.finished for each in requests)
+def test_answers_that_outgrow_a_slow_rings_cache_all_finish_and_pause_for_a_stated_time():
+    ring, requests = outgrow(5000)
+    assert all(len(each.tokens) == 5000 and each.finished for each in requests)
     assert max(each.longest_standstill(ring.now) for each in requests) < SILENCE_S
-    read_s = 7005 * 0.02
+    read_s = 5005 * 0.02
     assert max(each.longest_gap for each in requests) < read_s + 3 * 2.5 * read_s
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an answer's length is unknown when it is taken"
-)
-def test_a_slow_ring_takes_no_answers_whose_turns_would_outlast_the_gateways_patience(outgrown):
-    _, requests = outgrown
+def test_a_slow_ring_takes_no_answers_whose_turns_would_outlast_the_gateways_patience():
+    _, requests = outgrow(7000)
     assert max(each.longest_gap for each in requests) < 180
+    assert [each.ended for each in requests] == ["", *["overloaded"] * 3]
 
 
 @pytest.mark.parametrize("stages", [1, 4])
@@ -295,19 +292,19 @@ def test_what_leads_in_one_generation_leaves_the_other_its_tokens(stages, genera
 
 
 @pytest.mark.parametrize("rows", range(3000, 3200, 50))
-def test_a_prompt_stays_pressed_to_its_last_row(rows):
+def test_a_prompt_stays_urgent_to_its_last_row(rows):
     ring = Pipeline(4, step_s=0.004, row_s=8e-4)
     long = ring.ask(rows, 1)
-    ring.head.work.sessions[long.session].pressed = True
+    ring.make_urgent(long)
     ring.run(10)
     assert long.finished
 
 
-def test_a_begun_answer_within_its_share_does_not_wait_for_a_pressed_prompt_s_room():
+def test_a_begun_answer_within_its_share_does_not_wait_for_an_urgent_prompt_s_room():
     ring = Pipeline(1, step_s=0.005, row_s=0.0024, cache_rows=40_000)
     long = ring.ask(30_000, 2, tenant="a")
     ring.run(1)
-    ring.head.work.sessions[long.session].pressed = True
+    ring.make_urgent(long)
     paused = ring.replay(12_000, 2, tenant="f")
     ring.run(60)
     assert paused.finished
@@ -319,7 +316,7 @@ def prompt_and_paused_answer_in_a_flood(answer_of):
     ring = Pipeline(1, step_s=0.005, row_s=0.0024, cache_rows=40_000)
     long = ring.ask(30_000, 2, tenant="a")
     ring.run(1)
-    ring.head.work.sessions[long.session].pressed = True
+    ring.make_urgent(long)
     for tenant in "bcde":
         ring.offer(1, 200, 150, 2, tenant=tenant)
     paused = ring.replay(12_000, 2, tenant=answer_of)
@@ -327,13 +324,9 @@ def prompt_and_paused_answer_in_a_flood(answer_of):
     return ring, long, paused
 
 
-def test_a_prompt_whose_room_a_begun_answer_waits_for_is_not_held_to_its_share():
-    _, long, paused = prompt_and_paused_answer_in_a_flood("a")
-    assert long.finished and paused.finished
-
-
-def test_a_prompt_that_gave_its_room_to_another_tenant_s_answer_is_still_read_in_a_flood():
-    ring, long, paused = prompt_and_paused_answer_in_a_flood("f")
+@pytest.mark.parametrize("answer_of", "af")
+def test_a_prompt_that_gave_its_room_to_an_answer_is_still_read_in_a_flood(answer_of):
+    ring, long, paused = prompt_and_paused_answer_in_a_flood(answer_of)
     assert paused.finished
     ring.run_dry()
     assert long.finished and long.longest_standstill(ring.now) < SILENCE_S

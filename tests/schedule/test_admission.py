@@ -19,16 +19,23 @@ def refused(ring):
 @pytest.mark.parametrize("ramp_s", [1, 20])
 def test_800_clients_that_each_wait_for_their_answers_are_never_refused(ramp_s):
     def ask(_=None):
-        ring.ask(ring.rng.randint(256, 768), ring.rng.randint(64, 192), then=ask)
+        ring.ask(
+            ring.rng.randint(256, 768), ring.rng.randint(64, 192), then=ask, generation=generation
+        )
 
+    generation = 1
     ring = ring_of_shaped_hosts()
     for _ in range(800):
         ring.after(ring.rng.uniform(0, ramp_s), ask)
     ring.run(40)
     tokens = sum(request.count for request in ring.requests.values())
     ring.run(30)
-    assert not refused(ring)
     assert sum(request.count for request in ring.requests.values()) - tokens > 30 * 3300
+    ring.load(2)
+    ring.run(2)
+    generation = 2
+    ring.run(45)
+    assert not refused(ring)
 
 
 def test_a_whole_cache_is_replayed_at_full_speed_and_no_prompt_is_refused_for_it():

@@ -1,22 +1,15 @@
-"""Whether a ring takes a new prompt, or refuses it at once.
+"""Whether a ring takes a new prompt as on time, takes it as late, or refuses it at once.
 
-A prompt is accepted if its predicted wait fits. The wait is its own tenant's, at the rate that the
-ring has now, so a flood gets no other tenant refused. What fits depends on the tenant's backlog:
+A prompt is on time if it and its tenant's other prompts can all meet their deadlines. Otherwise it
+is late, and gets what the others leave. It is refused if its tenant's queue would take longer than
+`queue_s` to read. Both are judged at the tenant's own share, over all generations on the devices,
+so a flood gets no other tenant refused.
 
-- As a rule, `queue_s`.
-- A backlog that will not grow may be several times as long: a burst, what a recovery has held up,
-  or a fixed set of clients that each wait for their answers. Its prompts are *deferred*: they run
-  in the time that newer prompts leave.
-- A backlog that keeps growing or overflowing would make every prompt late. Its tenant is then
-  *overloaded*, and its queue is kept so short that the prompts in it are on time.
+That limit on a tenant's queue moves in two ways. journal/one-admission-rule.md has what each gains.
 
-A backlog is forgotten once it has cleared and refusals have stopped. An answer that has begun is
-never refused for load.
-
-Gateways end whatever has stood still for too long. So a session that has started is *pressed* once
-its share may no longer be enough. A begun answer then has what it needs ahead of all prefill and
-most streams. A prompt goes ahead only of its own tenant's, and takes nothing of another's share. In
-a full cache, both take their turn from running answers. journal/admission.md has the measurements.
+- A burst raises it, since such a queue will not come again.
+- Overload lowers it, since a queue that is always full would spend the ring on late prompts. Clients
+  that each wait for their answers are no overload: their queue stands, but their number is fixed.
 """
 
 import math
@@ -24,172 +17,165 @@ from collections import Counter
 from dataclasses import dataclass
 
 from ringserve.head.session import Priority, Session, Tenant
+from ringserve.head.waiting import ORDER, TenantQueue
 from ringserve.head.work import Work
 from ringserve.protocol.plan.schema import Limits
+from ringserve.protocol.ring import Lane
 from ringserve.rows import MAX_BATCH_ROWS, MAX_SESSIONS
 
-USABLE = 0.8
-"""Of any longest wait. The rest is for error in the prediction."""
-DEFERRED_QUEUES = 4
-"""Times `queue_s`. It lets 800 clients start together, and outlasts the replay of a busy ring."""
-BACKLOG = 0.5
-"""A wait past this share of `first_token_s` is a backlog."""
-OVERLOAD_ROUNDS = 1.5
-"""The longest wait in an overload. A round's prefill leaves all at once, so a queue that did not
-last a round and a little would let the ring run dry."""
+SURE_RATE = 0.9
+"""The share of the planned rate of prefill that a promise of being on time counts on."""
 BURST_S = 2.0
-"""What arrives within this time is a burst. Refusals that go on for longer are overload."""
-GROWTH = 1.05
-"""A backlog may grow for `queue_s`. After that, its tenant's sessions may grow by this factor."""
-CALM_S = 5.0
-"""Overload is over after this long with no refusal."""
-OWN_TIME_SHARE = 0.5
-"""How much of its own prefill time a prompt's deadline allows for. With none, a passing overload
-makes mostly long prompts late, and with all of it mostly short ones."""
-LONG_SILENCE = 0.5
-"""Of `stall_s`. A tenant whose next replay has been silent for longer is behind: it gets no new
-prompt in, and the other tenants' streams give up their pace to its replays."""
+"""What joins a queue within this time of its first late prompt, or of a replay, is a burst."""
+BURST_QUEUES = 3.2
+"""The longest queue that a burst may leave, in times `queue_s`. 800 clients can start together."""
+LEAST_ROUNDS = 1.5
+"""The shortest limit on a queue. A round's prefill leaves all at once, so a queue that did not last
+a round and a little would let the ring run dry."""
+GROWTH = 1.1
+"""A queue that has stood for `queue_s` is an overload once its tenant has this many more sessions."""
+OVERLOAD_S = 2.0
+RECOVERY_S = 60.0
+"""Overload that lasts for the first time uses up a tenant's patience. It returns over the second."""
 RESERVED_SESSIONS = 0.25
-"""Of `sessions`, on top of it, for tenants that are below their share."""
+"""The share of `sessions` that is added to it, for tenants that are below their share."""
 FEW_RIVALS = 8
 """So many tenants' queues get no other tenant refused, however slow the ring seems."""
-PRESSED_SPEED = 0.6
-"""Of the ring's top speed: what sessions that are pressed are sure to get."""
-LEADING_SPEED = 0.75
-"""Of the same: what they get as a rule, with all of each step's prefill."""
-MOST_PRESSED_SHARE = 7 / 8
-"""Of a step's prefill, while other sessions wait."""
-LONG_PROMPT_SPEED = 0.4
-"""Of the top speed. A prompt that this would not read in the longest silence is given longer."""
+MOST_WARMING = 256
+"""The most sessions that only fill the prefix cache."""
 
 
 @dataclass(slots=True)
 class _Backlog:
-    """A spell in which one tenant's prompts wait long. Times are by the clock of time served."""
+    """What moves the limit on one tenant's queue. Times are by the clock of time served."""
 
     since: float
-    most_sessions: int = 0
-    most_wait_s: float = 0
-    """The most of each that the tenant had while the backlog was free to grow."""
-    first_refusal: float = math.inf
-    last_refusal: float = -math.inf
-
-    @property
-    def overloaded(self) -> bool:
-        return self.last_refusal > self.first_refusal + BURST_S
+    burst_s: float = 0
+    """The shortest that the queue has been since its burst."""
+    sessions: int = 0
+    """The most that the tenant had in the queue's first `queue_s`."""
+    patience: float = 1
+    """The share of the limit that overload has left."""
+    refused_at: float = -math.inf
 
 
 class Admission:
     """Judges the new sessions of one ring."""
 
-    def __init__(self, work: Work, served_s: float) -> None:
+    def __init__(self, work: Work) -> None:
         self._work = work
-        self._served_s = served_s
-        """The head's clock of time served."""
+        self._served_s = 0.0
         self._backlogs: dict[str, _Backlog] = {}
 
     def judge(self, session: Session, limits: Limits, trip_s: float, now: float) -> float | None:
         """Give a new session its deadlines. To refuse it, return when its client should retry."""
-        work = self._work
-        self._set_deadlines(session, limits, now)
+        work, request = self._work, session.request
+        allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000
+        session.deadline = session.token_due = now - request.waited_s + allowed_s
         if len(work.sessions) >= MAX_SESSIONS:
             return 1
         if session.priority is Priority.WARMING:
-            is_idle = work.waiting.rows <= work.capacity.round_rows
-            return None if is_idle and work.cache.held < work.cache.size / 2 else 1
-        is_trial = session.request.purpose == "trial"
-        # Safeguard: the limit on sessions
-        if not (is_trial or session.request.generated) and not self._has_seat(session, limits):
-            return 1
-        if session.resumed or is_trial:
-            if session.priority is Priority.PROMPT and now > session.token_due:
-                self._defer(session, limits, now)
+            fits = len(session.tokens) - session.borrowed_rows < work.quota.free_rows
+            return None if fits and work.tenants.warming.sessions < MOST_WARMING else 1
+        if request.generated or request.purpose == "trial":
             return None
-        if session.tenant.is_behind or self._has_too_many_rivals(session, limits):
+        # Safeguard: the limit on sessions
+        if not self._has_seat(session, limits):
+            return 1
+        queues = work.shares.queues_of(session.tenant)
+        if not self._is_on_time(session, queues, limits, now):
+            # A prompt that is too long ever to be on time has no lull to wait for.
+            is_long = session.unsent_rows > allowed_s * work.capacity.prefill_rows_per_s
+            session.priority = Priority.LATE
+            session.deadline = now if is_long else now + work.capacity.late_s
+        if session.resumed:
+            return None
+        if session.tenant.is_behind:
             return max(1, limits.queue_s / 2)
+        return self._judge_wait(session, queues, limits, trip_s)
 
-        backlog = self._backlogs.get(session.tenant.name) or _Backlog(self._served_s)
-        wait_s = self._wait_s(session.tenant, work.waiting.rows_ahead(session.tenant))
-        longest_s = USABLE * limits.queue_s
-        if backlog.overloaded or self._keeps_growing(backlog, session.tenant, wait_s, limits):
-            longest_s = min(longest_s, OVERLOAD_ROUNDS * work.capacity.inter_token_s)
-        elif self._may_defer(backlog, wait_s, limits):
-            self._defer(session, limits, now)
-            wait_s = self._wait_s(
-                session.tenant, work.waiting.rows_ahead(session.tenant, deferred=True)
-            )
-            longest_s *= DEFERRED_QUEUES
+    def _judge_wait(
+        self, session: Session, queues: list[TenantQueue], limits: Limits, trip_s: float
+    ) -> float | None:
+        work, tenant = self._work, session.tenant
+        backlog = self._backlogs.get(tenant.name) or _Backlog(self._served_s)
+        wait_s = tenant.stuck_s
+        if session.priority is Priority.LATE:
+            wait_s = max(wait_s, self._wait_s(tenant, queues, session.unsent_rows))
+        is_burst = queues and self._served_s < backlog.since + BURST_S
+        longest_s = limits.queue_s + (wait_s if is_burst else backlog.burst_s)
+        longest_s = backlog.patience * min(longest_s, BURST_QUEUES * limits.queue_s)
+        longest_s = max(longest_s, min(limits.queue_s, LEAST_ROUNDS * work.capacity.inter_token_s))
         # Safeguard: a long wait is refused at once
         accepted = wait_s <= longest_s
         # Safeguard: a prompt that would find no room is refused at once
         if accepted and work.room.will_fit(session, longest_s / max(trip_s, 1e-6)):
             return None
-        self._backlogs[session.tenant.name] = backlog
-        backlog.first_refusal = min(backlog.first_refusal, self._served_s)
-        backlog.last_refusal = self._served_s
+        self._backlogs[tenant.name] = backlog
+        backlog.refused_at = self._served_s
         return max(1, wait_s / 2)
 
-    def _has_too_many_rivals(self, session: Session, limits: Limits) -> bool:
-        """A tenant with no queue has the next turn, but so do thousands of others."""
-        waiting = self._work.waiting
-        most_rows = USABLE * limits.queue_s * self._work.capacity.prefill_rows_per_s
-        most_rows = max(most_rows, FEW_RIVALS * MAX_BATCH_ROWS)
-        if waiting.rows <= most_rows or waiting.rows_of(session.tenant):
-            return False
-        return waiting.rows_in_turns_of(min(session.unsent_rows, MAX_BATCH_ROWS)) > most_rows
-
-    def _wait_s(self, tenant: Tenant, rows: float) -> float:
-        """The predicted wait of a new prompt with that many rows ahead of it."""
-        waiting, capacity = self._work.waiting, self._work.capacity
-        rows += min(rows, capacity.rival_rows)
-        # A queue can also stand still, for want of room in the cache or among the streams.
-        waited_s = self._served_s - waiting.waits_since(tenant)
-        return max(rows / capacity.prefill_rows_per_s, waited_s)
-
-    def _keeps_growing(
-        self, backlog: _Backlog, tenant: Tenant, wait_s: float, limits: Limits
+    def _is_on_time(
+        self, new: Session, queues: list[TenantQueue], limits: Limits, now: float
     ) -> bool:
-        """Both the sessions and the wait must have grown.
+        """Whether the tenant's prompts would meet their deadlines with this one among them.
 
-        The wait of a fixed set of clients comes in waves. And the sessions of a new generation grow
-        even while its backlog shrinks, as it takes over from the old one.
+        A short prompt must be able to as well. Long ones have more time, so in an overload they
+        would otherwise be the only ones to get in.
         """
-        is_old = self._served_s > backlog.since + limits.queue_s
-        has_grown = tenant.sessions > GROWTH * backlog.most_sessions
-        return is_old and has_grown and wait_s > max(backlog.most_wait_s, limits.first_token_s)
+        capacity = self._work.capacity
+        timely = [each for queue in queues for each in queue.sessions[: queue.index(Priority.LATE)]]
+        rows = new.unsent_rows + sum(each.unsent_rows for each in timely)
+        overdue = sum(each.unsent_rows for queue in queues for each in queue.overdue(now))
+        row_s = self._seconds_for(new.tenant, rows + min(rows, overdue)) / rows / SURE_RATE
+        starts_at = now + capacity.transit_s[Lane.PREFILL]
+        timely.sort(key=ORDER)
 
-    def _may_defer(self, backlog: _Backlog, wait_s: float, limits: Limits) -> bool:
-        age_s = self._served_s - backlog.since
-        longest_s = USABLE * limits.queue_s
-        if wait_s < limits.first_token_s:
-            return False
-        if age_s < BURST_S:
-            return wait_s > longest_s / 2  # The other half stays free for what follows the burst.
-        return age_s > limits.queue_s and wait_s > longest_s
+        def fits(more: int, due: float) -> bool:
+            done_at = own_done_at = starts_at + more * row_s
+            for each in timely:
+                done_at += each.unsent_rows * row_s
+                if each.priority is not Priority.PROMPT or each.deadline <= due:
+                    own_done_at = done_at
+                elif done_at > each.deadline:
+                    return False
+            return own_done_at <= due
 
-    def _set_deadlines(self, session: Session, limits: Limits, now: float) -> None:
-        allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000
-        session.token_due = now - session.request.waited_s + allowed_s
-        prefill_s = session.unsent_rows / self._work.capacity.prefill_rows_per_s
-        session.deadline = session.token_due - OWN_TIME_SHARE * prefill_s
-        # The longer a late prompt lets others pass, the fewer of them it makes late.
-        session.late_deadline = now + limits.queue_s
+        return fits(new.unsent_rows, new.deadline) and fits(0, now + limits.first_token_s)
 
-    def _defer(self, session: Session, limits: Limits, now: float) -> None:
-        session.deferred = session.late = True
-        session.deadline = now
-        session.postpone(USABLE * DEFERRED_QUEUES * limits.queue_s)
+    def _wait_s(self, tenant: Tenant, queues: list[TenantQueue], own_rows: int = 0) -> float:
+        """How long the rows ahead of a new late prompt take to read."""
+        if not queues:  # It has the next turn, but so may thousands of other tenants.
+            has_rivals = len(self._work.waiting.queues) > FEW_RIVALS
+            return has_rivals * self._seconds_for(tenant, min(own_rows, MAX_BATCH_ROWS))
+        rows = sum(queue.rows for queue in queues)
+        # A long prompt that is under way but late takes only half of the room from the others.
+        started = (each for queue in queues for each in queue.started)
+        late_rows = sum(each.unsent_rows for each in started if each.priority is Priority.LATE)
+        return self._seconds_for(tenant, min(rows, 2 * (rows - late_rows)))
+
+    def _seconds_for(self, tenant: Tenant, rows: int) -> float:
+        """How long a tenant takes to get that many rows, while the others get their shares."""
+        others: Counter[str] = Counter()
+        due: dict[str, float] = {}
+        for waiting in self._work.shares.waiting_on_devices:
+            for name, queue in waiting.queues.items():
+                others[name] += queue.rows
+                due[name] = rows * queue.weight / tenant.share.weight
+        del others[tenant.name]
+        beside = sum(min(queued, due[name]) for name, queued in others.items())
+        return (rows + beside) / self._work.capacity.prefill_rows_per_s
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
-        tenant = session.tenant
+        tenant, tenants = session.tenant, self._work.tenants
         if 0 < tenant.share.sessions <= tenant.sessions:
             return False
         if 0 < tenant.share.cache_rows <= tenant.tokens:
             return False
-        free = limits.sessions - len(self._work.sessions)
+        free = limits.sessions - len(self._work.sessions) + tenants.warming.sessions
         if free > 0:
             return True
-        if tenant.sessions + 1 > self._work.tenants.share_of(tenant) * limits.sessions:
+        if tenant.sessions + 1 > tenants.share_of(tenant) * limits.sessions:
             return False
         # Of the reserve's second half a tenant leaves as many as it has, so later ones find some.
         reserve = int(RESERVED_SESSIONS * limits.sessions)
@@ -197,112 +183,53 @@ class Admission:
 
     # Time
 
-    def tick(self, limits: Limits, served_s: float) -> None:
+    def tick(self, limits: Limits, served_s: float, now: float) -> None:
+        work, before = self._work, self._served_s
         self._served_s += served_s
-        work = self._work
-        self._watch_backlogs(limits)
-        work.shares.flooded = any(backlog.overloaded for backlog in self._backlogs.values())
-        long_ago = self._served_s - LONG_SILENCE * limits.stall_s
-        for tenant in work.tenants:
-            tenant.is_behind = work.waiting.silent_since(tenant) < long_ago
-            backlog = self._backlogs.get(tenant.name)
-            tenant.flooded = bool(backlog and backlog.overloaded and work.waiting.rows_of(tenant))
-        work.spend_turns(served_s)
-        self._press(limits)
-        if work.shares.has_replays:
-            # All that a recovery holds up is one burst, which starts to wait when that is over.
-            for backlog in self._backlogs.values():
-                backlog.since = self._served_s
-            for session in work.waiting:
-                session.waits_since += served_s
-        else:
-            for tenant in work.tenants:
-                has_prompts = work.waiting.waits_since(tenant) < math.inf
-                tenant.stuck_s = tenant.stuck_s + served_s if has_prompts else 0
-
-    def _press(self, limits: Limits) -> None:
-        """Find the last session that would be late, and press it and all that are due before it.
-
-        Answers are judged all together, and prompts with their own tenant's sessions alone.
-        """
-        waiting = self._work.waiting
-        top_speed = self._work.capacity.most_rows_per_s
-        rows_per_s = PRESSED_SPEED * top_speed
-        long_ago = self._served_s - limits.longest_wait_s
-
-        def counts(session: Session) -> bool:
-            if session.ending.count or session.pressed:
-                return True
-            # A short prompt's own share will do, unless it has waited long already.
-            is_large = session.unsent_rows > MAX_BATCH_ROWS or session.silent_since < long_ago
-            return bool(session.attempt) and is_large and session.priority is not Priority.WARMING
-
-        def counted_from(session: Session) -> float:
-            rows = 0 if session.ending.count else len(session.tokens) - session.cached
-            extra_s = rows / (LONG_PROMPT_SPEED * top_speed) - USABLE * limits.silence_s
-            # However much time it has left, it must not stand still for the longest silence.
-            latest = max(session.silent_since, session.read_at) + session.unsent_rows / rows_per_s
-            return min(session.silent_since + max(0, extra_s), latest)
-
-        since = {each: counted_from(each) for each in filter(counts, waiting)}
-        # Those of one loss go shortest first.
-        begun = sorted(since, key=lambda each: since[each] + each.unsent_rows / rows_per_s)
-        rows = count = 0
-        needed_speed = 0.0
-        own_rows: Counter[Tenant] = Counter()
-        own_count: Counter[Tenant] = Counter()
-        for place, session in enumerate(begun, 1):
-            rows += session.unsent_rows
-            own_rows[session.tenant] += session.unsent_rows
-            left_s = since[session] + USABLE * limits.silence_s - self._served_s
-            speed = rows / left_s if left_s > 0 else math.inf
-            needed_speed = max(needed_speed, speed)
-            if speed > rows_per_s and session.ending.count:
-                count = place
-            if own_rows[session.tenant] > rows_per_s * left_s:
-                own_count[session.tenant] = place
-        share = needed_speed / (LEADING_SPEED * top_speed)
-        self._work.shares.pressed_share = min(share, MOST_PRESSED_SHARE)
-        for place, session in enumerate(begun):
-            session.pressed |= place < (
-                count if session.ending.count else own_count[session.tenant]
-            )
-            session.has_turn = session.pressed and session.silent_since < long_ago
-        self._work.shares.prompts_block = not self._work.allocator.turns and any(
-            each.ending.count and each.has_turn and each.lacks_room for each in begun
-        )
-        waiting.press((session for session in begun if session.pressed), self._work.shares.leads)
-
-    def _watch_backlogs(self, limits: Limits) -> None:
-        backlogged = {
-            tenant.name: (tenant.sessions, wait_s)
-            for tenant, rows in self._work.waiting.rows_ahead_of_each()
-            if (wait_s := self._wait_s(tenant, rows)) > BACKLOG * limits.first_token_s
+        waits_s = {
+            name: self._wait_s(queue.tenant, work.shares.queues_of(queue.tenant))
+            for name, queue in work.waiting.queues.items()
+            if len(queue.sessions) > 1 and queue.sessions[-1].priority is Priority.LATE
         }
-        for name, backlog in list(self._backlogs.items()):
-            if self._served_s > backlog.last_refusal + CALM_S:
-                backlog.first_refusal = math.inf
-                if name not in backlogged:
-                    del self._backlogs[name]
-        for name, (sessions, wait_s) in backlogged.items():
-            backlog = self._backlogs.setdefault(name, _Backlog(self._served_s))
-            if self._served_s <= backlog.since + limits.queue_s:
-                backlog.most_sessions = max(backlog.most_sessions, sessions)
-                backlog.most_wait_s = max(backlog.most_wait_s, wait_s)
+        for name in waits_s.keys() | self._backlogs.keys():
+            backlog = self._backlogs.setdefault(name, _Backlog(before))
+            sessions = work.shares.sessions_of(name)
+            if name not in waits_s or work.waiting.replaying:
+                backlog.since, backlog.sessions = self._served_s, 0
+            if before < backlog.since + limits.queue_s:
+                backlog.sessions = max(backlog.sessions, sessions)
+            is_long = waits_s.get(name, 0) > limits.first_token_s
+            grows = is_long and sessions > GROWTH * backlog.sessions
+            change = -1 / OVERLOAD_S if grows or backlog.refused_at >= before else 1 / RECOVERY_S
+            backlog.patience = min(max(0, backlog.patience + change * served_s), 1)
+            if is_long and not backlog.patience:
+                work.waiting.make_overdue(name, now)  # No lull will come for them to wait for.
+            most_s = math.inf if before < backlog.since + BURST_S else backlog.burst_s
+            backlog.burst_s = min(most_s, waits_s.get(name, 0))
+            if name not in waits_s and backlog.patience == 1:
+                del self._backlogs[name]
+        for tenant in work.tenants:
+            known = self._backlogs.get(tenant.name)
+            is_refused = known and before < known.refused_at + OVERLOAD_S and known.patience < 1 / 2
+            waits = tenant.name in work.waiting.queues
+            tenant.flooded = bool(is_refused)
+            tenant.stuck_s = (
+                tenant.stuck_s + served_s if waits and not work.waiting.replaying else 0
+            )
 
     def overdue(self, limits: Limits) -> list[Session]:
         """The prompts whose wait was predicted wrongly, and which must be refused after all."""
-        oldest = self._served_s - limits.queue_s
 
         def is_overdue(session: Session) -> bool:
-            is_unstarted = session.priority is Priority.PROMPT and not session.attempt
+            if session.has_begun or session.request.purpose == "trial":
+                return False
             # Whatever the excuse, a client that has had nothing gets its answer in a stated time.
             since = session.opened_at if session.resumed else session.silent_since
-            if is_unstarted and self._served_s - since > limits.longest_wait_s:
-                return session.request.purpose != "trial"
+            if self._served_s - since > limits.longest_wait_s:
+                return True
             # Letting others pass excuses a long wait only while some do pass.
-            is_stuck = session.tenant.stuck_s > limits.queue_s
-            waits_since = session.opened_at if is_stuck else session.waits_since
-            return session.refusable and waits_since < oldest
+            stuck_s = min(session.tenant.stuck_s, self._served_s - session.opened_at)
+            is_stuck = stuck_s > limits.queue_s and session.refusable
+            return is_stuck and not self._work.room.is_within_share(session)
 
         return [each for each in self._work.waiting if is_overdue(each)]

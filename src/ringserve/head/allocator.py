@@ -2,30 +2,44 @@
 
 - Blocks and seats are freed only once no row of theirs is in flight, or that row would overwrite
   the cache of their next owner. Batches in flight are kept in `epoch`.
-- An answer that has begun is never dropped for room. When no block is left, the newest session of
-  the tenant that holds most is preempted: it gives up its blocks, waits, and is computed again. So
-  each tenant's oldest session always advances. One that has waited long takes its turn from others.
-  What was computed again then runs for a time, or the ring would do nothing but compute again.
+- One rule decides every preemption: a session takes blocks only from those with a weaker `Right`,
+  the weakest first. Among equals, the newest session of the tenant that holds most gives way.
+- A preempted session gives up its blocks, waits, and is computed again. No answer is dropped.
 """
 
 import sys
-from collections.abc import Callable, Collection
-from functools import partial
+from collections.abc import Callable, Collection, Iterable
+from enum import IntEnum, auto
+from functools import cache
 
 from ringserve.head.cache import KvCache
 from ringserve.head.capacity import Capacity
 from ringserve.head.pool import Pool
 from ringserve.head.queues import Queues
-from ringserve.head.room import Room, oldest_prompt
+from ringserve.head.room import Room
 from ringserve.head.session import Priority, Session
-from ringserve.head.states import State
+from ringserve.head.states import STREAMING, State
 from ringserve.head.tenants import Tenants
 from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS
 
 TURN = 1.5
-"""A preempted answer's turn, in times that the ring at top speed needs to compute it again."""
+"""How long an answer streams in its turn, in times that the ring needs to compute it again. With
+less, the ring would do little but compute again."""
 SLACK_BLOCKS = 16
 """Asked of a draining head beyond what a prompt lacks, so that its answer can grow."""
+
+
+class Right(IntEnum):
+    """How strong a session's claim on the cache is."""
+
+    WARMING = auto()
+    USUAL = auto()
+    TURN = auto()
+    """The session has stood still for long without blocks."""
+    SHARE = auto()
+    """The session's tenant competes with others, and keeps within its share."""
+    FIRST_TURN = auto()
+    """The oldest turn. Nothing can preempt it, so every session comes to run."""
 
 
 class Allocator:
@@ -47,24 +61,25 @@ class Allocator:
         """How many of the draining head's blocks some session here has a right to."""
         self.preemptions = 0
         self.turns: dict[Session, float] = {}
-        """Those that were computed again, and for how long each still keeps its blocks."""
-        self.served_pressed = False
-        """Since the head last reported progress, a pressed session's turn has come nearer."""
+        """Oldest first, with how long each will still stream once it has been read."""
         self._leaving: set[Session] = set()
         """Closed and preempted sessions that hold blocks until their rows are back."""
 
     def stop(self, session: Session, state: State) -> None:
         """Have a session send no more rows. What it holds is freed once those in flight return."""
+        if state is State.CLOSED or session.state is not State.PREFILL:
+            self.turns.pop(session, None)
         self._queues.move(session, state)
-        self.turns.pop(session, None)
         if session in session.tenant.started:
             del session.tenant.started[session]
             self._leaving.add(session)
         self.release_if_settled(session)
 
     def preempt(self, session: Session) -> None:
-        session.reached = max(session.reached, session.sent)
-        self.preemptions += 1
+        if session.sent > session.reached:  # It has got further than before, so it needs no turn.
+            session.reached = session.sent
+            session.silent_since = max(session.silent_since, session.read_at)
+        self.preemptions += session.priority is not Priority.WARMING
         self.stop(session, State.PREEMPTED)
 
     def release_if_settled(self, session: Session) -> None:
@@ -79,30 +94,74 @@ class Allocator:
         if session.state is State.PREEMPTED:
             self.estimate(session)
             self._room.forecast.add(session)
-            session.priority = Priority.PREEMPTED
+            if session.ending.count:
+                session.priority, session.deadline = Priority.PREEMPTED, session.opened_at
             self._queues.move(session, State.WAITING)
 
     def make_room(self) -> None:
-        """Find blocks for the streams that have filled theirs. Call after rows have returned."""
+        """Find blocks for the streams that have filled theirs, and then for the turns."""
         while session := next(iter(self._queues.needs_block), None):
             if self._cache.grow(session):
                 # After a rewind its sampler must go again, which no plain decode row does.
                 self._queues.move(session, State.CATCHING_UP if session.attachment else State.READY)
             elif not self._leaving:
-                room, taker = self._room, session.tenant
-                victim = room.victim(room.pausable(self.turns, taker, own=taker))
-                victim = victim or room.victim(room.pausable(()))
-                self.preempt(victim or session)
+                self.preempt(self._victim(Right.FIRST_TURN) or session)
             else:
                 return  # Blocks will come free when their rows are back.
         if self._cache.held > self.most_held:
-            self._free(lambda: self._cache.held - self.most_held, self._room.pausable(()))
+            self._free(lambda: self._cache.held - self.most_held, Right.FIRST_TURN)
+        for session in [each for each in self.turns if each.state is State.WAITING]:
+            if not self.start(session):
+                break
 
-    def _free(self, lacking: Callable[[], int], may_pause: Callable[[Session], bool]) -> int:
+    def give_turns(self, silent: Iterable[Session], streamed_s: float) -> None:
+        """End the turns that are used up, and give one to each `silent` session."""
+        self.turns = {
+            session: left_s - streamed_s * (session.state in STREAMING)
+            for session, left_s in self.turns.items()
+            if left_s >= 0
+        }
+        for session in silent:
+            self.turns.setdefault(session, self._turn_s(session))
+
+    def _turn_s(self, session: Session) -> float:
+        return TURN * session.unsent_rows / self._capacity.most_rows_per_s
+
+    def _holders(self, below: Right) -> list[tuple[Right, Session]]:
+        """The sessions that hold blocks by a weaker right than this."""
+        room = self._room
+        rights = (
+            (self._right(session, within_share=is_within), session)
+            for tenant in (self._tenants.warming, *self._tenants)
+            for is_within in [
+                tenant is not self._tenants.warming and room.holds_its_share_at_most(tenant)
+            ]
+            for session in tenant.started
+        )
+        return [each for each in rights if each[0] < below]
+
+    def _right(self, session: Session, *, within_share: bool) -> Right:
+        if session.priority is Priority.WARMING:
+            return Right.WARMING
+        if session is next(iter(self.turns), None):
+            return Right.FIRST_TURN
+        if within_share:
+            return Right.SHARE
+        return Right.TURN if session in self.turns else Right.USUAL
+
+    def _victim(self, below: Right) -> Session | None:
+        held = cache(self._room.weighted_blocks)
+        order = {
+            each: (right, -held(each.tenant), -each.opened_at)
+            for right, each in self._holders(below)
+        }
+        return min(reversed(order), key=order.__getitem__, default=None)
+
+    def _free(self, lacking: Callable[[], int], right: Right) -> int:
         """Preempt until no blocks will be `lacking`. Return how many could not be found."""
         coming = sum(len(session.blocks) for session in self._leaving)
         while (blocks := lacking() - coming) > 0:
-            victim = self._room.victim(may_pause)
+            victim = self._victim(right)
             if victim is None:
                 return blocks
             self.preempt(victim)
@@ -119,81 +178,52 @@ class Allocator:
     def start(self, session: Session) -> bool:
         """Give a session its blocks and a seat, if there is room."""
         prefix = self.estimate(session)
-        session.room_is_coming = False
-        session.takes_shares = session.has_turn
-        self._queues.waiting.recount(session)
-        if self._queues.needs_block or not self.seats.free:
-            return False
-        if session.has_turn or self._room.is_within_share(session):
-            self._take_room(session, prefix)
-        elif self._room.would_overflow(session):
-            return False
-        if not self._cache.has_room(session, prefix):
+        self._queues.waiting_for(session).recount(session)
+        is_shut = self._queues.needs_block or not self.seats.free
+        session.lacks_room = bool(is_shut) or not self._take_room(session, prefix)
+        if session.lacks_room:
             return False
         self._room.forecast.remove(session)
         self._cache.allocate(session, prefix)
-        session.lacks_room = False
-        if session.refusable:
-            session.tenant.stuck_s = 0
         if not session.attempt:
             session.cached = session.sent
         elif not session.made:  # While it was preempted, another prompt may have got further.
             session.cached += max(0, session.sent - session.reached)
-        if session.priority is Priority.PREEMPTED:
-            self.turns[session] = TURN * session.unsent_rows / self._capacity.most_rows_per_s
+        if session in self.turns:
+            self.turns[session] = self._turn_s(session)
         session.begin_attempt(self.seats.take())
         session.tenant.started[session] = None
         self._room.forecast.add(session)
         self._queues.move(session, State.PREFILL)
         return True
 
-    def _take_room(self, session: Session, prefix: list[int]) -> None:
-        """From tenants beyond their share. A turn takes from anyone, unless it is behind another.
+    def _take_room(self, session: Session, prefix: list[int]) -> bool:
+        """Preempt whoever must give way to this session. Return whether it has room already."""
+        kv, room = self._cache, self._room
+        is_client = session.priority is not Priority.WARMING
+        right = self._right(session, within_share=is_client and room.is_within_share(session))
+        if right <= Right.USUAL:
+            # What a preempted session frees is meant for another.
+            is_spoken_for = (
+                any(each.state is State.PREEMPTED for each in self._leaving) and self.turns
+            )
+            if kv.has_room(session, prefix) and not (is_spoken_for or room.would_overflow(session)):
+                return True
+            for warming in list(self._tenants.warming.started) if is_client else ():
+                self.preempt(warming)
+            return False
 
-        Even then, an answer's turn takes from its own tenant. A prompt's spares answers that have
-        only begun, or the long prompt that it has waited for would be thrown away unused.
-        """
-        lacking = partial(self._cache.lacking, session, prefix)
-        if lacking() <= 0:
-            return
-        room, tenant, is_answer = self._room, session.tenant, session.ending.count > 0
-        taker = tenant if room.is_within_share(session) else None
-        pausable = room.pausable(self.turns, taker, own=tenant if is_answer else None)
-        session.takes_shares = session.has_turn and bool(taker or not self._is_behind(session))
-        takes_own = session.has_turn and is_answer
-        spares_new = not (taker or is_answer)
+        def lacking() -> int:
+            """Preempting frees blocks, and evicts none, so the prefix stays."""
+            return kv.lacking(session, prefix) - (kv.reach - kv.size)
 
-        def must_give(other: Session) -> bool:
-            is_due = takes_own if other.tenant is tenant else room.is_beyond_share(other.tenant)
-            return (session.takes_shares or is_due) and pausable(other)
-
-        def may_pause(other: Session) -> bool:
-            return must_give(other) and not (spares_new and self._has_only_begun(other))
-
-        if session.has_turn and not self._can_free(lacking(), may_pause):
-            self.served_pressed |= spares_new and self._can_free(lacking(), must_give)
-            return  # Whoever it paused would wait with it, and gain it nothing.
-        session.room_is_coming = session.has_turn
-        # Preempting frees blocks, and evicts none, so the prefix stays.
-        if blocks := self._free(lacking, may_pause):
-            self.asked_blocks = max(self.asked_blocks, blocks + SLACK_BLOCKS)
-
-    def _is_behind(self, session: Session) -> bool:
-        """Whether one of its tenant's is sure of its room, or for a prompt one as old."""
-        if any(each.pressed or each in self.turns for each in session.tenant.started):
-            return True
-        oldest = None if session.ending.count else oldest_prompt(self.turns)
-        return oldest is not None and oldest.opened_at <= session.opened_at
-
-    def _has_only_begun(self, session: Session) -> bool:
-        """Whether its answer has run for less time than it would take to compute again."""
-        again_s = len(session.tokens) / self._capacity.most_rows_per_s
-        return 0 < session.ending.count < again_s / self._capacity.inter_token_s
-
-    def _can_free(self, blocks: int, may_pause: Callable[[Session], bool]) -> bool:
-        holders = filter(may_pause, (each for tenant in self._tenants for each in tenant.started))
-        held = sum(len(each.blocks) for each in (*holders, *self._leaving))
-        return held + len(self._cache.pool.withheld) >= blocks
+        if lacking() > 0:
+            givers = [*self._leaving, *(each for _, each in self._holders(right))]
+            # Otherwise, whoever it preempted would wait with it, and gain it nothing.
+            can_free = sum(len(each.blocks) for each in givers) + len(kv.pool.withheld) >= lacking()
+            if can_free and (blocks := self._free(lacking, right)):
+                self.asked_blocks = max(self.asked_blocks, blocks + SLACK_BLOCKS)
+        return kv.has_room(session, prefix)
 
     def check_invariants(self, holders: Collection[Session]) -> None:
         assert all(session.sent <= len(session.blocks) * BLOCK_ROWS for session in holders)

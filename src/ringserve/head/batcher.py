@@ -1,7 +1,7 @@
 """Chooses whose rows go in a step. The scheduler has chosen when it leaves, and its size."""
 
-from collections import Counter
-from collections.abc import Callable, Container
+from collections.abc import Callable
+from functools import partial
 from operator import attrgetter
 
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
@@ -9,15 +9,16 @@ from ringserve.head.allocator import Allocator
 from ringserve.head.capacity import Capacity
 from ringserve.head.queues import Queues
 from ringserve.head.room import Room, Shortage
-from ringserve.head.session import Priority, Session, Tenant
+from ringserve.head.session import Priority, Session
 from ringserve.head.shares import Shares
 from ringserve.head.states import State
-from ringserve.head.tables import Span, joined, rows_of
-from ringserve.head.tenants import Tenants
+from ringserve.head.tables import Span
 from ringserve.protocol.ring import Lane
 
 LATE_SHARE = 0.5
 """A late prompt takes at most this much of the room while others wait."""
+DOUBT = 1.0
+"""Forecasts of a first token err by about so many rounds, on the late side."""
 _TOKEN_DUE = attrgetter("token_due")
 
 
@@ -30,14 +31,12 @@ class Batcher:
         allocator: Allocator,
         room: Room,
         shares: Shares,
-        tenants: Tenants,
         capacity: Capacity,
     ) -> None:
         self._queues = queues
         self._allocator = allocator
         self._room = room
         self._shares = shares
-        self._tenants = tenants
         self._capacity = capacity
         self.attachment_room = MAX_ATTACHMENT_BYTES
         """What is left for the step that is being made."""
@@ -75,11 +74,6 @@ class Batcher:
             rows -= spans[-1][2] - spans[-1][1]
         return spans
 
-    def _served(self, session: Session, rows: int) -> None:
-        self._queues.waiting.served(session, rows)
-        if not session.unsent_rows:
-            self._queues.move(session, State.PREFILLED)
-
     def _fits(self, session: Session, rows: int) -> bool:
         return session.unsent_rows <= rows and len(session.attachment) <= self.attachment_room
 
@@ -94,83 +88,32 @@ class Batcher:
             is_barred = only and session not in self._queues.waiting.leading and not only(session)
             return not is_barred and self._may_go(session, lane, shortage)
 
-        served: set[Session] = set()
-        if first := next(iter(self._queues.waiting.pressed), None):
-            own = (each for each in self._queues.waiting.pressed if each.tenant is first.tenant)
-            others = self._queues.waiting.rows - sum(each.unsent_rows for each in own)
-            most = rows - min(others, int(rows * (1 - self._shares.pressed_share)))
-            by_share = others > 0 and not self._shares.prompts_block
-            spans = self._take_pressed(most, lane, shortage, may_go, by_share=by_share)
-            rows -= rows_of(spans)
-            served = self._served_for_now({session.tenant for session, _, _ in spans})
-
-        def suits(session: Session) -> bool:
-            return session not in served and may_go(session)
-
-        while rows > 0 and (session := self._queues.waiting.first(suits)):
+        waiting = self._queues.waiting
+        while rows > 0 and (session := waiting.first(may_go, now)):
             if self._will_be_late(session, lane, now):
                 # Run now, it would make those behind it late as well.
-                session.late = True
-                self._queues.waiting.postpone(
-                    session, max(0, session.late_deadline - session.deadline)
-                )
+                waiting.make_late(session, now + self._capacity.late_s)
             elif session.started or self._allocator.start(session):
-                self._queues.waiting.skip_to(session)
-                spans.append(self._take_waiting(session, rows, lane))
+                spans.append(self._take_waiting(session, rows, lane, now))
                 rows -= session.sent - spans[-1][1]
             else:
                 shortage.note(session)
-        if served:  # What the others have left.
-            spans += self._take_pressed(rows, lane, shortage, may_go)
-        return joined(spans) if first else spans
+        return spans
 
-    def _served_for_now(self, tenants: Container[Tenant]) -> set[Session]:
-        """Of these tenants' pressed sessions, those that leave the rest of a step to others.
-
-        A prompt goes on in its tenant's turn, unless that tenant has something else waiting.
-        """
-        pressed = [each for each in self._queues.waiting.pressed if each.tenant in tenants]
-        rows: Counter[Tenant] = Counter()
-        for session in pressed:
-            rows[session.tenant] += session.unsent_rows
-        has_more = {
-            tenant for tenant in rows if self._queues.waiting.rows_of(tenant) > rows[tenant]
-        }
-        return {each for each in pressed if each.ending.count or each.tenant in has_more}
-
-    def _take_pressed(
-        self,
-        most: int,
-        lane: Lane,
-        shortage: Shortage,
-        may_go: Callable[[Session], bool],
-        *,
-        by_share: bool = False,
-    ) -> list[Span]:
-        """If `by_share`, a tenant's prompts have only a part of its share of the `most` rows."""
+    def take_warming(self, rows: int, lane: Lane, now: float) -> list[Span]:
+        """Take up to `rows` rows that only fill the prefix cache, if no client's prompt waits."""
         spans: list[Span] = []
-        left = most
-        had: Counter[Tenant] = Counter()
-        for session in list(self._queues.waiting.pressed):
-            if session not in self._queues.waiting.pressed:
-                continue  # It has just been paused, for the room of one before it.
-            tenant, rows = session.tenant, left
-            if by_share and not session.ending.count:
-                due = int(most * LATE_SHARE * self._tenants.share_of(tenant))
-                rows = min(left, max(1, due) - had[tenant])
-            if rows <= 0 or not may_go(session):
-                continue
-            if not (session.started or self._allocator.start(session)):
-                shortage.note(session)
-                continue
-            if session.ending.count:
-                # Its tenant is not charged, or it would have nothing for long afterwards.
-                spans.append(self._take(session, rows, lane))
-                self._served(session, 0)
+        warming = self._queues.warming
+        if not warming or self._queues.throttled or any(self._shares.waiting_on_devices):
+            return spans
+        shortage = Shortage(self._room)
+        may_go = partial(self._may_go, lane=lane, shortage=shortage)
+        while rows > 0 and (session := warming.first(may_go, now)):
+            if session.started or self._allocator.start(session):
+                spans.append(self._take_waiting(session, rows, lane, now))
+                rows -= session.sent - spans[-1][1]
             else:
-                spans.append(self._take_waiting(session, rows, lane))
-            had[tenant] += session.sent - spans[-1][1]
-            left -= session.sent - spans[-1][1]
+                shortage.note(session)
         return spans
 
     def _may_go(self, session: Session, lane: Lane, shortage: Shortage) -> bool:
@@ -183,29 +126,37 @@ class Batcher:
             return session.lane == lane or session.returned == session.sent
         if session.tenant.throttled and not self._shares.is_owed(session):
             return False
-        return shortage.lets_pass(session)
+        session.lacks_room = not shortage.lets_pass(session)
+        return not session.lacks_room
 
-    def _take_waiting(self, session: Session, rows: int, lane: Lane) -> Span:
+    def _take_waiting(self, session: Session, rows: int, lane: Lane, now: float) -> Span:
+        capacity, waiting = self._capacity, self._queues.waiting_for(session)
         span = self._take(session, rows, lane)
         taken = session.sent - span[1]
-        if session.unsent_rows and session.late:
-            took_s = taken / self._capacity.prefill_rows_per_s
-            self._queues.waiting.postpone(session, took_s / LATE_SHARE)
-        self._served(session, taken)
+        waiting.served(session, taken)
+        if not session.unsent_rows:
+            self._queues.move(session, State.PREFILLED)
+        elif session.priority is Priority.LATE and session.unsent_rows > capacity.round_rows:
+            # A long prompt steps back as it is read, so that other late ones get their part.
+            deadline = max(session.deadline, now) + taken / capacity.prefill_rows_per_s / LATE_SHARE
+            is_urgent = session in waiting.urgent
+            waiting.make_late(session, now if is_urgent else min(deadline, now + capacity.late_s))
         return span
 
     def _will_be_late(self, session: Session, lane: Lane, now: float) -> bool:
         left_s = session.unsent_rows / self._capacity.prefill_rows_per_s
         nearly_done = session.started and left_s < self._capacity.inter_token_s
-        if session.late or session.priority is not Priority.PROMPT or nearly_done:
+        if session.priority is not Priority.PROMPT or nearly_done:
             return False
-        return now + left_s + self._capacity.transit_s[lane] > session.token_due
+        return (
+            now + left_s + self._capacity.transit_s[lane]
+            > session.token_due + DOUBT * self._capacity.inter_token_s
+        )
 
     def _take(self, session: Session, rows: int, lane: Lane) -> Span:
         start = session.sent
         session.sent += min(rows, session.unsent_rows)
         session.lane = lane
-        self._allocator.served_pressed |= session.pressed
         if not session.unsent_rows:
             self.attachment_room -= len(session.attachment)
         return session, start, session.sent

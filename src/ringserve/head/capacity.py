@@ -6,6 +6,9 @@ from ringserve.head.schedule.planner import RoundPlan
 from ringserve.protocol.ring import Lane
 from ringserve.rows import MAX_SESSIONS
 
+LATE_QUEUES = 4.0
+"""A late prompt lets others pass for so many times `queue_s`. A queue of `queue_s` that never
+clears, as with clients that each wait for their answers, then makes one prompt in so many late."""
 LEAST_ROOM = 0.1
 """The share of the bottleneck's rate at which waiting prompts are taken to move, at least."""
 
@@ -23,22 +26,24 @@ class Capacity:
     plan: RoundPlan | None = None
     spare_rows_per_s: float = 0
     """The prefill that no client of any generation wants."""
-    rival_rows: int = 0
-    """Those that wait in the other generations on the same devices."""
+    late_s: float = 0
+    """For how long a late prompt lets others pass."""
 
-    def follow(self, plan: RoundPlan, waiting_rows: int, own_rows: int = 0) -> None:
+    def follow(self, plan: RoundPlan, waiting_rows: int) -> None:
         self.prefill_rows_per_s = max(plan.fullest.prefill_rows_per_s, _least_room(plan))
         self.transit_s = {
             Lane.DECODE: plan.layout.period_s,
             Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
         }
+        if plan.layout.mixed:
+            self.transit_s[Lane.PREFILL] = plan.layout.period_s
         self.inter_token_s = plan.gap_s
         self.plan = plan
         wanted = plan.prefill_rows_per_s + waiting_rows / plan.conditions.limits.first_token_s
         self.spare_rows_per_s = max(0, plan.fullest.prefill_rows_per_s - wanted) * (
             not plan.crowded
         )
-        self.rival_rows = waiting_rows - own_rows
+        self.late_s = LATE_QUEUES * plan.conditions.limits.queue_s
 
     @property
     def round_rows(self) -> float:

@@ -3,12 +3,13 @@
 Room for every answer's `max_tokens` would leave most of the cache empty, and room for none would
 have answers preempted all the time. So a prompt starts only if the expected use stays within the
 cache at every later step. Answers grow together, one row a step, and each gives back all its rows
-when it ends. A wrong forecast costs time, and never an answer (see `work`).
+when it ends. A wrong forecast costs time, and never an answer (see `allocator`).
 
 Where a request does not fix its length, that is estimated from recent and running answers, by the
 Kaplan-Meier method. journal/full-cache.md compares the alternatives.
 """
 
+import math
 from collections.abc import Collection, Sequence
 
 import numpy as np
@@ -45,6 +46,9 @@ class CacheForecast:
         self._waiting = np.zeros((2, len(STEPS) - 1))
         self._unowned_rows = 0
         """Rows that are held, and that no session's curve counts, such as a shared prefix."""
+        self.most_risked_rows = math.inf
+        """An answer that may grow longer is counted at its `max_tokens`, since it could not be
+        computed again within the longest silence."""
         self.stale = True
         """Answers have grown since `refresh`. While it is set, the curves are not kept up."""
 
@@ -117,7 +121,9 @@ class CacheForecast:
         return self._started if session.started else self._waiting
 
     def _curves(self, sessions: Sequence[Session]) -> Curve:
-        facts = np.array([_facts(session) for session in sessions], float).reshape(-1, 4)
+        facts = np.array(
+            [_facts(session, self.most_risked_rows) for session in sessions], float
+        ).reshape(-1, 4)
         rows, made, least, most = (column[:, None] for column in facts.T)
         length = made + STEPS[:-1]
         # An answer is sure to reach `least`, and ends like the others from there on.
@@ -128,9 +134,11 @@ class CacheForecast:
         return np.stack((running * held, running * (1 - running) * held**2), axis=1)
 
 
-def _facts(session: Session) -> tuple[int, int, int, int]:
+def _facts(session: Session, most_risked_rows: float) -> tuple[int, int, int, int]:
     options = session.request.options
     made = session.ending.count
     most = max(options.max_tokens, made + 1)
-    least = most if options.ignore_eos else options.min_tokens
+    least = (
+        most if options.ignore_eos or session.most_rows > most_risked_rows else options.min_tokens
+    )
     return len(session.tokens) - session.borrowed_rows, made, least, most

@@ -1,50 +1,46 @@
 """Which of the generations on one device has the next prefill step.
 
-The most urgent prompt's goes first. But a generation that has had more than its waiting tenants'
-share goes last, or its long prompts would take the time of every tenant in the other.
+The order is that of `waiting`: by the rows that tenants have had, counting all generations, and
+then by the priority and the deadline of the session that would run.
 """
 
-from collections import Counter
+import math
 from collections.abc import Sequence
 
 from ringserve.head.epoch import Epoch
 from ringserve.head.session import Priority
-from ringserve.protocol.fence import RingId
-from ringserve.rows import MAX_BATCH_ROWS
-
-MOST_LEAD_ROWS = MAX_BATCH_ROWS
-"""How far a generation may be ahead, in rows divided by its share. At most twice this is
-remembered, so one that could not run has no long spell to itself afterwards."""
+from ringserve.head.tables import Span
+from ringserve.head.waiting import MOST_SAVED_ROWS
 
 
 class Generations:
     def __init__(self) -> None:
-        self._leads: dict[RingId, float] = {}
-        self._shares: dict[RingId, float] = {}
+        self._virtual_times: dict[str, float] = {}
+        """Of the tenants that wait in any generation. The least is 0."""
 
-    def in_order(self, epochs: Sequence[Epoch]) -> list[Epoch]:
-        urgency = {epoch.ring: epoch.work.waiting.most_urgent for epoch in epochs}
-        tenants = {
-            epoch.ring: epoch.work.waiting.tenants
-            for epoch in epochs
-            if urgency[epoch.ring][0] < Priority.WARMING
+    def in_order(self, epochs: Sequence[Epoch], now: float) -> list[Epoch]:
+        queues = {name: q for epoch in epochs for name, q in epoch.work.waiting.queues.items()}
+        times = {name: self._virtual_times.get(name, 0) for name in queues}
+        least = min(times.values(), default=0)
+        self._virtual_times = {
+            name: min(time - least, MOST_SAVED_ROWS / queues[name].weight)
+            for name, time in times.items()
         }
-        places = Counter(tenant.name for each in tenants.values() for tenant in each)
-        weights = {
-            ring: sum(tenant.share.weight / places[tenant.name] for tenant in each)
-            for ring, each in tenants.items()
-        }
-        self._shares = {ring: weight / sum(weights.values()) for ring, weight in weights.items()}
-        leads = {ring: self._leads.get(ring, 0) for ring in weights}
-        least = min(leads.values(), default=0)
-        self._leads = {ring: min(lead - least, 2 * MOST_LEAD_ROWS) for ring, lead in leads.items()}
 
-        def order(epoch: Epoch) -> tuple[bool, bool, tuple[float, float]]:
-            is_ahead = self._leads.get(epoch.ring, 0) > MOST_LEAD_ROWS
-            return epoch.ring not in weights, is_ahead, urgency[epoch.ring]
+        def order(epoch: Epoch) -> tuple[float, ...]:
+            if (queue := epoch.work.waiting.next_queue) is None:
+                return (math.inf,)
+            first = queue.front(now)[0]
+            is_overdue = first.priority is Priority.LATE and first.deadline < now
+            priority = Priority.PROMPT if is_overdue else first.priority
+            neediest = min(self._virtual_times[name] for name in epoch.work.waiting.queues)
+            return neediest, self._virtual_times[queue.tenant.name], priority, first.deadline
 
         return sorted(epochs, key=order)
 
-    def served(self, epoch: Epoch, rows: int) -> None:
-        if epoch.ring in self._shares:
-            self._leads[epoch.ring] += rows / self._shares[epoch.ring]
+    def served(self, spans: Sequence[Span]) -> None:
+        for session, start, end in spans:
+            if session.tenant.name in self._virtual_times:
+                self._virtual_times[session.tenant.name] += (
+                    end - start
+                ) / session.tenant.share.weight

@@ -1,6 +1,6 @@
 """Keeps each session in the queue that belongs to its state, and counts the streams."""
 
-from ringserve.head.session import Session
+from ringserve.head.session import Priority, Session
 from ringserve.head.states import AWAITS_PREFILL, LIFE, STREAMING, State
 from ringserve.head.waiting import Waiting
 
@@ -11,6 +11,8 @@ class Queues:
     def __init__(self) -> None:
         self.waiting = Waiting()
         """The sessions that are `WAITING` or in `PREFILL`."""
+        self.warming = Waiting()
+        """Those of them that only fill the prefix cache are here instead."""
         self._in_state: dict[State, dict[Session, None]] = {state: {} for state in State}
         self.ready = self._in_state[State.READY]
         self.catching_up = self._in_state[State.CATCHING_UP]
@@ -18,6 +20,9 @@ class Queues:
         self.throttled = self._in_state[State.THROTTLED]
         self.streams = 0
         """How many sessions are `STREAMING`."""
+
+    def waiting_for(self, session: Session) -> Waiting:
+        return self.warming if session.priority is Priority.WARMING else self.waiting
 
     def move(self, session: Session, state: State) -> None:
         before, tenant = session.state, session.tenant
@@ -35,12 +40,13 @@ class Queues:
             del tenant.throttled[session]
         elif state is State.THROTTLED:
             tenant.throttled[session] = None
+        waiting = self.waiting_for(session)
         if before in AWAITS_PREFILL and state in AWAITS_PREFILL:
-            self.waiting.recount(session)
+            waiting.recount(session)
         elif before in AWAITS_PREFILL:
-            self.waiting.remove(session)
+            waiting.remove(session)
         elif state in AWAITS_PREFILL:
-            self.waiting.add(session)
+            waiting.add(session)
 
     def check_invariants(self) -> None:
         sessions = [session for each in self._in_state.values() for session in each]
@@ -48,8 +54,9 @@ class Queues:
         for session in sessions:
             state = session.state
             assert session in self._in_state[state]
-            assert (session in self.waiting) == (state in AWAITS_PREFILL)
+            assert (session in self.waiting_for(session)) == (state in AWAITS_PREFILL)
             assert session.started == (state is not State.WAITING)
             assert state is State.PREEMPTED or (state in sent_all) == (not session.unsent_rows)
         assert self.streams == sum(session.state in STREAMING for session in sessions)
         self.waiting.check_invariants()
+        self.warming.check_invariants()

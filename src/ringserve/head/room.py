@@ -1,28 +1,23 @@
-"""Whether the KV cache has room for one more answer, and who must give way if it has not.
+"""Whether the KV cache has room for one more answer, and what each tenant's share of it is.
 
 - A prompt starts only if the `forecast` says that all running answers will fit beside it.
 - A tenant that keeps within its share of the cache need not wait for that. It may have a tenant
   beyond its share preempted. Shares are of the whole cache, with what a draining head keeps of it.
-- A session that is `pressed` is not preempted, so each one gets to its next token. But a prompt
-  keeps no room beyond its tenant's share from a tenant within its own, or from its tenant's
-  answers unless it is that tenant's oldest. Of the prompts that were paused before, the oldest
-  gives way to no other tenant, so each comes to be read.
 - The forecast is costly, so it is consulted only if the sessions' worst case would not fit.
 """
 
 import math
-from collections.abc import Callable, Collection, Iterable
-from operator import attrgetter
+from collections.abc import Collection
 
 from ringserve.head.cache import KvCache
 from ringserve.head.forecast import CacheForecast
-from ringserve.head.session import Priority, Session, Tenant
+from ringserve.head.session import Session, Tenant
 from ringserve.head.tenants import Tenants
-from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, blocks_for
+from ringserve.rows import BLOCK_ROWS, blocks_for
 
 
 class Room:
-    """Answers questions, and changes nothing. `Work` gives out and takes back the blocks."""
+    """Answers questions, and changes nothing. `Allocator` gives out and takes back the blocks."""
 
     def __init__(self, cache: KvCache, tenants: Tenants, sessions: Collection[Session]) -> None:
         """`sessions` is a live view of those that are open."""
@@ -69,41 +64,17 @@ class Room:
         expected += self._tenants.in_cache.of(tenant).blocks * BLOCK_ROWS
         return bool(expected <= self._share_blocks(tenant) * BLOCK_ROWS)
 
-    def pausable(
-        self, spared: Collection[Session], taker: Tenant | None = None, own: Tenant | None = None
-    ) -> Callable[[Session], bool]:
-        """Who may be preempted for a `taker` within its share, or for an answer of its `own`."""
-        is_owed = taker is not None and not self.is_beyond_share(taker)
-        sure = oldest_prompt(spared)
-        first = oldest_prompt(own.started) if own else None
-
-        def may_pause(session: Session) -> bool:
-            if not (session.pressed or session in spared):
-                return True
-            if session.ending.count or not self.is_beyond_share(session.tenant):
-                return False
-            if session.tenant is own:
-                return session is not first
-            return is_owed and session is not sure
-
-        return may_pause
-
-    def victim(self, may_pause: Callable[[Session], bool]) -> Session | None:
-        """The newest session of the tenant that holds most of the cache for its weight."""
-        holders = (tenant for tenant in self._tenants if any(map(may_pause, tenant.started)))
-        richest = max(holders, key=self.weighted_blocks, default=None)
-        sessions = filter(may_pause, richest.started) if richest else ()
-        return max(sessions, key=attrgetter("opened_at"), default=None)
-
     def weighted_blocks(self, tenant: Tenant, more: int = 0) -> float:
         held = tenant.blocks + self._tenants.in_cache.of(tenant).blocks
         return (held + more) / tenant.share.weight
 
-    def is_beyond_share(self, tenant: Tenant) -> bool:
-        return self.weighted_blocks(tenant) * tenant.share.weight > self._share_blocks(tenant)
+    def holds_its_share_at_most(self, tenant: Tenant) -> bool:
+        """A tenant that is alone has no share, since it competes with nobody."""
+        is_within = self.weighted_blocks(tenant) * tenant.share.weight <= self._share_blocks(tenant)
+        return is_within and not self._tenants.is_alone(tenant, self._tenants.in_cache)
 
     def _share_blocks(self, tenant: Tenant) -> float:
-        return self._tenants.share_of(tenant, self._tenants.in_cache) * self._cache.whole_size
+        return self._tenants.share_of(tenant, self._tenants.in_cache) * self._cache.most_quota
 
     @property
     def _cache_rows(self) -> int:
@@ -121,11 +92,6 @@ class Room:
         assert self._most_rows == sum(session.most_rows for session in self._sessions)
 
 
-def oldest_prompt(sessions: Iterable[Session]) -> Session | None:
-    prompts = (session for session in sessions if not session.ending.count)
-    return min(prompts, key=attrgetter("opened_at"), default=None)
-
-
 class Shortage:
     """Keeps later prompts of one step from taking the room that an earlier one waits for."""
 
@@ -133,27 +99,14 @@ class Shortage:
         self._room = room
         self._tenants: set[Tenant] = set()
         self._least = math.inf
-        self._turn_waits = False
-        self._turn_takes_shares = False
 
     def note(self, session: Session) -> None:
-        session.lacks_room = True
         self._tenants.add(session.tenant)
-        self._turn_waits |= session.has_turn
-        self._turn_takes_shares |= session.takes_shares
-        self._least = min(self._least, 0 if session.room_is_coming else self._would_hold(session))
+        self._least = min(self._least, self._would_hold(session))
 
     def lets_pass(self, session: Session) -> bool:
-        """Another tenant's prompt may, if that tenant would then hold less.
-
-        Only a short new prompt passes one that has its turn. Others could not be paused again soon.
-        But a tenant's share stays its own while that turn has no claim to it.
-        """
-        is_short = session.priority is Priority.PROMPT and session.unsent_rows <= MAX_BATCH_ROWS
-        is_held = self._turn_waits and (session.pressed or not is_short)
-        if is_held and (self._turn_takes_shares or not self._room.is_within_share(session)):
-            return False
-        if not self._tenants or session.has_turn:
+        """Another tenant's prompt may pass, if that tenant would then hold less."""
+        if not self._tenants:
             return True
         return session.tenant not in self._tenants and self._would_hold(session) < self._least
 

@@ -62,7 +62,9 @@ class Round:
         if self.to_go and (plan.crowded or plan.layout.mixed):
             # Prompts must ride, so a generation that has no stream yet needs a microbatch too.
             self.to_go += (
-                each for each in order if each.work.waiting and not each.work.queues.streams
+                each
+                for each in order
+                if (each.work.waiting or each.work.queues.warming) and not each.work.queues.streams
             )
         self.sent: list[Microbatch] = []
         self.leads_s: list[float] = []
@@ -111,17 +113,19 @@ class Round:
         plan, work = self.plan, epoch.work
         most = self._microbatch_rows(epoch)
         prompts = []
-        if plan.crowded or work.shares.has_rests:
+        if plan.crowded or work.shares.is_throttling:
             only = work.shares.is_owed if plan.crowded else work.shares.rides
             prompts = work.batcher.take_prefill(
                 math.ceil(most / OWED_SHARE), Lane.DECODE, now, only
             )
         streams = work.batcher.take_decodes(max(1, most - rows_of(prompts)))
+        warming = []
         if plan.layout.mixed and not (plan.crowded or prompts):
             prompts = work.batcher.take_prefill(most - len(streams), Lane.DECODE, now)
-        if not (streams or prompts):
+            warming = work.batcher.take_warming(most - rows_of(streams + prompts), Lane.DECODE, now)
+        if not (streams or prompts or warming):
             return None, 0
-        step = Step(epoch, Lane.DECODE, streams + prompts, self.hint(0))
+        step = Step(epoch, Lane.DECODE, streams + prompts + warming, self.hint(0))
         self._note(step, [session.token_due for session, _, _ in streams], starts_at)
         if not self._needs_another(epoch):
             self.to_go.popleft()

@@ -8,8 +8,8 @@ In this order:
 3. Replays, in the same way and in large steps, if every tenant has some or one has waited long.
    Streams then get a token with each trip, which can take a second. While some tenant has no
    replays, the steps are short and never queue, so that its trips stay short. Otherwise replays
-   are only their tenant's most urgent prefill. An answer that is `pressed` goes in large steps
-   too. So does a pressed prompt among its own tenant's streams, or in short ones if other tenants
+   are only their tenant's most urgent prefill. An answer that is urgent goes in large steps
+   too. So does an urgent prompt among its own tenant's streams, or in short ones if other tenants
    are there. Such steps may leave no time for rounds, so each other generation has a step after
    each of them.
 4. Whatever the timetable has next. It decides when a step leaves and how many rows it has, and
@@ -162,7 +162,7 @@ def _replay_step(epoch: Epoch, now: float) -> Step | None:
         return None
     # Each step adds a fixed cost, and each row of the last step adds to its trip. This is the size
     # at which their sum is least. A few replays thus go in steps that hold no stream up for long.
-    lacking = max(work.waiting.replay_rows, work.waiting.leading_rows)
+    lacking = max(work.waiting.replay_rows, work.shares.leading_rows)
     best = math.sqrt(lacking * costs.slowest_stage.step(0) / costs.row_s)
     rows = min(max(math.ceil(best), CATCH_UP_ROWS), MAX_STEP_ROWS)
     most_resumed = rows

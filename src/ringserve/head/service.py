@@ -74,7 +74,7 @@ class Service:
         """Those of them that the gateways have not heard of."""
         self.served_s = 0.0
         """A clock that stops while the ring does, so that a pause makes no prompt overdue."""
-        self._admission = Admission(work, 0)
+        self._admission = Admission(work)
         self._progress_at = 0.0
         self._progress_rows = totals.rows_done
 
@@ -95,7 +95,8 @@ class Service:
         else:
             work.add(session)
             self.holding.follow(session)
-            self._note_conversation(session)
+            if request.purpose != "warm":
+                self._note_conversation(session)
 
     def _refuse(self, session: Session, retry_after_s: float) -> None:
         if session.request.purpose == "client":
@@ -137,6 +138,9 @@ class Service:
         """Find blocks for the streams. A head that has handed over keeps no session without any."""
         work = self.work
         work.allocator.make_room()
+        for session in [each for each in work.queues.warming if each.attempt and not each.started]:
+            work.close(session)  # A client has taken its blocks.
+            self._refuse(session, 1)
         if work.shares.draining:
             for session in [each for each in work.waiting if not each.started]:
                 self._send_back(session)
@@ -166,9 +170,9 @@ class Service:
 
     def tick(self, served_s: float, now: float, *, in_flight: bool) -> None:
         self.served_s += served_s
-        self._admission.tick(self.limits, served_s)
-        self.work.room.forecast.stale = True
-        self.work.shares.tick(now)
+        self._admission.tick(self.limits, served_s, now)
+        self.work.tick(self.limits, served_s, self.served_s, now)
+        self.make_room()
         for session in self._admission.overdue(self.limits):
             self.work.close(session)
             self._refuse(session, max(1, self.limits.queue_s / 2))
@@ -191,18 +195,13 @@ class Service:
         self._progress_rows = self.totals.rows_done
         silent: defaultdict[int, list[int]] = defaultdict(list)
         advancing: defaultdict[int, list[int]] = defaultdict(list)
-        # Only so much is ahead of one that is pressed: some rows, here or at the head before, and
-        # the turns that follow them.
-        line_moves = bool(
-            work.allocator.served_pressed
-            or work.allocator.turns
-            or work.handover.predecessor_sessions
-        )
-        work.allocator.served_pressed = False
+        # Only so much is ahead of these, so every row that returns brings them nearer.
+        long_ago = self.served_s - self.limits.longest_wait_s
+        in_line = {each for each in work.waiting if each.has_begun and each.silent_since < long_ago}
         for session in work.sessions.values():
             if session.made == session.progress_mark:
                 silent[session.gateway].append(session.id)
-                if session.read_at >= since or (session.pressed and line_moves):
+                if session.read_at >= since or session in in_line:
                     advancing[session.gateway].append(session.id)
             session.progress_mark = session.made
         for gateway, ids in silent.items():
@@ -259,7 +258,6 @@ class Service:
             if session.state is State.CLOSED:
                 continue
             session.silent_since = self.served_s
-            session.pressed = session.has_turn = False
             message = messages[session.gateway]
             index = session.ending.count
             finish = session.ending.judge(text, ends)

@@ -39,7 +39,10 @@ class Priority(IntEnum):
     PREEMPTED = 1
     """It gave up its blocks to a full cache."""
     PROMPT = 2
-    WARMING = 3
+    """It can have its first token in time."""
+    LATE = 3
+    """It cannot, so it lets others pass."""
+    WARMING = 4
     """It only fills the prefix cache."""
 
 
@@ -63,7 +66,7 @@ class Tenant:
     to_throttle: int = 0
     """How many should be."""
     stuck_s: float = 0
-    """For how long it has had prompts waiting, and none has started."""
+    """For how long it has had sessions waiting, and none of their rows has left."""
     is_behind: bool = False
     """Its next replay is of an answer that has been silent for too long."""
     flooded: bool = False
@@ -141,30 +144,12 @@ class Session:
             self.priority = Priority.WARMING
         self.silent_since = served_s - request.waited_s
         """When it last had a token, or else reached its gateway, by the clock of `opened_at`."""
-        self.pressed = False
-        """By its share alone it might stay silent too long, so it goes first until its token."""
-        self.has_turn = False
-        """It is pressed, and has waited so long that running answers give up their blocks to it."""
-        self.takes_shares = False
-        """At its last try it had its turn, with a claim on tenants within their share too."""
         self.read_at = -math.inf
         """When some of its prefill last returned, by the same clock."""
         self.lacks_room = False
-        """Its turn has come, and it could not start."""
-        self.room_is_coming = False
-        """At its last try it had its turn, and others were giving up enough blocks for it."""
-        self.replay_rows = 0
-        """What it lacked when its replay was queued."""
+        """At its last try, the cache had no room for it."""
         self.deadline = 0.0
-        """When its prompt should be on its way."""
-        self.late = False
-        """It cannot have its first token in time, so it lets others pass."""
-        self.late_deadline = 0.0
-        """For how long it does that."""
-        self.deferred = False
-        """It came in a burst or a recovery, and lets others pass for longer still."""
-        self.waits_since = served_s
-        """`opened_at`, plus any time that does not count as waiting."""
+        """Orders the sessions of one tenant and priority."""
 
         # Its tokens' deadlines.
         self.token_due = 0.0
@@ -178,6 +163,11 @@ class Session:
     def started(self) -> bool:
         """Whether it holds a seat and blocks."""
         return self.seat != NO_SEAT
+
+    @property
+    def has_begun(self) -> bool:
+        """Whether it has had blocks here, or a token anywhere."""
+        return bool(self.attempt or self.ending.count)
 
     @property
     def refusable(self) -> bool:
@@ -204,10 +194,6 @@ class Session:
         request = self.request
         to_make = request.options.max_tokens - request.generated
         return len(request.tokens) // self.tokens.itemsize + to_make + BLOCK_ROWS
-
-    def postpone(self, seconds: float) -> None:
-        self.deadline += seconds
-        self.waits_since += seconds
 
     def digest(self, index: int) -> bytes:
         """Names the contents of one whole block. It is cryptographic, so it cannot be forged."""

@@ -5,15 +5,16 @@ from collections.abc import Callable, Iterable
 
 from ringserve.head.capacity import Capacity
 from ringserve.head.queues import Queues
-from ringserve.head.rests import resting_shares
 from ringserve.head.session import Session, Tenant
 from ringserve.head.states import State
 from ringserve.head.tenants import Tenants, merged
+from ringserve.head.throttling import throttled_shares
+from ringserve.head.waiting import TenantQueue, Waiting
 from ringserve.protocol.ring import Claim, Lane
 from ringserve.rows import MAX_BATCH_ROWS
 
 OWN_STREAMS = 0.75
-"""A pressed prompt leads if its tenant has this share of all streams. The rest fit beside it."""
+"""An urgent prompt leads if its tenant has this share of all streams. The rest fit beside it."""
 FLOOD_ROWS = 2**31
 MET_S = 5.0
 """Another head shares the devices for this long after their last round together."""
@@ -28,12 +29,8 @@ class Shares:
         self._capacity = capacity
         self.draining = False
         """A newer placement's head takes the new requests."""
-        self.pressed_share = 1.0
-        """What admission finds that the pressed sessions need, of each step's prefill."""
-        self.prompts_block = False
-        """A begun answer's turn waits for the room of pressed prompts, so they go as it would."""
-        self.flooded = False
-        """Admission finds some tenant overloaded."""
+        self.leading_rows = 0
+        """The most that leading sessions have lacked together, since none was waiting."""
         self.predecessor_claims: tuple[Claim, ...] = ()
         self._neighbours: dict[Shares, float] = {}
         """Those of other heads on the same devices, and when each was last met."""
@@ -47,8 +44,8 @@ class Shares:
         return 0 < len(self._queues.waiting.replaying) == len(self._tenants)
 
     @property
-    def is_pressed(self) -> bool:
-        """Whether some session that is pressed, and leads, can run."""
+    def is_urgent(self) -> bool:
+        """Whether some session that is urgent, and leads, can run."""
         leading = self._queues.waiting.leading
         first = next(iter(leading), None)
         if first is None:
@@ -58,7 +55,7 @@ class Shares:
     @property
     def prompts_lead(self) -> bool:
         """Whether none of those is a begun answer."""
-        return self.is_pressed and not any(
+        return self.is_urgent and not any(
             each.ending.count for each in self._queues.waiting.leading
         )
 
@@ -66,15 +63,15 @@ class Shares:
     def takes_the_ring(self) -> bool:
         """Whether it may also slow every stream, which no prompt does to another tenant's."""
         if not self.prompts_lead:
-            return self.is_pressed
+            return self.is_urgent
         return self._tenants.is_alone(next(iter(self._tenants)), self._tenants.on_devices)
 
-    def leads(self, session: Session) -> bool:
+    def _leads(self, session: Session) -> bool:
         """Leading takes time from streams, so a prompt does it only among its own tenant's."""
         tenant, others = session.tenant, self._tenants.on_devices
         own = tenant.answers + others.of(tenant).answers
         streams = self._queues.streams + len(self._queues.throttled) + others.answers
-        return bool(session.ending.count) or self.prompts_block or own > OWN_STREAMS * streams
+        return bool(session.ending.count) or own > OWN_STREAMS * streams
 
     @property
     def replays_lead(self) -> bool:
@@ -89,16 +86,17 @@ class Shares:
             for each in self._queues.waiting.replaying
             if each.is_behind
         )
-        return self.all_replaying or self.is_pressed or any(not s.lacks_room for s in behind)
+        return self.all_replaying or self.is_urgent or any(not s.lacks_room for s in behind)
 
     @property
-    def has_rests(self) -> bool:
+    def is_throttling(self) -> bool:
         return bool(self._queues.throttled)
 
     @property
     def contested(self) -> bool:
         """Whether one tenant would take all the room that others leave."""
-        return len(self._tenants) > 1 and (self.flooded or self.has_rests or self.has_replays)
+        is_flooded = any(tenant.flooded for tenant in self._tenants)
+        return len(self._tenants) > 1 and (is_flooded or self.is_throttling or self.has_replays)
 
     def is_owed(self, session: Session) -> bool:
         """Whether a prompt must advance even though streams could fill the ring."""
@@ -110,7 +108,8 @@ class Shares:
         return has_few_streams and not self._tenants.is_alone(tenant, others)
 
     def leading_tenants(self) -> set[Tenant]:
-        return self._queues.waiting.replaying.keys() | self._queues.waiting.leading_tenants
+        waiting = self._queues.waiting
+        return waiting.replaying.keys() | {session.tenant for session in waiting.leading}
 
     def goes_with_replays(self) -> Callable[[Session], bool]:
         """Replay steps leave no time for other prefill, so every tenant has its share in them.
@@ -118,7 +117,7 @@ class Shares:
         This is decided for a whole step, or a tenant's own prompts would swell its last one.
         """
         plan = self._capacity.plan
-        # A tenant's pressed prompt shuts out its new ones only if their streams would not fit.
+        # A tenant's urgent prompt shuts out its new ones only if their streams would not fit.
         held = (
             self.leading_tenants() if plan and plan.crowded else set(self._queues.waiting.replaying)
         )
@@ -134,8 +133,24 @@ class Shares:
         """These share a round with this one."""
         self._neighbours |= ((other, now) for other in others if other is not self)
 
+    @property
+    def waiting_on_devices(self) -> list[Waiting]:
+        """The clients' sessions that wait for prefill, under this head and under each other one."""
+        return [each._queues.waiting for each in (self, *self._neighbours)]
+
+    def sessions_of(self, name: str) -> int:
+        return sum(each._tenants.sessions_of(name) for each in (self, *self._neighbours))
+
+    def queues_of(self, tenant: Tenant) -> list[TenantQueue]:
+        """Another head's replays are left out, since this head has a step after each of theirs."""
+        own, *others = self.waiting_on_devices
+        ahead = own, *(each for each in others if not each.replaying)
+        return [queue for each in ahead if (queue := each.queues.get(tenant.name))]
+
     def part(self) -> None:
         """It has ended. Whatever still refers to it must not keep all its successors alive too."""
+        for other in self._neighbours:
+            other._neighbours.pop(self, None)
         self._neighbours.clear()
 
     def claims(self) -> list[Claim]:
@@ -145,7 +160,9 @@ class Shares:
                 tenant.share.weight,
                 tenant.answers,
                 tenant.blocks,
-                FLOOD_ROWS if tenant.flooded else self._queues.waiting.rows_of(tenant),
+                FLOOD_ROWS
+                if (rows := self._queues.waiting.rows_of(tenant)) and tenant.flooded
+                else rows,
             )
             for tenant in self._tenants
         ]
@@ -162,13 +179,17 @@ class Shares:
 
     def tick(self, now: float) -> None:
         self._note_others(now)
+        waiting = self._queues.waiting
+        waiting.leading = dict.fromkeys(filter(self._leads, waiting.urgent))
+        rows = sum(session.unsent_rows for session in waiting.leading)
+        self.leading_rows = rows and max(rows, self.leading_rows)
         claims = merged([*self._tenants.on_devices.claims.values(), *self.claims()])
-        resting = resting_shares(claims.values(), self._capacity)
+        throttled = throttled_shares(claims.values(), self._capacity)
         replays_lead = self.replays_lead
         for tenant in self._tenants:
-            tenant.to_throttle = int(resting.get(tenant.name, 0) * tenant.answers)
+            tenant.to_throttle = int(throttled.get(tenant.name, 0) * tenant.answers)
             # Then it is the replays that slow the streams, and other tenants are not to blame.
-            if replays_lead and not self._queues.waiting.has_replays(tenant):
+            if replays_lead and tenant not in waiting.replaying:
                 tenant.to_throttle = 0
             self.wake(tenant, now)
 

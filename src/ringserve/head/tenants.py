@@ -2,7 +2,7 @@
 
 A tenant's share is its weight over the weights of all that use the same thing. Other generations
 and placements use the same devices, and a placement that drains the same cache, so their tenants
-count too. Prefill is shared in `waiting`, the cache in `room`, and the decode steps in `rests`.
+count too. Prefill is shared in `waiting`, the cache in `room`, and decode in `throttling`.
 """
 
 from collections.abc import Container, Iterable, Iterator
@@ -49,6 +49,8 @@ class Tenants:
     def __init__(self) -> None:
         self.on_devices = Elsewhere()
         self.in_cache = Elsewhere()
+        self.warming = Tenant("", Share())
+        """Owns the sessions that only fill the prefix cache. It has no share, and is not listed."""
         self._by_name: dict[str, Tenant] = {}
         self._weights = 0.0
 
@@ -57,6 +59,9 @@ class Tenants:
 
     def __iter__(self) -> Iterator[Tenant]:
         return iter(self._by_name.values())
+
+    def sessions_of(self, name: str) -> int:
+        return self._by_name[name].sessions if name in self._by_name else 0
 
     def note_others(self, on_devices: Iterable[Claim], in_cache: Iterable[Claim]) -> None:
         self.on_devices = Elsewhere(on_devices, self._by_name)
@@ -72,7 +77,7 @@ class Tenants:
 
     def add(self, session: Session) -> None:
         tenant = session.tenant
-        if not tenant.sessions:
+        if not tenant.sessions and tenant is not self.warming:
             self._by_name[tenant.name] = tenant
             self._weights += tenant.share.weight
             for others in (self.on_devices, self.in_cache):
@@ -84,7 +89,7 @@ class Tenants:
         tenant = session.tenant
         tenant.tokens -= len(session.tokens)
         tenant.sessions -= 1
-        if not tenant.sessions:
+        if not tenant.sessions and tenant is not self.warming:
             del self._by_name[tenant.name]
             self._weights = self._weights - tenant.share.weight if self._by_name else 0
             for others in (self.on_devices, self.in_cache):

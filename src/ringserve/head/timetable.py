@@ -157,7 +157,7 @@ class Timetable:
         assert busiest.costs
         plan = self._planner.plan(busiest.costs, busiest.limits, workload, now)
         for work in (epoch.work for epoch in epochs):
-            work.capacity.follow(plan, workload.waiting_rows, work.rows_to_plan)
+            work.capacity.follow(plan, workload.waiting_rows)
             work.shares.meet((epoch.work.shares for epoch in epochs), now)
         return Round(plan, _order(epochs, last, plan), self._planner.hops_s, last, now)
 
@@ -183,7 +183,8 @@ class Timetable:
     def _prefill(self, this: Round, epochs: Sequence[Epoch], now: float) -> Step | None:
         plan = this.plan
         waiting_rows = sum(epoch.work.waiting.rows for epoch in epochs)
-        if not waiting_rows or (plan.crowded and this.sent):
+        has_warming = any(epoch.work.queues.warming for epoch in epochs)
+        if not (waiting_rows or has_warming) or (plan.crowded and this.sent):
             return None
         step_s = plan.step_s(waiting_rows)
         left_s = this.next_at - max(now, self._free_at)
@@ -195,18 +196,19 @@ class Timetable:
         in_flight = sum(epoch.prefill_rows for epoch in epochs)
         rows = min(rows, max(window, MAX_BATCH_ROWS) - in_flight, MAX_STEP_ROWS)
         if len(epochs) > 1:
-            epochs = self._generations.in_order(epochs)
+            epochs = self._generations.in_order(epochs, now)
         for epoch in epochs:
             batches = MAX_PREFILL_BATCHES - len(epoch.flights[Lane.PREFILL])
             room = int(min(rows, batches * plan.batch_rows))
-            worthwhile = min(plan.batch_rows / 2, epoch.work.waiting.rows)
+            work = epoch.work
+            worthwhile = min(plan.batch_rows / 2, work.waiting.rows or work.queues.warming.rows)
             if room < worthwhile or not _has_buffers(epoch, room, plan.batch_rows):
                 continue
-            if spans := epoch.work.batcher.take_prefill(
-                room, Lane.PREFILL, now, _not_riding(epoch.work)
-            ):
-                self._planner.prefilled.add(rows_of(spans), now)
-                self._generations.served(epoch, rows_of(spans))
+            spans = work.batcher.take_prefill(room, Lane.PREFILL, now, _not_riding(work))
+            self._planner.prefilled.add(rows_of(spans), now)
+            self._generations.served(spans)
+            spans += work.batcher.take_warming(room - rows_of(spans), Lane.PREFILL, now)
+            if spans:
                 hint = this.hint(0 if epoch.work.queues.streams else math.inf)
                 step = Step(epoch, Lane.PREFILL, spans, hint, plan.batch_rows)
                 self._prefills.append((step, now + transit_s))
@@ -220,10 +222,11 @@ def _workload(epochs: Sequence[Epoch], last: Round | None) -> Workload:
     # When the head's host is replaced, the old head drains from there on the same later stages.
     if not any(work.shares.draining for work in works):
         streams += filter(None, (work.handover.predecessor_sessions for work in works))
+    warming_rows = sum(s.sent - s.returned for work in works for s in work.tenants.warming.started)
     return Workload(
         streams,
         waiting_rows=sum(work.rows_to_plan for work in works),
-        flying_rows=sum(epoch.prefill_rows for epoch in epochs),
+        flying_rows=max(0, sum(epoch.prefill_rows for epoch in epochs) - warming_rows),
         leads_s=last.leads_s if last else [],
         yields=all(work.shares.draining for work in works),
         contested=any(work.shares.contested for work in works),
@@ -245,7 +248,7 @@ def _order(epochs: Sequence[Epoch], last: Round | None, plan: RoundPlan) -> list
 
 
 def _not_riding(work: Work) -> Callable[[Session], bool] | None:
-    return (lambda session: not work.shares.rides(session)) if work.shares.has_rests else None
+    return (lambda session: not work.shares.rides(session)) if work.shares.is_throttling else None
 
 
 def _busiest(epochs: Sequence[Epoch]) -> Epoch:

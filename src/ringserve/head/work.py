@@ -12,6 +12,7 @@ its lost rows and others not, and a back end need only be able to write a block 
 
 from collections.abc import Iterable
 
+from ringserve.head import silences
 from ringserve.head.allocator import Allocator
 from ringserve.head.batcher import Batcher
 from ringserve.head.cache import KvCache
@@ -24,6 +25,7 @@ from ringserve.head.session import Priority, Session
 from ringserve.head.shares import Shares
 from ringserve.head.states import State
 from ringserve.head.tenants import Tenants
+from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.sessions import Open
 from ringserve.rows import BLOCK_ROWS, blocks_for
 
@@ -45,7 +47,7 @@ class Work:
         self.room = room = Room(cache, tenants, self.sessions.values())
         self.allocator = Allocator(cache, room, queues, tenants, capacity)
         self.shares = Shares(queues, tenants, capacity)
-        self.batcher = Batcher(queues, self.allocator, room, self.shares, tenants, capacity)
+        self.batcher = Batcher(queues, self.allocator, room, self.shares, capacity)
         self.quota = Quota(cache, room.forecast, self.sessions.values())
         self.handover = Handover(cache, self.allocator, self.sessions.values())
         self.refused_rows = 0
@@ -53,7 +55,9 @@ class Work:
 
     def prepare(self, gateway: int, request: Open, served_s: float) -> Session:
         """Make a session for admission to judge. It holds nothing until `add`."""
-        tenant = self.tenants.named(request.tenant, request.share)
+        tenant = self.tenants.warming
+        if request.purpose != "warm":
+            tenant = self.tenants.named(request.tenant, request.share)
         session = Session(gateway, request, tenant, served_s)
         self.allocator.estimate(session)
         return session
@@ -90,7 +94,7 @@ class Work:
 
     def rewind_all(self, in_flight: Iterable[Session]) -> None:
         """The rows in flight are lost, and perhaps a stage, which keeps only whole blocks."""
-        started = (session for tenant in self.tenants for session in tenant.started)
+        started = (session for session in self.sessions.values() if session.started)
         for session in dict.fromkeys([*in_flight, *started]):
             self.rewind(session)
 
@@ -102,7 +106,7 @@ class Work:
             return
         session.begin_attempt(session.seat)
         if session.state is State.PREFILL:
-            self.waiting.recount(session)
+            self.queues.waiting_for(session).recount(session)
         elif len(session.blocks) < blocks_for(len(session.tokens)):
             self.queues.move(session, State.NEEDS_BLOCK)
         elif session.unsent_rows <= CATCH_UP_ROWS:
@@ -132,20 +136,25 @@ class Work:
         )
         return 0 if is_held else waiting.rows
 
-    def spend_turns(self, served_s: float) -> None:
-        """A turn counts only while its answer streams, and no pressed session slows it."""
-        if not self.shares.is_pressed:
-            spent = (
-                (session, left_s if session in self.waiting else left_s - served_s)
-                for session, left_s in self.allocator.turns.items()
-            )
-            self.allocator.turns = {session: left_s for session, left_s in spent if left_s > 0}
+    def tick(self, limits: Limits, passed_s: float, served_s: float, now: float) -> None:
+        """`served_s` is the clock of time served, which has moved on by `passed_s`."""
+        self.room.forecast.stale = True
+        self.room.forecast.most_risked_rows = self.capacity.most_rows_per_s * limits.silence_s
+        for tenant in self.tenants:
+            tenant.is_behind = silences.is_behind(self.waiting, tenant, limits, served_s)
+        silences.find_urgent(self.waiting, limits, self.capacity.most_rows_per_s, served_s, now)
+        # A turn does not count while urgent sessions slow its stream.
+        streamed_s = 0 if self.shares.is_urgent else passed_s
+        self.allocator.give_turns(silences.owed_turns(self.waiting, limits, served_s), streamed_s)
+        self.shares.tick(now)
 
     def check_invariants(self, in_flight: Iterable[Session]) -> None:
         away = set(in_flight)
         holders = {session for session in self.sessions.values() if session.started} | away
         assert away == {session for session in holders if session.returned < session.sent}
-        assert len(self.sessions) == sum(tenant.sessions for tenant in self.tenants)
+        assert len(self.sessions) == sum(
+            each.sessions for each in (self.tenants.warming, *self.tenants)
+        )
         self.queues.check_invariants()
         self.allocator.check_invariants(holders)
         self.room.check_invariants()

@@ -1,8 +1,8 @@
 """Whose streams sit out some rounds, so that other tenants keep their share of the ring's time.
 
 All streams go round together, so too many would slow every tenant's, and leave no time for its
-prompts. Tenants beyond their share then give up the excess, and their streams take turns to rest.
-The numbers follow from the present load alone, so resting ends with its cause.
+prompts. Tenants beyond their share then give up the excess, and their streams sit out in turn.
+The numbers follow from the present load alone, so throttling ends with its cause.
 """
 
 from collections.abc import Collection
@@ -10,14 +10,14 @@ from collections.abc import Collection
 from ringserve.head.capacity import Capacity
 from ringserve.protocol.ring import Claim
 
-MOST_RESTING = 0.8
+MOST_THROTTLED = 0.8
 """Of a tenant's streams, so that each still gets a token every fifth round."""
 CLEARED_S = 0.5
 """A tenant is taken to want its waiting rows read within this time."""
 
 
-def resting_shares(claims: Collection[Claim], capacity: Capacity) -> dict[str, float]:
-    """How much of each tenant's streams should rest, under all heads on the devices alike."""
+def throttled_shares(claims: Collection[Claim], capacity: Capacity) -> dict[str, float]:
+    """How much of each tenant's streams should sit out, under all heads on the devices alike."""
     if len(claims) < 2:
         return {}
     room = capacity.room_for_streams(_owed_rows_per_s(claims, capacity))
@@ -25,9 +25,9 @@ def resting_shares(claims: Collection[Claim], capacity: Capacity) -> dict[str, f
     some_keep_pace = False
     for claim, given in _divided(room, [(claim, claim.answers) for claim in claims]):
         some_keep_pace |= given == claim.answers
-        # If all are beyond their shares, resting helps nobody, and a longer round costs less.
+        # If all are beyond their shares, throttling helps nobody, and a longer round costs less.
         if some_keep_pace and given < claim.answers:
-            shares[claim.tenant] = min(1 - given / claim.answers, MOST_RESTING)
+            shares[claim.tenant] = min(1 - given / claim.answers, MOST_THROTTLED)
     return shares
 
 
