@@ -154,12 +154,14 @@ def test_lasting_overload_is_refused_at_once_and_the_rest_is_on_time():
     backlogged_rows_per_s = (ring.rows_run - rows) / 8
     ring.run(10)
     during = ring.offer(40, 20, 100, 2)
-    ring.run(22)
+    rows = ring.rows_run
+    ring.run(20)
+    assert ring.rows_run - rows > 0.85 * 20 * backlogged_rows_per_s
+    ring.run(2)
     after = ring.offer(8, 10, 100, 2)
     ring.run(15)
     accepted = [request for request in during if not request.ended]
     assert at_once(during)
-    assert len(accepted) * 101 > 0.85 * 20 * backlogged_rows_per_s
     assert sum(request.on_time for request in accepted) > 0.95 * len(accepted)
     assert all(request.good for request in after)
     ring.run(45)

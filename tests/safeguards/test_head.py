@@ -383,9 +383,8 @@ def test_a_shared_block_is_not_evicted_while_it_is_in_use():
 def test_a_prompt_that_would_wait_too_long_is_refused_at_once():
     agent = Leader(Limits(queue_s=0.01))
     agent.open(1, range(30_000))
-    agent.open(2, range(1, 30_000))
-    agent.open(3, range(2, 30_000))
-    assert [(ended.session, ended.reason) for ended in agent.take(Ended)] == [(3, "overloaded")]
+    agent.open(2, A)
+    assert [(ended.session, ended.reason) for ended in agent.take(Ended)] == [(2, "overloaded")]
 
 
 def test_a_clock_that_rounding_runs_back_does_not_put_a_head_in_service(agent):

@@ -8,7 +8,7 @@ so a flood gets no other tenant refused.
 That limit on a tenant's queue moves in two ways. journal/one-admission-rule.md has what each gains.
 
 - A burst raises it, since such a queue will not come again.
-- Overload lowers it, since a queue that is always full would spend the ring on late prompts. Clients
+- Overload lowers it, since a queue that stays full would spend the ring on late prompts. Clients
   that each wait for their answers are no overload: their queue stands, but their number is fixed.
 """
 
@@ -33,10 +33,11 @@ LEAST_ROUNDS = 1.5
 """The shortest limit on a queue. A round's prefill leaves all at once, so a queue that did not last
 a round and a little would let the ring run dry."""
 GROWTH = 1.1
-"""A queue that has stood for `queue_s` is an overload once its tenant has this many more sessions."""
+"""A queue that has stood for `queue_s` is an overload once its tenant's sessions grow so much."""
 OVERLOAD_S = 2.0
 RECOVERY_S = 60.0
-"""Overload that lasts for the first time uses up a tenant's patience. It returns over the second."""
+"""Overload for the first of these times uses up a tenant's patience.
+It returns over the second."""
 RESERVED_SESSIONS = 0.25
 """The share of `sessions` that is added to it, for tenants that are below their share."""
 FEW_RIVALS = 8
@@ -100,7 +101,7 @@ class Admission:
         work, tenant = self._work, session.tenant
         backlog = self._backlogs.get(tenant.name) or _Backlog(self._served_s)
         wait_s = tenant.stuck_s
-        if session.priority is Priority.LATE:
+        if session.priority is Priority.LATE or limits.queue_s < limits.first_token_s:
             wait_s = max(wait_s, self._wait_s(tenant, queues, session.unsent_rows))
         is_burst = queues and self._served_s < backlog.since + BURST_S
         longest_s = limits.queue_s + (wait_s if is_burst else backlog.burst_s)
