@@ -179,9 +179,7 @@ def test_a_tenants_answer_and_prompts_that_fill_the_cache_leave_another_its_shar
     for _ in range(2):
         prompts.append(ring.ask(60_000, 10, tenant="a"))
         ring.run(10)
-    # The answer is preempted once, and takes more than its share while it is urgent.
-    worst, *others = sorted(keep_asking(ring, 300, 1000, "b"))
-    assert worst >= 3000 and min(others) >= 4000
+    assert min(keep_asking(ring, 300, 1000, "b")) >= 4000
     assert all(each.finished and each.longest_gap < 5 for each in prompts)
     assert all(each.longest_standstill(ring.now) < 120 for each in (answer, *prompts))
 

@@ -101,7 +101,10 @@ class Admission:
         work, tenant = self._work, session.tenant
         backlog = self._backlogs.get(tenant.name) or _Backlog(self._served_s)
         wait_s = tenant.stuck_s
-        if session.priority is Priority.LATE or limits.queue_s < limits.first_token_s:
+        # In an overload, the late prompts are read before any more are let past them.
+        clears = not backlog.patience and self._served_s > backlog.since
+        is_strict = clears or limits.queue_s < limits.first_token_s
+        if is_strict or session.priority is Priority.LATE:
             wait_s = max(wait_s, self._wait_s(tenant, queues, session.unsent_rows))
         is_burst = queues and self._served_s < backlog.since + BURST_S
         longest_s = limits.queue_s + (wait_s if is_burst else backlog.burst_s)

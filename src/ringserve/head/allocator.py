@@ -122,10 +122,13 @@ class Allocator:
             if left_s >= 0
         }
         for session in silent:
-            self.turns.setdefault(session, self._turn_s(session))
+            self.give_turn(session, session.unsent_rows)
 
-    def _turn_s(self, session: Session) -> float:
-        return TURN * session.unsent_rows / self._capacity.most_rows_per_s
+    def give_turn(self, session: Session, rows: int) -> None:
+        self.turns.setdefault(session, self._turn_s(rows))
+
+    def _turn_s(self, rows: int) -> float:
+        return TURN * rows / self._capacity.most_rows_per_s
 
     def _holders(self, below: Right) -> list[tuple[Right, Session]]:
         """The sessions that hold blocks by a weaker right than this."""
@@ -190,7 +193,7 @@ class Allocator:
         elif not session.made:  # While it was preempted, another prompt may have got further.
             session.cached += max(0, session.sent - session.reached)
         if session in self.turns:
-            self.turns[session] = self._turn_s(session)
+            self.turns[session] = self._turn_s(session.unsent_rows)
         session.begin_attempt(self.seats.take())
         session.tenant.started[session] = None
         self._room.forecast.add(session)

@@ -135,6 +135,8 @@ class Batcher:
         taken = session.sent - span[1]
         waiting.served(session, taken)
         if not session.unsent_rows:
+            if session in waiting.urgent:  # Another's turn must not throw all that reading away.
+                self._allocator.give_turn(session, len(session.tokens))
             self._queues.move(session, State.PREFILLED)
         elif session.priority is Priority.LATE and session.unsent_rows > capacity.round_rows:
             # A long prompt steps back as it is read, so that other late ones get their part.
