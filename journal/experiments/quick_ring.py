@@ -90,7 +90,9 @@ class QuickRing:
         )
         for head in self.heads.values():
             head.tick(0.25, self.now)
-            beat = Heartbeat(head.id, head.next_heartbeat(), None, busy=True, taken=b"", costs=costs)
+            beat = Heartbeat(
+                head.id, head.next_heartbeat(), None, busy=True, taken=b"", costs=costs
+            )
             if head.wants_survey:
                 beat = replace(beat, survey=survey.begin(survey.NO_STAMPS))
             head.heartbeat_returned(beat, self.now)
@@ -182,7 +184,11 @@ class QuickRing:
         batch = step[0].batch
         head = self.heads[batch.ring.generation]
         results = [
-            (batch.lane, f.number, [(0, b"", False)] * sum(e == len(s.tokens) for s, _, e in f.spans))
+            (
+                batch.lane,
+                f.number,
+                [(0, b"", False)] * sum(e == len(s.tokens) for s, _, e in f.spans),
+            )
             for f in itertools.islice(head.epoch.flights[batch.lane], len(step))
         ]
         head.returned(Returned(head.id, batch.epoch, results), self.now)
@@ -228,7 +234,9 @@ def trace(ring, percent, switch, words):
     if "azure" in words:
         with open(words["azure"]) as file:
             rows = list(csv.reader(file))[1:]
-        lines = [(datetime.fromisoformat(t[:26]).timestamp(), int(p), int(a), ()) for t, p, a in rows]
+        lines = [
+            (datetime.fromisoformat(t[:26]).timestamp(), int(p), int(a), ()) for t, p, a in rows
+        ]
     else:
         with open(words["mooncake"]) as file:
             lines = [(t / 1000, *rest) for t, *rest in (json.loads(x).values() for x in file)]
@@ -307,4 +315,6 @@ if __name__ == "__main__":
         for case, load in cases:
             runs = [job.result() for job in itertools.islice(jobs, len(seeds))]
             means = (f"{key} {statistics.mean(r[key] for r in runs):.1f}" for key in runs[0])
-            print(f"{case[-60:]}:{load}", *means, "|", *(f"{r['good']:.1f}" for r in runs), flush=True)
+            print(
+                f"{case[-60:]}:{load}", *means, "|", *(f"{r['good']:.1f}" for r in runs), flush=True
+            )

@@ -53,8 +53,10 @@ class _Backlog:
     since: float
     burst_s: float = 0
     """The shortest that the queue has been since its burst."""
+    long_since: float = math.inf
+    """Since when the queue has taken longer to read than `first_token_s`."""
     sessions: int = 0
-    """The most that the tenant had in the queue's first `queue_s`."""
+    """The most that the tenant had in the first `queue_s` of that."""
     patience: float = 1
     """The share of the limit that overload has left."""
     refused_at: float = -math.inf
@@ -198,11 +200,14 @@ class Admission:
         for name in waits_s.keys() | self._backlogs.keys():
             backlog = self._backlogs.setdefault(name, _Backlog(before))
             sessions = work.shares.sessions_of(name)
-            if name not in waits_s or work.waiting.replaying:
-                backlog.since, backlog.sessions = self._served_s, 0
-            if before < backlog.since + limits.queue_s:
-                backlog.sessions = max(backlog.sessions, sessions)
             is_long = waits_s.get(name, 0) > limits.first_token_s
+            if name not in waits_s or work.waiting.replaying:
+                backlog.since = self._served_s
+            backlog.long_since = min(backlog.long_since, before)
+            if not is_long or work.waiting.replaying:
+                backlog.long_since, backlog.sessions = math.inf, 0
+            if before < backlog.long_since + limits.queue_s:
+                backlog.sessions = max(backlog.sessions, sessions)
             grows = is_long and sessions > GROWTH * backlog.sessions
             change = -1 / OVERLOAD_S if grows or backlog.refused_at >= before else 1 / RECOVERY_S
             backlog.patience = min(max(0, backlog.patience + change * served_s), 1)
@@ -215,11 +220,18 @@ class Admission:
         for tenant in work.tenants:
             known = self._backlogs.get(tenant.name)
             is_refused = known and before < known.refused_at + OVERLOAD_S and known.patience < 1 / 2
-            waits = tenant.name in work.waiting.queues
             tenant.flooded = bool(is_refused)
-            tenant.stuck_s = (
-                tenant.stuck_s + served_s if waits and not work.waiting.replaying else 0
-            )
+            tenant.stuck_s = self._stuck_s(tenant, served_s)
+
+    def _stuck_s(self, tenant: Tenant, passed_s: float) -> float:
+        waiting = self._work.waiting
+        if tenant.name not in waiting.queues or waiting.replaying:
+            return 0
+        first = waiting.next_of(tenant)
+        if first.priority is not Priority.LATE or first.lacks_room:
+            return tenant.stuck_s + passed_s
+        # Late prompts also let the tenant's prompts in other generations pass.
+        return min(each.tenant.stuck_s for each in self._work.shares.queues_of(tenant)) + passed_s
 
     def overdue(self, limits: Limits) -> list[Session]:
         """The prompts whose wait was predicted wrongly, and which must be refused after all."""

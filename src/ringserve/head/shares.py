@@ -118,10 +118,15 @@ class Shares:
         """
         plan = self._capacity.plan
         # A tenant's urgent prompt shuts out its new ones only if their streams would not fit.
-        held = (
-            self.leading_tenants() if plan and plan.crowded else set(self._queues.waiting.replaying)
-        )
-        return lambda session: session.tenant not in held or self.is_owed(session)
+        held = self.leading_tenants() if plan and plan.crowded else set()
+        replaying = set(self._queues.waiting.replaying)
+
+        def goes(session: Session) -> bool:
+            if session.tenant in replaying:
+                return session.has_begun or (not session.resumed and self.is_owed(session))
+            return session.tenant not in held or self.is_owed(session)
+
+        return goes
 
     def rides(self, session: Session) -> bool:
         """While some tenant rests, prefill steps are rare. Others' short prompts avoid them."""
