@@ -16,6 +16,10 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [The schedule through a reload, and past the knee](schedule-reloads.md) | [planner](planner.md) and [overload](overload.md) replaced its design |
 | [Running ahead of the stages](running-ahead.md) | Lent pages are gone, and the notice is 3 ms: see [links](links.md) and [planner](planner.md) |
 | [Warming a new generation's cache](reload-warming.md) |  |
+| [One owner for device memory, and reloads that borrow](device-memory.md) |  |
+| [Moving conversations when there is room](moving-conversations.md) |  |
+| [Weights travel by digest](weights-by-digest.md) |  |
+| [Staging before a reload](staging-before-a-reload.md) |  |
 | [Refusing early, and sharing a ring among tenants](overload.md) | [admission](admission.md) replaced its shedding and resting |
 | [One rule for admission](admission.md) |  |
 | [An answer that has begun finishes, in a cache that is kept full](full-cache.md) |  |
@@ -30,6 +34,9 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [A broken link loses only the batches in flight](rewinds.md) | [The survey](survey.md) replaced the fingerprint of the cache, and a stage keeps its cache |
 | [Epochs and leases](epochs-and-leases.md) | A broken link no longer loses the cache: see [rewinds](rewinds.md) |
 | [One link for each pair of hosts, with decode first](links.md) | [sick hosts](sick-hosts.md) replaced the sender's watchdog |
+| [Quick hops](quick-hops.md) |  |
+| [A native step](native-step.md) |  |
+| [Checking memory in the pass that reads it](checks-in-the-pass.md) |  |
 | [Sealed rows](sealed-rows.md) | [links](links.md) replaced its keys and framing |
 | [Coming back from a cut](network-cuts.md) |  |
 
@@ -76,6 +83,8 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [How long a request waits](waiting-for-progress.md) | [drains and failover](drains-and-failover.md) changed how long a broken ring holds its streams |
 | [What a gateway does while rings drain or are broken](drains-and-failover.md) |  |
 | [No event loop waits for anything outside its process](event-loops.md) |  |
+| [Streams that outlive their gateway](resumed-streams.md) |  |
+| [A full gateway refuses at once](full-gateway.md) |  |
 
 ## Usage and monitoring
 
