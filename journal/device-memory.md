@@ -23,7 +23,7 @@ Checksums no longer depend on the number.
 
 ## Quotas ride on heartbeats
 
-Each head states what it would hold at 26 levels of need: its longest session, its running answers, their forecast growth,
+Each head states what it would hold at 27 levels of need: its longest session, tenants within their shares, its running answers, their forecast growth,
 waiting prompts, headroom, and idle blocks by age. Each device fills the levels in order for all generations, and the heartbeat
 brings back the least quota. Devices never talk to each other, so different splits and standbys need nothing more.
 Safety rests on two orderings, and not on the quotas. An agent counts memory from the order until the release is confirmed.
@@ -59,6 +59,10 @@ On shaped hosts at 10 Gbit/s, with every answer checked, a warm-up of 60 s, and 
 - **At first running answers kept their room without exception.** One generation's long answers could then fill the
   shared room, and leave a preempted answer of the other with none for minutes. Now a plan must leave room for one request in
   each generation, and that comes first. This also removed a special order for long prompts.
+- **Tenants' shares were of each cache alone.** In simulation, one tenant's long answers in the old generation got 9 of another's 14
+  requests to the new one refused. Shares are now of the whole room, and come before running answers: none was refused.
+- **A load failed at `place_s` while long answers held its room,** so the prompts that had been refused for it were refused in vain.
+  It now waits, as a drain does. Preempting those answers would stall streams for a load that may yet fail.
 - **A ring that is down has no head to lend its cache,** so a load that was meant to mend it could never start. The loader
   could retire such a ring first, but not one that breaks after the new ring is placed. The agent empties its cache after `hung_s`.
 - **A new stage took all the free room.** On a standby, the first generation's would have shut out the second's. It now takes only what its mirror holds.

@@ -99,3 +99,20 @@ def test_answers_that_fill_the_shared_room_do_not_starve_the_other_generation():
     assert other.count == 5
     ring.run(200)
     assert [each.count for each in answers] == [800] * 4
+
+
+def test_a_tenant_that_fills_one_generations_cache_leaves_a_share_to_one_in_the_other():
+    """The weights leave 40,000 rows, and the flood's answers take over a minute."""
+    ring = ModelRing(Shape((8, 8), 1, batch_ms=5, device_gb=47.72, check_order=False))
+    ring.run(2)
+    ring.load(2)
+    ring.run(3)
+    light = []
+    for second in range(30):
+        for _ in range(2):
+            ring.ask(2000, 1000, tenant="flood")
+        if second > 10 and not second % 3:
+            light.append(ring.ask(5000, 60, tenant="light", generation=2))
+        ring.run(1)
+    ring.run(10)
+    assert all(each.good for each in light)

@@ -4,7 +4,8 @@
 - A cache shrinks at once, by evicting idle blocks. It uses new blocks only after a heartbeat has
   found that every stage has memory for them. No epoch carries a session's rows before that is so.
 - Running answers keep their blocks and their room to grow, whatever the quota. New prompts wait.
-  Answers are preempted only if they would leave another generation no room for even one session.
+  Answers are preempted only if they would leave another generation no room for even one session,
+  or for a tenant within its share.
 """
 
 import math
@@ -14,7 +15,7 @@ from itertools import accumulate
 import numpy as np
 
 from ringserve.head.cache import KvCache
-from ringserve.head.forecast import CacheForecast
+from ringserve.head.room import Room
 from ringserve.head.schedule.planner import Rate
 from ringserve.head.session import Session
 from ringserve.protocol.ring import CacheSize, Demand, Need
@@ -39,12 +40,11 @@ _PROBE_BLOCKS = blocks_for(PROBE_ROWS)
 
 
 class Quota:
-    def __init__(
-        self, cache: KvCache, forecast: CacheForecast, sessions: Collection[Session]
-    ) -> None:
+    def __init__(self, cache: KvCache, room: Room, sessions: Collection[Session]) -> None:
         """`sessions` is a live view of those that are open."""
         self._cache = cache
-        self._forecast = forecast
+        self._room = room
+        self._forecast = room.forecast
         self._sessions = sessions
         self._filling = Rate()
         self._taken = 0
@@ -136,7 +136,11 @@ class Quota:
             self._forecast.refresh(self._sessions, cache.held * BLOCK_ROWS)
         grown = max(cache.held, blocks_for(int(self._forecast.running_peak_rows)))
         rows = (min(len(each.tokens) + NEXT_ROWS, each.most_rows) for each in self._sessions)
-        needs = blocks_for(max(rows, default=0)), cache.held, grown, grown + self._waiting()
+        longest = blocks_for(max(rows, default=0))
+        most = grown + self._waiting()
+        # A tenant's blocks count a shared prefix once for each session.
+        shares = max(longest, min(most, self._room.blocks_within_shares()))
+        needs = longest, shares, cache.held, grown, most
         return tuple(len(cache.pool.withheld) + each for each in needs)
 
     def _waiting(self) -> int:

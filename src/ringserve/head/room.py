@@ -3,6 +3,7 @@
 - A prompt starts only if the `forecast` says that all running answers will fit beside it.
 - A tenant that keeps within its share of the cache need not wait for that. It may have a tenant
   beyond its share preempted. Shares are of the whole cache, with what a draining head keeps of it.
+  While generations share a device's memory, they are of all those caches together.
 - The forecast is costly, so it is consulted only if the sessions' worst case would not fit.
 """
 
@@ -12,8 +13,11 @@ from collections.abc import Collection
 from ringserve.head.cache import KvCache
 from ringserve.head.forecast import CacheForecast
 from ringserve.head.session import Session, Tenant
-from ringserve.head.tenants import Tenants
+from ringserve.head.tenants import Elsewhere, Tenants
 from ringserve.rows import BLOCK_ROWS, blocks_for
+
+NEXT_BLOCKS = 3
+"""For a session's last, partly full block, and its tokens until the quota has followed."""
 
 
 class Room:
@@ -53,7 +57,7 @@ class Room:
     def is_within_share(self, session: Session, *, new: bool = False) -> bool:
         """Whether its tenant competes for the cache, and would keep to its share as it grows."""
         tenant = session.tenant
-        if self._tenants.is_alone(tenant, self._tenants.in_cache) or not self._may_fill(session):
+        if self._tenants.is_alone(tenant, self._others) or not self._may_fill(session):
             return False
         rows = len(session.tokens)
         growth = max(0, self.forecast.curve(session)[0].max() - rows)
@@ -61,20 +65,38 @@ class Room:
             expected = tenant.tokens + rows + growth * (tenant.sessions + 1)
         else:
             expected = tenant.blocks * BLOCK_ROWS + rows + growth * (len(tenant.started) + 1)
-        expected += self._tenants.in_cache.of(tenant).blocks * BLOCK_ROWS
+        expected += self._others.of(tenant).blocks * BLOCK_ROWS
         return bool(expected <= self._share_blocks(tenant) * BLOCK_ROWS)
 
     def weighted_blocks(self, tenant: Tenant, more: int = 0) -> float:
-        held = tenant.blocks + self._tenants.in_cache.of(tenant).blocks
+        held = tenant.blocks + self._others.of(tenant).blocks
         return (held + more) / tenant.share.weight
 
     def holds_its_share_at_most(self, tenant: Tenant) -> bool:
         """A tenant that is alone has no share, since it competes with nobody."""
         is_within = self.weighted_blocks(tenant) * tenant.share.weight <= self._share_blocks(tenant)
-        return is_within and not self._tenants.is_alone(tenant, self._tenants.in_cache)
+        return is_within and not self._tenants.is_alone(tenant, self._others)
+
+    def blocks_within_shares(self) -> int:
+        """What the tenants that compete and ask for no more than their shares need, to advance."""
+        total, others = 0, self._others
+        for tenant in self._tenants:
+            blocks = blocks_for(tenant.tokens) + NEXT_BLOCKS * tenant.sessions
+            is_within = blocks + others.of(tenant).blocks <= self._share_blocks(tenant)
+            total += blocks * (is_within and not self._tenants.is_alone(tenant, others))
+        return total
 
     def _share_blocks(self, tenant: Tenant) -> float:
-        return self._tenants.share_of(tenant, self._tenants.in_cache) * self._cache.most_quota
+        cache, tenants = self._cache, self._tenants
+        lent = max(0, self._others.blocks - tenants.in_cache.blocks)
+        whole = min(cache.whole_size, cache.most_quota + lent)
+        return tenants.share_of(tenant, self._others) * whole
+
+    @property
+    def _others(self) -> Elsewhere:
+        """What tenants hold of the same memory under other heads."""
+        is_shared = self._cache.most_quota < self._cache.whole_size
+        return self._tenants.on_devices if is_shared else self._tenants.in_cache
 
     @property
     def _cache_rows(self) -> int:

@@ -48,7 +48,7 @@ class Work:
         self.allocator = Allocator(cache, room, queues, tenants, capacity)
         self.shares = Shares(queues, tenants, capacity)
         self.batcher = Batcher(queues, self.allocator, room, self.shares, capacity)
-        self.quota = Quota(cache, room.forecast, self.sessions.values())
+        self.quota = Quota(cache, room, self.sessions.values())
         self.handover = Handover(cache, self.allocator, self.sessions.values())
         self.refused_rows = 0
         """Of the prompts that were refused since the timetable last looked."""

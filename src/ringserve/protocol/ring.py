@@ -55,9 +55,11 @@ class Need(IntEnum):
 
     LONGEST = 0
     """For any one of them to advance. Every generation is sure of this (see `plan.fit`)."""
-    HELD = 1
-    GROWTH = 2
-    PROMPTS = 3
+    SHARES = 1
+    """For the sessions of the tenants that keep within their shares of the device."""
+    HELD = 2
+    GROWTH = 3
+    PROMPTS = 4
 
 
 class Hint(Struct, frozen=True, array_like=True):
@@ -147,7 +149,7 @@ class CacheSize(Struct, frozen=True, array_like=True):
     most_quota: int = 2**32
     """What it would be if the other generations' idle blocks all gave way."""
     most_held: int = 2**32
-    """What running answers may hold, so that each other generation can advance too."""
+    """What running answers may hold, so that each other generation has its `Need.SHARES`."""
 
 
 class Heartbeat(Struct, frozen=True, tag=True):

@@ -172,7 +172,7 @@ class Device:
         index = sharers.index(asker)
         share = PROBE_BLOCKS + split(room, caches)[index]
         others = (each for each in sharers if each is not asker and each.demand)
-        left = self._room_bytes() - sum(e.demand[Need.LONGEST] * e.block_bytes for e in others)
+        left = self._room_bytes() - sum(e.demand[Need.SHARES] * e.block_bytes for e in others)
         return (
             min(share, self._most_blocks(asker)),
             PROBE_BLOCKS + most(room, caches, index),
