@@ -20,6 +20,15 @@ The completion's id, the cached count, the ring, a count of tokens and a checksu
 Ids have a price: a client that reads only `data:` lines now needs `include_event_ids: false`. And once OpenAI's Python
 client has seen an id, it makes an empty event of the blank line after a comment, which is no JSON. So a keep-alive has no blank line.
 
+No layout suits every client. Nine readers were each given these:
+
+| Layout | Fails |
+|---|---|
+| `id:` before or after `data:` | vLLM's and SGLang's benchmarks |
+| That, with a blank line after a keep-alive | Those, OpenAI's Python client, LangChain and LiteLLM |
+| `id:` in a block of its own, which starts as a comment | SGLang's benchmark, OpenAI's Python client, LangChain and LiteLLM |
+| The id in a comment, where no standard reader finds it | SGLang's benchmark |
+
 ## What a head holds
 
 Only the last was built.
@@ -42,6 +51,11 @@ runs, or has ended with no word from its gateway since.
 - **I first told the old gateway that its session was lost,** so that a client which was still there would get a replay. But no head may
   refuse a replay. A tenant could have resumed its own stream again and again, with a session more each time. The old stream now ends in an error.
 - **Node 20's `fetch` takes a cut body for whole** if the response has `Connection: close`, chunks or not. The manual's function therefore looks for `[DONE]`.
+- **A stream that is taken over may still have its reader.** A gateway that woke from a pause ran resends that their clients had given up,
+  and 3 of 24 streams behind nginx were lost. The transports now resume after `stream_resumed`.
+- **A gateway that stopped in good order cancelled its sessions,** so in a swap it lost 3 of 24 streams, where a kill lost none.
+- **Resuming is not free.** It takes a gateway 2 µs for each token so far. One tenant that resumed an answer of 30,000 tokens in two loops had 64 of another's 100
+  requests refused as `gateway_full`, on a busy machine. So a head hands a stream out only 8 times.
 - **120 simulated runs resumed no held stream,** since their answers have about eight tokens. A fault that strikes just after a token gave 8 in 90 runs.
 
 ## The transport

@@ -140,3 +140,10 @@ def test_only_so_much_is_handed_out_in_a_second(monkeypatch):
     assert [ring.resume(request) == "not_held" for _ in range(3)] == [False, False, True]
     ring.run(1)
     assert ring.resume(request).finish
+
+
+def test_one_stream_is_handed_out_only_so_often():
+    ring = Ring()
+    request, other = ring.stream(5), ring.stream(5)
+    assert all(ring.resume(request).finish for _ in range(holding.MAX_RESUMES))
+    assert ring.resume(request) == "not_held" and ring.resume(other).finish

@@ -24,6 +24,8 @@ STREAM_BYTES = 512
 """About what a stream takes here besides its transcript."""
 SENT_BYTES_PER_S = 16 << 20
 """No more is handed out, or resends of one long answer could overfill a gateway's link."""
+MAX_RESUMES = 8
+"""Of one stream. A gateway reads all of it each time, so a client's loop could fill its core."""
 
 
 @dataclass(eq=False, slots=True)
@@ -34,6 +36,7 @@ class Stream:
     transcript: bytearray
     cached: int
     finish: int = 0
+    resumes: int = 0
     until: float = math.inf
     """Set once it has finished, or has no gateway."""
 
@@ -104,6 +107,7 @@ class Holding:
         if stream is None or len(stream.transcript) > self._allowance:
             return None
         self._allowance -= len(stream.transcript)
+        stream.resumes += 1
         if stream.session:
             self._running[new_id] = self._running.pop(stream.session.id)
             stream.until = math.inf
@@ -140,7 +144,8 @@ def _is_closed(stream: Stream) -> bool:
 
 
 def _is_usable(stream: Stream) -> bool:
-    return bool(stream.transcript) and not _is_closed(stream)
+    # Safeguard: a stream is handed out only so often
+    return bool(stream.transcript) and stream.resumes < MAX_RESUMES and not _is_closed(stream)
 
 
 def _preference(stream: Stream) -> tuple[bool, int]:
