@@ -117,6 +117,8 @@ def test_a_store_that_loses_only_the_key_that_its_dying_loader_has_just_bound_is
         store.backup(old)
     assert run.ask(completion(max_tokens=1), key="k").generation == 1
     cluster.kill("loader")
+    for agent in cluster.role("agent"):  # The mark of each second may have reached them too.
+        cluster.kill(agent.name)
     with closing(old), closing(sqlite3.connect(path)) as store:
         old.backup(store)
     cluster.restart("loader")
