@@ -6,6 +6,7 @@
 """
 
 from bisect import bisect_left
+from collections.abc import Iterator
 
 from msgspec import UNSET
 
@@ -92,6 +93,13 @@ def holders(review: Review, generation: int) -> list[str]:
     return sorted(host for host, report in reports if report and report.has_folder)
 
 
+def _ways_back(state: State) -> Iterator[LiveLoad | None]:
+    """What `rollback` would load now, and once a load under way has failed or been aborted."""
+    for lineage, intent in state.intents.items():
+        yield loads.way_back(state, lineage)
+        yield state.load(intent.previous)
+
+
 class Sharing:
     """Tells each node of every change to its shares."""
 
@@ -102,13 +110,12 @@ class Sharing:
 
     def due(self, review: Review) -> list[tuple[int, object]]:
         state, nodes = review.state, review.fleet.joined()
-        earlier = (loads.way_back(state, lineage) for lineage in state.intents)
         heard = [(node.link, node.fetching_news) for node in nodes]
         basis = state.sequence, heard, dict(review.private_urls)
         if basis == self._basis:
             return []
         self._basis = basis
-        kept = [live.load for live in (*state.live.values(), *filter(None, earlier))]
+        kept = [live.load for live in (*state.live.values(), *filter(None, _ways_back(state)))]
         keep = frozenset(e.pin.inventory.digest() for e in kept if e.pin.inventory is not UNSET)
         for model in review.private_urls.keys() - {load.plan.model for load in kept}:
             del review.private_urls[model]
