@@ -205,6 +205,8 @@ class LoadChecks:
             passes = self._passes_trials(ring)
             ready = [self._gateways_ready, self._standbys_ready(ring), self._trials_agree]
             return all([passes, *ready])
+        if not self._fetched:
+            return False
         # With no way back, a stage that a standby is taking over is no failure yet.
         relieved = {} if self.can_fail else ring.substitutions()
         for index, stage in enumerate(self.fleet.stages(ring)):

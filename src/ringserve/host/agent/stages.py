@@ -151,7 +151,10 @@ class Stages:
         stage = started.id
         plan, layers = order.load.plan, order.ring.stages[order.index].layers
         if started.source is Source.DISK:
+            supervisor = self._core.rings[stage.ring].stages[stage.index]
+            supervisor.awaits_weights = True
             await self._courier.folder(plan, order.load.pin, layers)
+            supervisor.awaits_weights = False
             if not self._is_current(started):
                 return
         record: Path | None = None
@@ -207,7 +210,10 @@ class Stages:
 
     def _heed(self, order: StartStage, message: StageMessage) -> StageMessage:
         if isinstance(message, Failed) and message.bad_model:
-            self._courier.doubt(order.load.pin)
+            load, layers = order.load, order.ring.stages[order.index].layers
+            cause = self._courier.stock.failure(load.plan.model, load.pin, layers)
+            self._courier.doubt(load.pin)
+            return replace(message, error=cause or message.error)
         return message
 
     def _is_current(self, started: _Started) -> bool:

@@ -181,6 +181,8 @@ class Supervisor:
         """Those of its process's cache. They count only while it is `loaded`."""
         """Whether its process gives its output a checksum."""
         self.error = ""
+        self.awaits_weights = False
+        """Its start has no deadline while its host fetches them, which may take any time."""
         self._out = out
         self._bad_model = False
         self._failures = 0
@@ -326,7 +328,7 @@ class Supervisor:
 
     def tick(self, elapsed_s: float, leased: bool) -> str:
         """Let time pass. If the process has hung, say how."""
-        self._age_s += elapsed_s
+        self._age_s += 0 if self.awaits_weights else elapsed_s
         if elapsed_s:
             self._busy += (min(1, self._ran_s / elapsed_s) - self._busy) * min(1, elapsed_s)
             self._ran_s = 0
