@@ -80,3 +80,15 @@ The wrong guess was that one event loop could do a standby's TLS. It was 72% bus
 2.4 GB, about half of which is now SHA-256 (`experiments/weights_chain.py`; the machine was short of memory in these trials). These gained nothing: a window eight times as large,
 tuning `malloc`, and `POSIX_FADV_WILLNEED` before each write. On this machine `dd` fills the page cache at only 350 to 410 MB/s, against the 312 that a standby needs.
 Direct I/O reached 1.2 GB/s there, and is the next thing to try. So are more than four streams, for links of 25 Gbit/s.
+
+## Downloads
+
+A URL's server knows nothing of rows, and at first filled the queue before a host. The host now limits TCP's receive window by the same rule.
+obstore hands out no sockets, so the helper finds them among its own descriptors. A proxy on loopback would have copied every byte once more.
+The window allows two round trips, since by arithmetic each pause between requests would otherwise shrink it further.
+One run each, at 1 Gbit/s with a queue of 100 ms, on a busy machine (`experiments/weights_download.py`):
+
+| Round trip | A small packet's wait, median / p95: before | After | Mbit/s: before | After |
+|---|---|---|---|---|
+| 0.5 ms | 37 / 94 ms | 4.6 / 9.9 ms | 919 | 870 |
+| 30 ms | 37 / 87 ms | 27 / 43 ms | 877 | 846 |

@@ -26,6 +26,7 @@ from ringserve.weights.depot import Depot, Place
 from ringserve.weights.peers import Peers
 from ringserve.weights.pipe import SILENT_S
 from ringserve.weights.stock import Report
+from ringserve.weights.window import DownloadWindow
 
 STREAMS = 4
 """The pieces that a node fetches at once."""
@@ -49,6 +50,7 @@ class Fetch:
         """The pieces that have been seen on this disk, in any folder."""
         self._error, self._final = "", False
         self._sources: dict[str, Source] = {}
+        self._window = DownloadWindow()
         self._rerouted = asyncio.Event()
         self._expect()
 
@@ -225,8 +227,13 @@ class Fetch:
         if url not in self._sources:
             self._sources[url] = Source(url)
         what = self._inventory.path(piece), piece.offset, piece.size, chunk_bytes(piece.size)
-        async for data in self._sources[url].stream(*what):
-            await self._add(arrival, data)
+        self._window.transfers += 1
+        try:
+            async for data in self._sources[url].stream(*what):
+                self._window.received(len(data))
+                await self._add(arrival, data)
+        finally:
+            self._window.transfers -= 1
 
     async def _receive(self, supplier: Supplier, arrival: Arrival) -> Lack | None:
         piece = arrival.place.piece

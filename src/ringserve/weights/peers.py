@@ -11,6 +11,7 @@ from ringserve.protocol.link import Link, dial, dial_loader
 from ringserve.protocol.weights import Invitation
 from ringserve.weights.choices import Supplier
 from ringserve.weights.pipe import SILENT_S, Pipe
+from ringserve.weights.window import mark_as_bulk
 
 _INVITATION = Decoder(Invitation)
 
@@ -32,6 +33,7 @@ class Peers:
             if not pipe:
                 invited = await link.receive(_INVITATION, SILENT_S)
                 pipe = await Pipe.dial(link.socket, invited)
+                mark_as_bulk(pipe.socket)  # Or it would pass for a download.
             on_failure.callback(pipe.close)
             yield link, pipe
             on_failure.pop_all()
