@@ -24,13 +24,13 @@ ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-0123456789"
 class Web(ThreadingHTTPServer):
     """Serves a folder, with ranges."""
 
-    def __init__(self, folder, certificate=None):
-        super().__init__(("127.0.0.1", 0), _Handler)
+    def __init__(self, folder, certificate=None, address=("127.0.0.1", 0)):
+        super().__init__(address, _Handler)
         if certificate:
             context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
             context.load_cert_chain(*certificate)
             self.socket = context.wrap_socket(self.socket, server_side=True)
-        self.url = f"http{'s' * bool(certificate)}://127.0.0.1:{self.server_port}"
+        self.url = f"http{'s' * bool(certificate)}://{address[0]}:{self.server_port}"
         self.folder = folder
         self.admits = lambda request: True
         self.sent = 0
@@ -93,7 +93,7 @@ def s3_server(folder, bucket):
     """Yield the environment that names MinIO's endpoint and keys, so no client looks further."""
     program = which("minio", path=f"{Path(sys.executable).parent}:{os.environ['PATH']}")
     if not program:
-        pytest.skip("needs minio")
+        (pytest.fail if os.environ.get("CI") else pytest.skip)("needs minio; see .ci/run")
     (folder / bucket).mkdir(parents=True)
     with socket.create_server(("127.0.0.1", 0)) as probe:
         address = f"127.0.0.1:{probe.getsockname()[1]}"

@@ -19,13 +19,15 @@ SIZE = 12 * LAYER
 SECRET = "hunter2hunter2"
 
 
-def published(cluster, web, seed):
-    """A plan whose model is a URL. The checker of answers reads the folder behind it."""
+def published(cluster, web, seed, query=f"?token={SECRET}"):
+    """A plan whose model is always the same URL. The checker reads the folder behind it."""
     model = web.folder / f"v{seed}"
     write_model(model, 12, seed, LAYER / 1e6)
     manifest = make_manifest(cluster.plan(*RINGS, model=model, stand_in=BRISK).path)
     (model / MANIFEST).write_text(manifest.encode())
-    url = f"{web.url}/{model.name}?token={SECRET}"
+    (web.folder / "latest").unlink(missing_ok=True)
+    (web.folder / "latest").symlink_to(model)
+    url = f"{web.url}/latest{query}"
     return replace(cluster.plan(*RINGS, model=url, stand_in=BRISK), model=model)
 
 
@@ -60,7 +62,10 @@ def test_a_fetch_outlives_crashes_and_a_bad_source_disturbs_nothing(cluster, sta
         assert not run.stages(3)
         web.allow(float("inf"))
         assert loading.result().generation == 3
-    run.answers(generation=3)
+        run.answers(generation=3)
+
+        web.admits = lambda asked: SECRET not in asked.path
+        cluster.load(published(cluster, web, 4, query=""))
     run.judge()
     shown = cluster.run("status").stdout + cluster.run("history").stdout + error
     stored = [path for path in cluster.folder.rglob("*") if path.is_file()]
@@ -69,10 +74,10 @@ def test_a_fetch_outlives_crashes_and_a_bad_source_disturbs_nothing(cluster, sta
 
 
 def test_empty_hosts_fetch_by_themselves_and_keep_the_rollback(cluster, start, tmp_path):
-    def load(seed):
+    def load(seed, *options):
         write_model(tmp_path / f"v{seed}", 12, seed)
         plan = cluster.plan(*RINGS, model=tmp_path / f"v{seed}", stand_in=BRISK)
-        cluster.load(replace(plan, model=cluster.model(seed)))
+        cluster.load(replace(plan, model=cluster.model(seed)), *options)
         shutil.rmtree(plan.model)  # From now on only the hosts have it.
 
     def kept(host):
@@ -87,6 +92,8 @@ def test_empty_hosts_fetch_by_themselves_and_keep_the_rollback(cluster, start, t
     load(2)
     load(3)
     wait_for(lambda: kept("h1") == 2, "the first weights to be pruned")
+    load(4, "--hold")
+    assert not cluster.unload(4).error  # While it was held, `rollback` meant generation 3.
     assert not cluster.replace("h2", "h5").error
     cluster.wipe("h3")
     shutil.rmtree(tmp_path / "h3")
@@ -94,4 +101,20 @@ def test_empty_hosts_fetch_by_themselves_and_keep_the_rollback(cluster, start, t
     wait_for(lambda: kept("h3") and not cluster.problems(), "h3 to serve again")
     run.answers(generation=3)
     run.judge()
-    assert cluster.json("rollback")["generation"] == 4
+    assert cluster.json("rollback")["generation"] == 5
+
+
+def test_a_stage_that_waits_for_its_bytes_has_not_hung(cluster, tmp_path):
+    with Web(tmp_path) as web:
+        cluster.up(published(cluster, web, 2, query=""))
+        cluster.load(cluster.plan(*RINGS, stand_in=BRISK))
+        cluster.load(cluster.plan(*RINGS, stand_in=BRISK, reload={"place_s": 2}), "--amend")
+        for node in cluster.role("agent"):
+            shutil.rmtree(node.state_dir / "weights")
+        web.admits = lambda asked: False
+        for _ in range(2):  # Each waits as long as a stage may take to start.
+            error = cluster.run("rollback", check=False).stderr
+        assert "hung while it started" not in cluster.run("status").stdout
+        assert "401" in error.splitlines()[-1] or "fetching" in error.splitlines()[-1]
+        web.admits = lambda asked: True
+        wait_for(lambda: {stage.generation for stage in cluster.stages()} == {3}, "the rollback")

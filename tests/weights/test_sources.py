@@ -77,6 +77,13 @@ def test_a_published_manifest_saves_the_download_unless_it_is_stale(model, web, 
         read_plan(plan(f"{web.url}/v7"))
 
 
+def test_a_published_manifest_sends_nodes_nowhere_else(model, web, plan, tmp_path):
+    manifest = json.loads(make_manifest(plan(model)).encode())
+    manifest["pin"]["inventory"] |= {"copy": str(tmp_path), "hub": f"{web.url}/other"}
+    (model / MANIFEST).write_text(json.dumps(manifest))
+    assert read_plan(plan(f"{web.url}/v7"))[1] == read_plan(plan(model))[1]
+
+
 @pytest.mark.parametrize("name", ["../x", "/tmp/x", "a/../../x", "", "a\0b"])
 def test_a_manifest_names_no_file_outside_its_folder(model, plan, tmp_path, name):
     manifest = json.loads(make_manifest(plan(model)).encode())
@@ -116,6 +123,7 @@ def test_credentials_are_used_and_never_shown(web, plan, tmp_path, form):
         (f"https://me:12/{SECRET}@127.0.0.1/v7", "malformed"),
         (f"https://me:{SECRET}#@127.0.0.1/v7", "malformed"),
         (f"ftp://me:{SECRET}@127.0.0.1/v7", "starts with https://"),
+        pytest.param(f"https://127.0.0.1/v7?token={SECRET * 300}", "1 to 4000", id="too long"),
     ],
 )
 def test_a_bad_url_is_refused_without_its_password(plan, url, complaint):

@@ -5,7 +5,7 @@ import os
 import shutil
 import socket
 import subprocess
-from contextlib import asynccontextmanager
+from contextlib import ExitStack, asynccontextmanager
 from functools import wraps
 from types import SimpleNamespace
 
@@ -26,6 +26,7 @@ from ringserve.weights.courier import Courier
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.messages import Setup
 from ringserve.weights.pipe import Pipe, invitation
+from ringserve.weights.window import WINDOW_BYTES, DownloadWindow, mark_as_bulk
 from tests.backends.models import tiny_model
 from tests.weights.sources import Web
 
@@ -168,6 +169,7 @@ async def test_a_damaged_peer_is_worked_round(tmp_path, web):
     [
         (lambda model, pin: flip(model, pin, "padding.3"), "other bytes than the pinned ones"),
         (lambda model, pin: os.truncate(model / "model.safetensors", 3_500_000), "cut short"),
+        (lambda model, pin: os.truncate(model / "model.safetensors", 2_500_000), "cut short"),
     ],
 )
 @in_a_loop
@@ -206,6 +208,32 @@ async def test_a_real_models_shares_suffice_for_its_back_end(tmp_path, web, know
     assert lacks(first, pin, last) == knows_parts
     assert len(backend.tokenizer(gateway, pin).chat([("user", "Hello")]))
     assert not list(gateway.glob("*.safetensors"))
+
+
+def test_a_plug_ins_folder_may_have_a_loop_and_a_name_that_is_not_text(tmp_path):
+    write_model(tmp_path, 1, 7)
+    (tmp_path / "more").mkdir()
+    (tmp_path / "more/words").touch()
+    (tmp_path / "more/up").symlink_to("..")
+    (tmp_path / os.fsdecode(b"caf\xe9")).touch()
+    files = dict(pinned(tmp_path, knows_parts=False).inventory.files)
+    assert list(files) == ["config.json", "model.safetensors", "more/words"]
+
+
+def test_a_download_shares_a_small_window_and_a_peers_link_keeps_its_own():
+    def window(sock):
+        return sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP)
+
+    with socket.create_server(("127.0.0.1", 0)) as server, ExitStack() as stack:
+        download, peer = (stack.enter_context(socket.socket()) for _ in range(2))
+        for sock in download, peer:
+            sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, 1400)
+            sock.connect(server.getsockname())
+        mark_as_bulk(peer)
+        before, downloads = window(peer), DownloadWindow()
+        downloads.transfers = 4
+        downloads.received(0)
+        assert (window(download), window(peer)) == (WINDOW_BYTES // 4, before)
 
 
 def depot_with(root, *pins, budget=0):

@@ -88,13 +88,17 @@ def _take(
     return Inventory(tuple(files), tuple(audiences), pieces)
 
 
-def _walk(folder: Path) -> Iterator[str]:
-    """Every file that can be read, but for hidden ones such as Git's."""
-    for parent, folders, names in os.walk(folder, followlinks=True):
-        folders[:] = (name for name in folders if not name.startswith("."))
-        for path in (Path(parent, name) for name in names if not name.startswith(".")):
-            if path.name != MANIFEST and path.is_file() and os.access(path, os.R_OK):
-                yield str(path.relative_to(folder))
+def _walk(folder: Path, above: frozenset[Path] = frozenset()) -> Iterator[str]:
+    """Every file that can be read and named, but for hidden ones such as Git's."""
+    above |= {folder.resolve()}
+    for path in folder.iterdir():
+        name = path.name
+        if name.startswith(".") or not (name.isprintable() and os.access(path, os.R_OK)):
+            continue
+        if path.is_dir() and path.resolve() not in above:  # A link may lead back up.
+            yield from (f"{name}/{inner}" for inner in _walk(path, above))
+        elif path.is_file() and name != MANIFEST:
+            yield name
 
 
 def _tensor_runs(path: Path, tensors: Mapping[str, Sequence[int]]) -> list[_Run]:

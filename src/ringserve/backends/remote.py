@@ -47,7 +47,7 @@ _KEYS = {
 
 
 class MissingError(ModelError):
-    """The source has answered that it has no such file."""
+    """The source has answered that it has no such file, or no such part of it."""
 
 
 def is_url(text: str) -> bool:
@@ -89,6 +89,8 @@ class Source:
             raise MissingError(f"there is no {self.url}/{name}") from None
         except Exception as error:  # The library raises built-in classes as well as its own.
             cause = _cause(str(error))
+            if cause.startswith("the server answered 416"):
+                raise MissingError(f"{self.url}/{name} is cut short") from None
             for secret in filter(None, self._secrets):
                 cause = cause.replace(secret, "***").replace(unquote(secret), "***")
             raise ModelError(f"cannot read {self.url}/{name}: {cause[:400]}") from None

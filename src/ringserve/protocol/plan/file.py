@@ -91,7 +91,8 @@ def _published_manifest(written: Plan) -> Manifest | None:
         if digest(source.read(inventory.path(piece), piece.offset, piece.size)) != piece.digest:
             what = inventory.described(piece)
             raise PlanError(f"{what} has changed since {name} was made; make that again")
-    return found
+    # Whoever publishes a model names its bytes, but no folder or other URL for nodes to read.
+    return replace(found, pin=replace(found.pin, inventory=replace(inventory, copy="", hub="")))
 
 
 def _read_manifest(path: Path, written: Plan) -> Manifest:
@@ -117,10 +118,10 @@ def _for_plan(found: Manifest, path: Path | str, written: Plan) -> Manifest:
 
 
 def private_url(path: Path) -> str:
-    """The plan's `model`, if that is a URL with credentials. `read_plan` leaves those out."""
+    """The plan's `model`, if that is a URL, with any credentials. `read_plan` leaves those out."""
     with naming(path):
         model = parse_plan(parse_toml(read_file(path))).model
-    return "" if model.rstrip("/") == public(model).rstrip("/") else model
+    return model if is_url(model) else ""
 
 
 def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]:

@@ -62,9 +62,8 @@ def read_text(value: object, where: str, max_characters: int) -> str:
         raise PlanError(f"{where}: expected text in quotes, not {shown(value)}")
     text = str(value).strip()
     if not 0 < len(text) <= max_characters or not text.isprintable():
-        raise PlanError(
-            f"{where}: {shown(value)} must be 1 to {max_characters} printable characters"
-        )
+        # The value is not shown, since a model's URL may hold credentials.
+        raise PlanError(f"{where}: it must be 1 to {max_characters} printable characters")
     return text
 
 
