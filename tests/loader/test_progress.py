@@ -6,8 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.cli.status import render
+from ringserve.gateway.draining import DRAIN_S
 from ringserve.protocol import operator as op
-from ringserve.protocol.control import Staged
+from ringserve.protocol.control import DeviceStatus, Staged
 from ringserve.protocol.traffic import Traffic, Window
 from tests.loader.scenes import FOUR_STAGES, PAIR, begin, loaded, lose, with_standbys
 from tests.loader.world import PIN, World, plan
@@ -69,12 +70,13 @@ def test_each_phase_comes_once_and_their_times_add_up(strategy, share, phases):
 
 
 class Draining(World):
-    ends_at = 0
+    ends_at = finished = 0
 
     def _stages_and_reports(self, node):
         stages, reports = super()._stages_and_reports(node)
         left = max(0, round(10 * (self.ends_at - self.now)))
-        return stages, tuple(replace(each, tokens_left=left, lap_s=0.1) for each in reports)
+        facts = {"tokens_left": left, "lap_s": 0.1, "finished": self.finished}
+        return stages, tuple(replace(each, **facts) for each in reports)
 
 
 @pytest.mark.parametrize(("answer_s", "drain_s"), [(40, None), (9000, 40)])
@@ -87,6 +89,51 @@ def test_a_drain_counts_down_to_its_longest_answer_or_its_limit(answer_s, drain_
         world.run(10)
         seen = progress(world)
         assert (seen.left_s, seen.fraction) == pytest.approx((40 - spent_s, spent_s / 40), rel=0.1)
+
+
+def test_a_new_loader_takes_up_the_bar_where_it_was():
+    world = with_standbys("h7")
+    world["h7"].staged = lambda: [Staged(2, 8, 12)]
+    world.ask(op.Save(99, plan("b", FOUR_STAGES, "h7"), SLOW_PIN))
+    world.restart()
+    assert progress(world).fraction == pytest.approx(8 / 12, abs=0.05)
+
+    world = Draining()
+    world.load(plan("a", PAIR))
+    world["g1"].busy, world.ends_at = True, world.now + 100
+    world.save(plan("b", PAIR))
+    world.run(60)
+    world.restart()
+    assert progress(world).fraction == pytest.approx(0.6, abs=0.05)
+
+
+@pytest.mark.parametrize(("strategy", "left_s"), [("overlap", DRAIN_S - 40), ("swap", 30)])
+def test_a_drain_that_still_takes_turns_is_expected_to_last_as_long_as_it_may(strategy, left_s):
+    world = Draining()
+    world.load(plan("a", PAIR))
+    world["g1"].busy = True
+    world.save(plan("b", PAIR, strategy=strategy))
+    for turns in range(40):
+        world.finished, world.ends_at = turns, world.now + 30
+        world.run(1)
+    assert progress(world).left_s == pytest.approx(left_s, abs=3)
+    world.run(15)
+    assert progress(world).left_s == pytest.approx(15, abs=3)
+
+
+def test_the_cache_that_a_ring_has_lent_is_that_of_its_tightest_device():
+    world = loaded("a", PAIR)
+    assert "lent" not in text(world)
+    [name], whole = PAIR, plan("a", PAIR).limits.cache_rows
+
+    def device(ring, rows):
+        return DeviceStatus(ring, 0, 73 * 10**9, 0, 0, {1: rows, 2: 16})
+
+    agents = world.core.fleet.agents
+    agents["h1"].devices = device(name, whole // 2), device("another", 16)
+    starting_alone = replace(device(name, 0), cache_rows={1: 0})
+    agents["h2"].devices = device(name, whole // 4), starting_alone
+    assert "(75% lent)" in "\n".join(render(world.core.status(), False, None))
 
 
 @pytest.mark.parametrize("hosts", ["h1 h2 h3 h4", "h1 h1 h1 h4"])

@@ -98,7 +98,7 @@ def test_a_standby_is_waited_for_as_long_as_it_makes_progress():
 
 
 @pytest.mark.parametrize(
-    ("fault", "within_s"), [("dead", 5), ("full", 2), ("hung", 11), ("starts over", 13)]
+    ("fault", "within_s"), [("dead", 11), ("full", 2), ("hung", 11), ("starts over", 13)]
 )
 def test_a_hopeless_standby_holds_no_reload_up(fault, within_s):
     world, report, waiting = reading_standby()
@@ -110,6 +110,23 @@ def test_a_hopeless_standby_holds_no_reload_up(fault, within_s):
         world["h7"].staged = lambda: [Staged(2, int(world.now) % 3, 4)]
     assert isinstance(world.answer(waiting, within_s), Settled)
     assert world.routes() == {(2, "east")}
+
+
+def test_a_standby_that_is_out_of_contact_for_a_moment_is_still_waited_for():
+    world, report, waiting = reading_standby()
+    world["h7"].up = False
+    assert world.answer(waiting, 6) is None
+    assert world.routes() == {(1, "east")}
+    world["h7"].up, report[0] = True, Staged(2, 4, 4)
+    assert world.answer(waiting, 3) == Settled(2)
+
+
+def test_a_standby_that_was_lost_long_before_holds_no_reload_up():
+    world = loaded()
+    world["h7"].up = False
+    world.run(30)
+    waiting = world.begin(Wait(world.save(plan("b", EAST, "h7")).generation))
+    assert isinstance(world.answer(waiting, 2), Settled)
 
 
 @pytest.mark.parametrize("case", ["first load", "rollback", "ring is down"])

@@ -165,6 +165,16 @@ def test_a_swap_counts_the_rings_that_are_out_and_shows_how_far_it_is(served, pa
     assert page.get_attribute("[role=progressbar]", "aria-valuenow") == "25"
 
 
+def test_only_a_ring_that_has_lent_some_of_its_cache_says_so(served, page):
+    status = fleet(2, 12)
+    served.status = replace(
+        status, rings=(replace(status.rings[0], cache_lent=0.48), status.rings[1])
+    )
+    page.goto(served.link)
+    page.wait_for_selector(".stage")
+    assert page.locator(".chip:has-text('lent')").all_inner_texts() == ["48% of its cache lent"]
+
+
 def test_requests_that_gateways_hold_are_waiting(served, page):
     status = fleet(1, 12)
     nodes = (*status.nodes[:-1], replace(status.nodes[-1], held=300))

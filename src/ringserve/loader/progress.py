@@ -6,6 +6,7 @@ that is done follows the clock and the model's expected load time.
 
 import math
 
+from ringserve.gateway.draining import DRAIN_S
 from ringserve.host.keeper.staging import READERS
 from ringserve.loader import drains
 from ringserve.loader.checks import LoadChecks
@@ -20,6 +21,10 @@ Estimate = tuple[float, float | None]
 
 LONGEST_FORECAST_S = 600
 """An answer with no `max_tokens` may run for hours, which says nothing of when it will end."""
+SETTLING_S = 3.0
+"""Requests that were on their way as a drain began have arrived by then."""
+LAST_TURN_S = 10.0
+"""A draining ring that has begun no answer for so long is taken to get no more."""
 NEARLY_DONE = 0.95
 """The clock alone takes no bar further than this."""
 
@@ -55,6 +60,8 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
         done_bytes = sum(each.ready_bytes for each in staged)
         total_bytes = done_bytes * total // max(1, ready)
         reads_s = max((_reads_left_s(checks, node) for node in readers), default=0)
+        rounds = max((e.ready // READERS for e in staged if e.ready < e.total), default=0)
+        spent_s = max(spent_s, rounds * live.load.pin.load_s)  # This loader may be new.
         done, left_s = _by_the_clock(spent_s, reads_s) if reads_s else (ready / max(1, total), None)
     elif phase == "placing":
         done, left_s = _placing(checks, rings, spent_s, from_disk="staging" not in began)
@@ -110,7 +117,10 @@ def _placing(
 
 
 def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Estimate:
-    """A drain lasts as long as its longest answer, unless the plan cuts it short."""
+    """A drain lasts as long as its longest answer, unless the plan cuts it short.
+
+    Beside its successor, a ring that still gets later turns may get them until `DRAIN_S`.
+    """
     review = checks.review
     reports = [(ring, report) for ring in rings if (report := review.fleet.report(ring))]
     sessions = sum(report.running + report.waiting for _, report in reports)
@@ -119,8 +129,12 @@ def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Esti
         return 0, None  # Their answers wait at the gateways, where no head counts them.
     left_s = 0.0
     for ring, report in reports:
-        limit_s = drains.limit_s(review.state, ring) - review.drained_s(ring)
-        left_s = max(left_s, min(limit_s, report.tokens_left * report.lap_s))
+        drained_s, needed_s = review.drained_s(ring), report.tokens_left * report.lap_s
+        begun = report.finished + report.running + report.waiting
+        quiet_s = review.stalled_s(("turns", ring.id), (begun,))
+        if quiet_s < min(LAST_TURN_S, spent_s - SETTLING_S) and not checks.swaps:
+            needed_s = max(needed_s, DRAIN_S - drained_s)
+        left_s = max(left_s, min(needed_s, drains.limit_s(review.state, ring) - drained_s))
     if 0 < left_s <= LONGEST_FORECAST_S:
-        return _by_the_clock(spent_s, left_s)
+        return _by_the_clock(min(map(review.drained_s, rings)), left_s)
     return 1 - sessions / max(1, sessions, at_first), None

@@ -20,6 +20,8 @@ from ringserve.protocol.control import RingState
 
 RETRY_FAILED_S = 60.0
 """A standby whose stages failed to start is passed over for this long."""
+BRIEF_ABSENCE_S = 15.0
+"""A reload waits this long for a standby whose agent restarts, or whose link is cut."""
 
 
 def name_standbys(review: Review, live: LiveLoad, standbys: dict[str, tuple[str, ...]]) -> None:
@@ -92,15 +94,18 @@ class Standbys:
         return available and host not in self._checks.faults
 
     def _is_staging(self, host: str) -> bool:
-        """False for a standby that is silent, has failed to read a slice, or has stalled."""
+        """False for a standby that stays silent, has failed to read a slice, or has stalled."""
         live = self._live
         agent = self._review.fleet.agents.get(host)
         fetched = sum(each.done_bytes for each in agent.fetching.values()) if agent else 0
         read = sum(each.ready for each in agent.staged.values()) if agent else 0
         stalled_s = self._review.stalled_s(("staging", live.generation, host), (fetched, read))
+        absent_s = 0 if agent else self._review.waited("standby absent", host)
         # Safeguard: a hopeless standby holds no load up
-        if not agent or stalled_s >= placement_s(live.load.plan, live.load.pin):
+        if stalled_s >= placement_s(live.load.plan, live.load.pin):
             return False
+        if not agent:
+            return host in self._review.state.agents and absent_s < BRIEF_ABSENCE_S
         if not agent.has(live.sequence):
             return True
         staged = agent.staged.get(live.generation)

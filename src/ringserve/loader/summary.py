@@ -140,7 +140,8 @@ def _cache_lent(review: Review, ring: LiveRing) -> float:
     whole = review.state.live[generation].load.plan.limits.cache_rows
     agents = filter(None, map(review.fleet.agents.get, ring.hosts))
     devices = (each for agent in agents for each in agent.devices if each.ring == ring.name)
-    return 1 - min([whole, *(each.cache_rows.get(generation, whole) for each in devices)]) / whole
+    shared = (each for each in devices if len(each.cache_rows) > 1)
+    return 1 - min([whole, *(each.cache_rows.get(generation, whole) for each in shared)]) / whole
 
 
 def _activity(review: Review, ring: LiveRing) -> Activity | None:
