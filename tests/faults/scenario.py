@@ -53,6 +53,17 @@ def never_whole(cluster):
     return cluster.plan(*rings, model=cluster.model(2), stand_in=BRISK, reload={"place_s": 600})
 
 
+def slow_to_start(cluster, like, load_s):
+    """A plan of other weights on the ring `like`, whose stages take about `load_s` to start.
+
+    Staged weights need only be copied to the device, so these are large. A token takes 36 ms.
+    """
+    layers = 24 * len(like.stages)
+    deep = ring(like.name, " ".join(like.stage_hosts), layers)
+    delays = {"batch_ms": 36 / layers, "load_s": load_s}
+    return cluster.plan(deep, model=cluster.model(2, layers), stand_in=delays)
+
+
 def in_background(work, *arguments, **keywords):
     pool = ThreadPoolExecutor(1)
     future = pool.submit(work, *arguments, **keywords)

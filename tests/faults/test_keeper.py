@@ -15,7 +15,7 @@ from ringserve.proof.processes import alive, send_signal, title
 from ringserve.proof.sickness import noted, unkillable
 from ringserve.proof.watch import settle
 from tests.backends.test_registry import OWN_MEMORY, install
-from tests.faults.scenario import BRISK, EAST, STREAMS, completion, in_background
+from tests.faults.scenario import BRISK, EAST, STREAMS, completion, in_background, slow_to_start
 
 LONG = 400
 """Tokens of a prompt whose replay would stand out from a rewind."""
@@ -170,7 +170,7 @@ def test_a_second_crash_during_recovery_gets_fresh_memory(cluster, start):
 
 
 def test_crashes_during_a_reload_mix_no_generations(cluster, run):
-    new = cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK | {"load_s": 3})
+    new = slow_to_start(cluster, EAST, 3)
     loading = in_background(cluster.load, new)
     wait_for(lambda: len(run.stages(2)) == 4, "the new stages to start loading")
     kill_stage(run, 2, generation=1)

@@ -11,7 +11,7 @@ import pytest
 from ringserve.proof.local import wait_for
 from ringserve.proof.processes import alive, title
 from ringserve.proof.watch import settle
-from tests.faults.scenario import BRISK, EAST, TWELVE, in_background, listens
+from tests.faults.scenario import BRISK, EAST, TWELVE, in_background, listens, slow_to_start
 
 
 def shared_memory(processes):
@@ -55,7 +55,7 @@ def test_the_stock_client_streams_from_12_stages_and_ctrl_c_leaves_nothing(clust
 def test_a_killed_agent_leaves_nothing_unowned_and_doubles_no_stage(cluster, start, moment):
     run = start(cluster.plan(EAST, stand_in=BRISK))
     run.load_up()
-    new = cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK | {"load_s": 3})
+    new = slow_to_start(cluster, EAST, 3)
     loading = in_background(cluster.load, new)
     if moment == "loading":
         wait_for(lambda: len(run.stages(2, "h1")) == 2, "the new stages to start loading")
@@ -90,7 +90,7 @@ def test_a_stage_that_crashes_at_every_start_fails_its_load_and_leaves_nothing(c
     run = start(cluster.plan(TWELVE, stand_in=BRISK))
     run.load_up()
     serving, crashed = cluster.stages(), set()
-    new = cluster.plan(TWELVE, model=cluster.model(2), stand_in={"load_s": 2})
+    new = slow_to_start(cluster, TWELVE, 2)
     loading = in_background(cluster.load, new, check=False)
     while not loading.done():
         for stage in run.stages(2):
@@ -107,11 +107,14 @@ def test_a_stage_that_crashes_at_every_start_fails_its_load_and_leaves_nothing(c
     assert cluster.stages() == serving
 
 
-def test_the_whole_cluster_killed_in_mid_reload_resumes_from_the_journal(cluster, start):
+@pytest.mark.parametrize("phase", ["staging", "placing"])
+def test_the_whole_cluster_killed_in_mid_reload_resumes_from_the_journal(cluster, start, phase):
     run = start(cluster.plan(EAST, stand_in=BRISK))
     run.load_up()
-    new = cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK | {"load_s": 2})
+    new = slow_to_start(cluster, EAST, 2)
     assert cluster.load(new, "--no-wait").generation == 2
+    if phase == "placing":
+        wait_for(lambda: run.stages(2), "a new stage")
     for node in cluster.nodes:
         cluster.kill(node, whole_host=True)
     for node in reversed(cluster.nodes):

@@ -25,6 +25,7 @@ from tests.faults.scenario import (
     completion,
     in_background,
     never_whole,
+    slow_to_start,
 )
 
 SHORT = replace(KEYLESS, answer=8, sigma=0.3)
@@ -243,7 +244,7 @@ def test_a_standby_finishes_the_load_of_a_killed_leader(cluster, start, store):
     run = start(cluster.plan(EAST, stand_in=BRISK), "--store", store, "--loaders", 2)
     run.load_up(30, replace(COUNTABLE, keyed=0.2))
     first = leader(cluster)
-    new = cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK | {"load_s": 2})
+    new = slow_to_start(cluster, EAST, 2)
     loading = in_background(cluster.load, new)
     wait_for(lambda: run.stages(2), "a new stage")
     cluster.kill(first)
@@ -256,8 +257,9 @@ def test_a_store_that_crashes_in_mid_reload_loses_no_load_key_or_row(cluster, st
     run = start(cluster.plan(EAST, stand_in=BRISK), "--store", postgres.database(), "--loaders", 2)
     run.load_up(30, COUNTABLE)
     keyed = run.ask(completion(), key="bound")
-    new = cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK | {"load_s": 2})
+    new = slow_to_start(cluster, EAST, 2)
     assert cluster.load(new, "--no-wait").generation == 2
+    wait_for(lambda: run.stages(2), "a new stage")
     postgres.crash()
     unloading = in_background(cluster.unload, 1)
     run.answers(60, generation=1)
