@@ -340,11 +340,7 @@ def journal():
             event("store", "lost ledger", kept=kept, down=went_down)
         time.sleep(6)
     wait_for("every host's usage", collected)
-    for gap in wait_for("the loader", lambda: run("usage"))["gap_details"]:
-        if gap["cause"].startswith("the store was lost"):
-            wait_for(
-                "a write-off", partial(run, "usage", "--accept", gap["id"], "--reason", "test")
-            )
+    write_off("the store was lost")
 
 
 def folders():
@@ -366,6 +362,17 @@ def lose_folder(name, old=False):
     if name in HOSTS:
         time.sleep(5)
         event(name, "lost folder")
+    else:
+        # Only an operator can tell that a gateway's earlier run is not serving on another machine.
+        write_off(f"gateway {name} lost power or its disk")
+
+
+def write_off(cause):
+    for gap in wait_for("the loader", lambda: run("usage"))["gap_details"]:
+        if gap["cause"].startswith(cause) and not gap["accepted"]:
+            wait_for(
+                "a write-off", partial(run, "usage", "--accept", gap["id"], "--reason", "test")
+            )
 
 
 def all_reported():

@@ -268,7 +268,7 @@ def judge_gaps(report, blackout):
         if host := re.match(r"(?:host|gateway) (\S+) lost power or its disk", gap):
             # Only one that lost power or was replaced starts again with no record of an exit.
             lost = blackout or seen[host[1], "start"] > seen[host[1], "exit"] + 1
-            lost = lost or seen[host[1], "lost folder"]
+            lost = lost or seen[host[1], "old folder"] or seen[host[1], "wiped folder"]
         elif "before nodes kept logs" in gap:
             lost = any(what == "upgraded" for _, what in seen)
         elif load := re.match(r"neither the journal nor the ledger knows generation (\d+)", gap):
