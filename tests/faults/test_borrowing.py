@@ -1,6 +1,7 @@
 """Reloads on devices that hold one generation with its cache, on real processes under faults."""
 
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 
@@ -148,3 +149,18 @@ def test_a_load_waits_past_place_s_for_the_answers_that_hold_its_room(cluster, s
     assert {(e.result().outcome, e.result().generation) for e in answers} == {("complete", 1)}
     assert run.ask(completion()).generation == 2
     run.judge()
+
+
+def test_a_stage_reads_its_weights_again_if_an_idle_generation_shares_the_damaged_copy(
+    cluster, start
+):
+    same = cluster.plan(ring("east", "h1", 8), stand_in=DEVICES)
+    run = start(same)
+    cluster.load(same, "--force", "--hold", "0%")
+    files = Path(f"/proc/{run.stages(1)[0].pid}/fd").iterdir()
+    with next(f for f in files if "ringserve-weights" in str(f.readlink())).open("r+b") as weights:
+        weights.write(bytes(weights.seek(len(weights.read()) // 2)))
+    assert run.ask(completion()).outcome == "complete"
+    cluster.run("abort")
+    run.judge()
+    assert "weights were damaged" in cluster.logs(10_000)

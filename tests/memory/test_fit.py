@@ -78,3 +78,11 @@ def test_check_says_what_a_reload_borrows_and_carries_or_why_the_plan_cannot_fit
     refusal = cluster.run("check", written(device_gb=60), check=False).stderr
     assert "stage 0 on h1 does not fit in device_gb = 60" in refusal
     assert "lower cache_rows to 1122976" in refusal
+
+
+def test_check_refuses_a_model_that_would_not_fit_beside_another(cluster):
+    tables = {"stand_in": {"device_gb": 40}, "limits": {"cache_rows": 200_000}}
+    cluster.up(cluster.plan(ring("east", "h1", 8), **tables))
+    other = cluster.plan(ring("east", "h1", 8), model=cluster.model(2, 8), name="b", **tables)
+    assert "rename the ring" in cluster.run("check", other, "--beside", check=False).stderr
+    cluster.run("check", cluster.plan(ring("west", "h1", 8), name="b", **tables), "--beside")
