@@ -12,12 +12,19 @@ from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import Delivery
-from ringserve.rows import PROBE, Table, tenant_id
+from ringserve.rows import ENTRY, PROBE, Table, tenant_id
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage
 from ringserve.usage.record import Label
 
 _Range = tuple[int, bytes, int, str, int, float, int, int, float]
 """Generation, request, and then what `Request.learn` takes."""
+
+
+def _without_sums(table: bytes) -> bytes:
+    """A table as its head wrote it. Each stage writes its own checksums there."""
+    entries = np.frombuffer(table, ENTRY).copy()
+    entries["table_sum"] = entries["row_sum"] = 0
+    return entries.tobytes()
 
 
 class Usage:
@@ -45,7 +52,7 @@ class Usage:
         if (table["flags"] & PROBE).all():
             return
         if index == len(ring.stages) - 1:
-            self._recorders[table.tobytes()] = {stage.host}
+            self._recorders[_without_sums(table.tobytes())] = {stage.host}
         self.on_rows(machine, Label(ring_id.unplaced, stage.last_layer), table)
         self.hosts.add((generation, stage.host))
         table = table[(table["flags"] & PROBE == 0) & (table["tenant"] != tenant_id(OWN_TENANT))]
@@ -64,7 +71,7 @@ class Usage:
     def returned(self, ring_id: RingId, host: str, tables: Sequence[bytes]) -> None:
         """The head records these just before their tokens leave. By then two hosts must have."""
         for table in tables:
-            if hosts := self._recorders.get(table):
+            if hosts := self._recorders.get(_without_sums(table)):
                 hosts.add(host)
                 self._world.reached["results recorded by a second host"] += len(hosts) > 1
                 alone = ring_id.unplaced in self._on_one_host
