@@ -16,7 +16,16 @@ from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.marks import TERM_STEP
-from ringserve.protocol.operator import Amend, Failure, Save, Saved, Settled, Unload, Unloaded, Wait
+from ringserve.protocol.operator import (
+    Amend,
+    Failure,
+    Rollback,
+    Saved,
+    Settled,
+    Unload,
+    Unloaded,
+    Wait,
+)
 from ringserve.protocol.plan.schema import Limits
 from tests.loader.world import PIN, SIGNER, UNIX_TIME, World, plan
 
@@ -161,8 +170,10 @@ def test_a_load_waits_for_word_if_only_a_new_machine_has_the_fence():
 
 
 def test_the_first_assignment_with_a_load_has_its_rings_under_way(world):
+    """The load is a rollback, which waits for no staging."""
     gateway = world["g1"]
-    world.begin(Save(99, plan("b"), PIN))
-    while gateway.known.highest_generation < 2:
+    world.load(plan("b"))
+    world.begin(Rollback(99))
+    while gateway.known.highest_generation < 3:
         world.step()
-    assert world.routes(RingState.PLACING) == {(2, "east"), (2, "west")}
+    assert world.routes(RingState.PLACING) == {(3, "east"), (3, "west")}

@@ -2,10 +2,14 @@
 
 import argparse
 
+from msgspec.structs import asdict
+
 from ringserve.cli import options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import show_result, table, when
 from ringserve.protocol.operator import GetHistory, History
+
+ONLY_IN_STATUS = ("progress", "step_s", "row_s")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,4 +34,5 @@ def run(args: argparse.Namespace) -> None:
         ),
     )
     lines = [*loads, "", *events] if events else loads or ["nothing has been loaded yet"]
-    show_result(args.json, {"loads": history.loads, "events": history.events}, *lines)
+    rows = [{k: v for k, v in asdict(r).items() if k not in ONLY_IN_STATUS} for r in history.loads]
+    show_result(args.json, {"loads": rows, "events": history.events}, *lines)
