@@ -104,11 +104,39 @@ At 2.5 Gbit/s, one traced run of the first 120 s of a reload was 99.5% good at 3
 each, where the wire takes 13.8. With only 800 sessions, the queues at ten such threads set the pace. On one link,
 a sender spends 62% of its time in the kernel, 28% in the cipher and 9% in Python.
 
+**On other links, and on too few cores.** Closed loops on six shared cores, with one pair of runs for each figure.
+
+| | 10161ba | Now |
+|---|---|---|
+| 200 loops at 1 Gbit/s: tokens/s; median gap, ms | 1,305; 128 | 1,359; 124 |
+| 350 loops, with 1 ms added to each link (the old run's cores were busier) | 1,942; 166 | 2,108; 157 |
+| `saturate`, with a load average near 90 on 32 cores | 3,192 | 4,585 |
+| `saturate`, two calmer pairs | 4,821, 4,632 | 5,785, 5,946 |
+| Their first tokens, s: p50; p99 | 2.4, 1.9; 4.4, 5.1 | 1.3, 2.5; 9.5, 4.6 |
+| Cores for 24 idle stages | 0.13 | 0.13 |
+
+## A quicker interpreter does not rescue the agent's loop
+
+Under chat, `perf` put half of the agents' time in Python, and a fifth of the senders'. At 60 steps a second for each stage, a
+middle host's loop took 10% of a core, its receiver 8.5% and its sender 12%. The loop got a core about 600 times a second, for
+165 µs each. Three ways to shorten that were run in turn, under 600 closed loops on six busy cores. None was kept.
+
+| | Agents' and senders' cores | Over the stages' cores in that run |
+|---|---|---|
+| As it is | 1.76, 1.72, 1.91 | 2.41, 2.39, 2.62 |
+| Nine of the agent's cores compiled by mypyc | 1.61, 1.77, 1.91 | 2.40, 2.46, 2.55 |
+| A flag's wake-up lets go of the interpreter (`experiments/hops_wake_without_interpreter.patch`) | 1.81, 1.73, 2.04 | 2.48, 2.47, 2.65 |
+| Debian's optimised Python in every process, in place of a plain build | 1.64, 1.60, 1.94 | |
+
+The load on the machine changed these figures as much as any design did, so a gain of 5% could hide in them. The compiled modules
+were `host/agent/{slot,pipeline,link,buffer,policy,queue,supervisor,core,arrivals}.py`, with six `0`s written as `0.0`.
+We now suspect the number of wake-ups on cold caches, and not the bytecode. That is unproved.
+
 ## Not tried
 
 - **Sending rows during the last layer.** A real model could overlap about its last matrix product, which is 0.4 ms
   a link. Rows would also leave before the lease's last check.
-- **The agent's loop.** It still runs Python at seven wake-ups for each decode batch. Its profile is flat.
+- **Fewer wake-ups of the agent's loop.** It still has seven for each decode batch. Its profile is flat.
 - **The way back and the head,** which hold a token for 4.5 ms.
 - **Giving each shaped host cores of its own,** as real hosts have.
 
