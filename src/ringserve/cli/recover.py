@@ -163,8 +163,11 @@ def _shown(offer: Offer) -> list[str]:
 
 
 def _check_hosts(client: Client, plan: Plan, pin: Pin) -> None:
-    """All that runs is stopped before the plan is loaded, so a mistake must show first."""
-    checked = client.call(CheckHosts(plan, pin), HostsChecked)
+    """All that runs is stopped before the plan is loaded, so a mistake must show first.
+
+    A halted loader has nothing fetched, so the nodes must have their files already.
+    """
+    checked = client.call(CheckHosts(plan, pin, may_fetch=False), HostsChecked)
     verdicts = *checked.errors.items(), *checked.gateways.items()
     if faults := [f"{name}: {error}" for name, error in verdicts if error]:
         raise RingserveError(f"nothing was changed, since the plan cannot run on {listed(faults)}")

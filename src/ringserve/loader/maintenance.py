@@ -219,7 +219,7 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
         errors[node.role][node.name] = f"did not answer within {limit_s:g} s"
     for node, answer in findings.answers:
         faults = [
-            "" if answer.lacks_files else answer.error,
+            "" if answer.lacks_files and request.may_fetch else answer.error,
             *(cannot_reach(node, failed) for failed in answer.unreachable),
         ]
         if node.role == "agent":

@@ -204,6 +204,8 @@ class CheckHosts(Struct, frozen=True, tag=True):
     pin: Pin
     beside: bool = False
     replaces: bool = False
+    may_fetch: bool = True
+    """If not, a node that lacks its files is at fault."""
 
 
 class HostMemory(Struct, frozen=True):
