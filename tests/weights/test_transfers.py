@@ -150,6 +150,19 @@ async def test_a_node_that_restarts_fetches_only_the_rest(tmp_path, web):
 
 
 @in_a_loop
+async def test_the_only_holder_still_supplies_once_the_loader_has_lost_it(tmp_path, web):
+    url, listed = f"{web.url}/elsewhere", tmp_path / "h" / "elsewhere"
+    async with some_hosts(tmp_path) as hosts:
+        hosts.tell("h", url, web.pin, None)
+        hosts.tell("a", url, web.pin, [1], holders="h")
+        await hosts.error("a")
+        hosts.addresses = {}
+        hosts.tell("a", url, web.pin, [1])
+        shutil.copytree(web.folder / "v7", listed)
+        assert not lacks(await hosts.fetch("a", url, web.pin, [1]), web.pin, [1])
+
+
+@in_a_loop
 async def test_a_damaged_peer_is_worked_round(tmp_path, web):
     async with some_hosts(tmp_path) as hosts:
         # An order that stays open keeps the helper alive, and so sure of what it has written.

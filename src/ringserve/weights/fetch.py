@@ -9,6 +9,7 @@ from functools import partial
 from pathlib import Path
 
 from msgspec.msgpack import Decoder
+from msgspec.structs import replace
 
 from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Piece
@@ -55,10 +56,13 @@ class Fetch:
         self._expect()
 
     def reroute(self, share: Share, addresses: dict[str, str]) -> None:
+        """A holder that the loader has lost touch with may still have the only copy."""
+        holders = dict.fromkeys((*share.holders, *self.choices.share.holders))
+        share = replace(share, holders=tuple(holders))
         if share != self.choices.share:
             self._rerouted.set()
         self.choices.share = share
-        self._peers.addresses = addresses
+        self._peers.addresses |= addresses
 
     @property
     def report(self) -> Report:
