@@ -426,3 +426,18 @@ def test_two_generations_do_not_move_together_onto_a_third():
     world.load(plan("c", {"east": "h3 h4"}), share=0.1)
     assert world.states() == {1: "draining", 2: "serving", 3: "serving"}
     assert "no room" in why(world.ask(op.Replace("h2", "h4", wait=False)))
+
+
+@pytest.mark.xfail(strict=True, reason="a way back that uses the new host does not follow a move")
+def test_a_failed_load_brings_no_ring_back_to_a_host_that_was_replaced_meanwhile():
+    world = World("h1 h2 h3 h4 h5")
+    world.run(1)
+    world.set_up(False, "h3")
+    world.load(plan("a", dead_rings=1))
+    world["h1"].slow_starts = {"b"}
+    world.save(plan("b", {"east": "h1 h2", "west": "h3 h5"}, dead_rings=1))
+    assert isinstance(world.ask(op.Replace("h3", "h4")), op.Done)
+    assert isinstance(world.ask(op.Wait(2)), op.Failure)
+    world.set_up(True, "h3")
+    world.run(20)
+    assert "h3" not in {host for _, _, host in world.placed()}

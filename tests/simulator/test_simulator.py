@@ -104,6 +104,10 @@ def test_the_promises_hold_under_random_faults(models, first):
         assert not result.failure, f"ringserve simulate --trace --seed {seed}\n{result.failure}"
 
 
+def test_a_load_whose_last_phase_was_fetching_outlives_its_nodes_reports(models):
+    assert not simulate(244095251310, models).failure
+
+
 def test_every_fault_and_fence_is_reached(models):
     reached = Counter()
     for seed in range(1000, 1600):

@@ -54,7 +54,7 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
     if phase == "fetching":
         done_bytes = sum(each.done_bytes for each in fetches)
         total_bytes = sum(each.total_bytes for each in fetches)
-        done, left_s = done_bytes / total_bytes, _fetch_left_s(checks)
+        done, left_s = done_bytes / max(1, total_bytes), _fetch_left_s(checks)
     elif phase == "staging":
         ready, total = sum(each.ready for each in staged), sum(each.total for each in staged)
         done_bytes = sum(each.ready_bytes for each in staged)
