@@ -133,7 +133,7 @@ class Admission:
         timely = [each for queue in queues for each in queue.sessions[: queue.index(Priority.LATE)]]
         rows = new.unsent_rows + sum(each.unsent_rows for each in timely)
         overdue = sum(each.unsent_rows for queue in queues for each in queue.overdue(now))
-        row_s = self._seconds_for(new.tenant, rows + min(rows, overdue)) / rows / SURE_RATE
+        row_s = self._seconds_for(new.tenant, rows + min(rows, overdue)) / max(rows, 1) / SURE_RATE
         starts_at = now + capacity.transit_s[Lane.PREFILL]
         timely.sort(key=ORDER)
 
