@@ -93,6 +93,37 @@ def test_a_long_conversation_is_read_ahead_in_its_pause_and_billed_to_nobody(clu
     run.judge()
 
 
+@pytest.mark.parametrize("victim", ["h1", "gw1"], ids=["head", "gateway"])
+def test_a_crash_while_a_history_is_read_ahead_changes_no_answer_and_no_bill(
+    cluster, start, victim
+):
+    slow = BRISK | {"row_us": 100}
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2, tenants=["ann", "bob"])
+    body = completion(5000, 200)
+    messages = [{"role": "user", "content": body.pop("prompt")}]
+    sent = run.send(body | {"messages": messages}, tenant="ann")
+    run.streams(1)
+    loading = in_background(cluster.load, cluster.plan(EAST, model=cluster.model(2), stand_in=slow))
+    first = sent.result()
+    rows = first.tokens[0] + first.tokens[2] - 1
+
+    def counts(column):
+        return {stage[column] for stage in cluster.json("usage", "--generation", 2)["stages"]}
+
+    wait_for(lambda: any(counts("warming_rows")), "some of the history to have been read")
+    cluster.restart(victim)
+    assert loading.result().complete
+    later = {"role": "assistant", "content": first.text}, {"role": "user", "content": "Go on"}
+    body |= {"messages": [*messages, *later], "max_tokens": 5}
+    if victim == "h1":
+        wait_for(lambda: min(counts("warming_rows")) >= rows, "the history to be sent again")
+    own, other = (run.ask(body, gateway=1, tenant=tenant) for tenant in ("ann", "bob"))
+    assert (own.generation, own.tokens[1] > 0, other.tokens[1]) == (2, True, 0)
+    run.judge()
+    billed = sum(prompt - cached + made - 1 for prompt, cached, made in (own.tokens, other.tokens))
+    assert counts("rows") == {billed}
+
+
 def test_loading_a_then_b_then_a_makes_three_generations(cluster, start):
     a, b = (cluster.plan(EAST, model=cluster.model(seed), stand_in=BRISK) for seed in (1, 2))
     run = start(a)

@@ -88,6 +88,60 @@ def test_a_gateway_that_starts_late_in_a_drain_gives_it_no_more_time():
     assert [goes_to(rig, 3000, max_tokens=tokens) for tokens in (50, 100)] == [1, 2]
 
 
+def late_in_a_drain(left_s, sizes, lengths, *, are_cut=False):
+    """A busy ring with histories of those sizes, which has given answers of those lengths."""
+    rig = Rig(load(1, a=SERVING, drain_s=None))
+    for length in lengths:
+        opened = turn(rig, 9, "answer", "more", end=False, max_tokens=length if are_cut else None)
+        for index in range(length):
+            rig.give(opened, index, finish=Finish.LENGTH * (index == length - 1))
+    for words in sizes:
+        turn(rig, words)
+    rig.report(1, "a", running=1, lap_s=1, drained_s=DRAIN_S - left_s)
+    rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=SERVING, drain_s=None))
+    rig.report(2, "a", **BUSY)
+    return rig
+
+
+LENGTHS = [2] * 85 + list(range(10, 80, 5))
+"""One answer in 100 may pass 75 tokens, one in 20 may pass 55, and one in 10 may pass 30."""
+
+
+@pytest.mark.parametrize("max_tokens", [None, 2000])
+@pytest.mark.parametrize(
+    ("left_s", "generations"), [(90, [1, 1, 1]), (60, [2, 1, 1]), (40, [2, 2, 1]), (20, [2, 2, 2])]
+)
+def test_turns_with_no_telling_limit_leave_by_degrees_and_all_before_the_deadline(
+    max_tokens, left_s, generations
+):
+    sizes = 600, 2600, 6000
+    rig = late_in_a_drain(left_s, sizes, LENGTHS)
+    assert [goes_to(rig, words, max_tokens=max_tokens) for words in sizes] == generations
+
+
+@pytest.mark.parametrize(
+    ("lengths", "are_cut", "options"),
+    [([2] * 5, False, {}), (LENGTHS, True, {}), (LENGTHS, False, {"ignore_eos": True})],
+    ids=["few", "cut", "forced"],
+)
+def test_short_answers_keep_no_turn_of_whose_length_they_say_nothing(lengths, are_cut, options):
+    rig = late_in_a_drain(90, [6000], lengths, are_cut=are_cut)
+    assert goes_to(rig, 6000, max_tokens=2000, **options) == 2
+
+
+def test_a_rollback_in_mid_drain_ends_the_warming_of_the_rejected_weights():
+    rig = placing()
+    turn(rig, 3000)
+    switch(rig)
+    [sent] = warmed(rig)
+    rejected = replace(load(2, a=DRAINING), rolled_back=True)
+    rig.assign(replace(load(1, a=DRAINING), rolled_back=True), rejected, load(3, a=SERVING))
+    assert [each.ring.generation for each in warmed(rig)] == [2, 3]
+    assert rig.sent[Cancel] == [Cancel(sent.ring, sent.session)]
+    rig.report(3, "a", **BUSY)
+    assert goes_to(rig, 3000) == 3
+
+
 def test_long_histories_are_warmed_newest_first_for_their_own_tenant_once_there_is_room():
     rig = placing()
     turns = [turn(rig, 3000, tenant="ann"), turn(rig, 4000, tenant="bob", cache_salt="s")]

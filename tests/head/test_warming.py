@@ -2,6 +2,7 @@
 
 import pytest
 
+from ringserve.protocol.sessions import Share
 from tests.head.ring import Pipeline
 from tests.schedule.model_ring import ModelRing, Shape
 
@@ -35,3 +36,13 @@ def test_warming_waits_for_the_clients_of_every_generation_and_is_no_load():
     assert max(client.first for client in clients) < short.first < ring.now < long.first
     assert ring.report(2).wait_s == 0
     assert ring.report(2).spare_rows_per_s == pytest.approx(idle, rel=0.05)
+
+
+@pytest.mark.parametrize("share", [Share(sessions=1), Share(cache_rows=2000)])
+def test_warming_counts_against_no_limit_of_the_tenant_whose_history_it_reads(share):
+    ring = Pipeline(4, step_s=0.01, row_s=4e-4)
+    warming = ring.ask(3000, 1, purpose="warm", share=share)
+    ring.run(0.2)
+    client = ring.ask(100, 1, share=share)
+    ring.run(1)
+    assert client.finished and not (warming.ended or warming.finished)

@@ -9,12 +9,16 @@ which there is no room, and resends of its own answers, as long as they will end
   is the end of the ring's longest running answer. So nothing prolongs the shortage.
 - A plan's `drain_s` can only bring it nearer.
 
+An answer's length is judged by its `max_tokens`, or by the `lengths` of recent ones if that is
+less. Those are trusted further for a longer history, so turns with no limit leave by degrees too.
+
 Weights that were rolled back take no new request at all.
 `journal/moving-conversations.md` has the measurements.
 """
 
 import math
 
+from ringserve.gateway.api.request import Ask
 from ringserve.gateway.backlog import likely_rows
 from ringserve.gateway.balance import Home
 from ringserve.gateway.requests import Request
@@ -25,6 +29,10 @@ DRAIN_S = 270.0
 """With the time to place a ring, a reload then takes at most 5 minutes."""
 LONG_ANSWER_S = 150.0
 """Few answers take longer, however many tokens they are allowed. One that does is not cut."""
+RISK_A_ROW = 2e-5
+MOST_RISK = 0.1
+"""A turn may stay with this chance of passing the deadline for each row of its history, up to the
+most. With more, reloads grew longer and few more requests were good."""
 ROOM_SHARE = 0.5
 """A move may take this share of the target for its turn's first token."""
 TIME_RESERVE = 0.5
@@ -71,8 +79,7 @@ class Drains:
         if ring.state != RingState.DRAINING:
             return True
         ask = request.arrival.ask
-        least_tokens = (ask.max_tokens if ask.ignore_eos and not ask.stop else 0) or ask.min_tokens
-        shortest_s = ring.generation.limits.queue_s + least_tokens * ring.report.lap_s
+        shortest_s = ring.generation.limits.queue_s + _least_tokens(ask) * ring.report.lap_s
         rows = likely_rows(request)
         start_s = ring.wait_s + ring.generation.first_token_target_s(rows)
         longest_s = start_s + (ask.max_tokens or math.inf) * ring.slow_gap_s
@@ -114,8 +121,11 @@ class Drains:
     def _ends_in_time(self, now: float, request: Request, rows: int, ring: RingView) -> bool:
         """`drain_s` would cut the answer, so that is judged by the worst case."""
         limits = ring.generation.limits
-        tokens = request.arrival.ask.max_tokens or math.inf
-        likely_s = min(tokens * max(ring.report.lap_s, limits.token_gap_s), LONG_ANSWER_S)
+        ask = request.arrival.ask
+        tokens = ask.max_tokens or math.inf
+        observed = ring.generation.answer_lengths.bound(min(rows * RISK_A_ROW, MOST_RISK))
+        likely = min(tokens, max(observed, _least_tokens(ask)))
+        likely_s = min(likely * max(ring.report.lap_s, limits.token_gap_s), LONG_ANSWER_S)
         # The ring may have filled its queue by the time that the turn arrives.
         start_s = limits.queue_s + ring.generation.first_token_target_s(rows)
         longest_s = start_s + tokens * ring.slow_gap_s
@@ -168,6 +178,10 @@ def is_unknown(now: float, ring: RingView) -> bool:
 def _lingers(now: float, ring: RingView, for_s: float = 0) -> bool:
     """Whether the ring has so long left of `DRAIN_S`."""
     return max(now - ring.draining_since, ring.report.drained_s) + for_s < DRAIN_S
+
+
+def _least_tokens(ask: Ask) -> int:
+    return (ask.max_tokens if ask.ignore_eos and not ask.stop else 0) or ask.min_tokens
 
 
 def _tokens_until_start(ring: RingView) -> float:

@@ -15,7 +15,6 @@ import numpy as np
 from ringserve.gateway.conversation import Conversation
 from ringserve.gateway.requests import Draft, Request
 from ringserve.protocol.control import Load
-from ringserve.protocol.sessions import Share
 from ringserve.rows import TokenIds
 
 MAX_HISTORIES = 1024
@@ -33,7 +32,6 @@ class History:
     conversation: Conversation
     load: Load
     tenant: str
-    share: Share
     cache_salt: bytes
     tokens: TokenIds
     ended_at: float
@@ -56,7 +54,7 @@ class Histories:
         if earlier := self._kept.get(conversation.key):
             self.drop(earlier)
         tokens = np.concatenate([draft.prompt.tokens, draft.tokens[:-1]])
-        owner = arrival.tenant, arrival.share, arrival.ask.cache_salt
+        owner = arrival.tenant, arrival.ask.cache_salt
         history = History(conversation, draft.generation.load, *owner, tokens, now)
         self._kept[conversation.key] = history
         self._rows += len(tokens)

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_intdigest
 
 from ringserve.backends.interface import Pin, Tokenizer
+from ringserve.gateway.lengths import AnswerLengths
 from ringserve.protocol import signing
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Refused, RingId, Tombstones, written_name
@@ -53,6 +54,8 @@ class Generation:
     """A later load of its model is a rollback, and has served."""
     ring_names: tuple[str, ...] = ()
     """Every ring of its plan. Those that a failed load never placed are not among `rings`."""
+    answer_lengths: AnswerLengths = field(default_factory=AnswerLengths)
+    """Of the later turns that it has answered through this gateway."""
 
     @property
     def number(self) -> int:

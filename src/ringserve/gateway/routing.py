@@ -73,6 +73,8 @@ class Router:
         # An answer's last token has not been run, so the cache lacks its row.
         self.homes.note(request.conversation.key, draft.last_ring.id, request.rows - 1)
         own = draft.generation
+        if request.conversation.earlier_rows:
+            own.answer_lengths.note(len(draft.tokens), request.arrival.ask.max_tokens)
         if any(each.number > own.number and each.is_default for each in self._rings.of(own.model)):
             self.histories.keep(now, request, draft)
 

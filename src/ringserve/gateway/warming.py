@@ -222,7 +222,7 @@ class Warming:
         began = max(0, now + self._births.loader_clock[0])
         message = Open(view.id, session, *work, purpose="warm", began=began)
         if isinstance(what, History):
-            message = replace(message, share=what.share, conversation=what.conversation.key)
+            message = replace(message, conversation=what.conversation.key)
         self._out.append(ToHead(view.head, message))
 
 
