@@ -68,18 +68,22 @@ def ask_a_dozen(run, url):
 
 
 def test_requests_wait_through_a_swap_behind_haproxy(cluster, start):
-    east, swap = ring("east", "h1 h2", 12), {"strategy": "swap"}
+    east, swap = ring("east", "h1 h2", 12, "h3"), {"strategy": "swap"}
     run = start(cluster.plan(east, stand_in=BRISK, reload=swap), "--gateways", 2)
     url = haproxy(cluster)
     long = run.traffic.send(Request(url, completion(answer=400)))
     run.streams(1)
-    new = cluster.plan(east, model=cluster.model(2), stand_in=BRISK, reload=swap)
+    new = cluster.plan(
+        ring("east", "h1 h3", 12), model=cluster.model(2), stand_in=BRISK, reload=swap
+    )
     cluster.load(new, "--no-wait")
     wait_for(lambda: run.state(1) == "draining", "the drain")
-    assert run.health() == 200
-    sent = ask_a_dozen(run, url)
-    sent.append(run.traffic.send(Request(url, completion(answer=500))))
-    assert {each.result().outcome for each in (long, *sent)} == {"complete"}
+    with cluster.paused("h3"):  # Staged weights would start before HAProxy saw a gap.
+        assert run.health() == 200
+        sent = ask_a_dozen(run, url)
+        sent.append(run.traffic.send(Request(url, completion(answer=500))))
+        in_the_gap = ask_once_a_check_has_failed(run, url)
+    assert {each.result().outcome for each in (long, *sent, *in_the_gap)} == {"complete"}
     assert (long.result().generation, sent[-1].result().generation) == (1, 2)
     run.judge()
 
