@@ -1,5 +1,6 @@
 """What the fault tests share. The models are slow but light, so the tests mostly sleep."""
 
+import re
 import socket
 import urllib.error
 import urllib.request
@@ -48,9 +49,13 @@ def completion(prompt=20, answer=20, *, seed=0, stream=True, **options):
 
 
 def never_whole(cluster):
-    """A plan of other weights. Ring east is placed, and then waits for a host that never joins."""
-    rings = EAST, ring("west", "absent", 12)
-    return cluster.plan(*rings, model=cluster.model(2), stand_in=BRISK, reload={"place_s": 600})
+    """A plan of other weights. Ring east is placed, and then waits for a host that never joins.
+
+    Its stages take 3 s to start, like those of `slow_to_start`.
+    """
+    rings = ring("east", " ".join(EAST.stage_hosts), 96), ring("west", "absent", 96)
+    tables = {"stand_in": {"load_s": 3}, "reload": {"place_s": 600}}
+    return cluster.plan(*rings, model=cluster.model(2, 96), **tables)
 
 
 def slow_to_start(cluster, like, load_s):
@@ -120,6 +125,17 @@ class Scenario(Trial):
             for stage in self.cluster.stages()
             if generation in (None, stage.generation) and host in (None, stage.host)
         ]
+
+    def catch_starting(self, count, host=None):
+        """Wait for so many stages of generation 2. The logs must show that some still start."""
+        wait_for(lambda: len(self.stages(2, host)) >= count, "the new stages to start loading")
+        logs = self.cluster.logs(lines=10**6)
+        node = f'"node": "{host}"' if host else '"role": "agent"'
+        begun, ready = (
+            len(re.findall(f'{node}.*"{event}.*"generation": 2,', logs))
+            for event in ("starting a stage", "a stage is ready")
+        )
+        assert ready < max(begun, count), "the fault would come too late"
 
     def kill_with_memory(self, stage):
         """Kill a stage and then its successor, so that the third process must read its weights."""

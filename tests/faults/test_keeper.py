@@ -172,7 +172,7 @@ def test_a_second_crash_during_recovery_gets_fresh_memory(cluster, start):
 def test_crashes_during_a_reload_mix_no_generations(cluster, run):
     new = slow_to_start(cluster, EAST, 3)
     loading = in_background(cluster.load, new)
-    wait_for(lambda: len(run.stages(2)) == 4, "the new stages to start loading")
+    run.catch_starting(4)
     kill_stage(run, 2, generation=1)
     kill_stage(run, 3, generation=2)
     cluster.restart("h1")

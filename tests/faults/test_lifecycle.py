@@ -58,7 +58,7 @@ def test_a_killed_agent_leaves_nothing_unowned_and_doubles_no_stage(cluster, sta
     new = slow_to_start(cluster, EAST, 3)
     loading = in_background(cluster.load, new)
     if moment == "loading":
-        wait_for(lambda: len(run.stages(2, "h1")) == 2, "the new stages to start loading")
+        run.catch_starting(2, "h1")
     else:
         loading.result()
     for pause_first in (False, True):
@@ -114,7 +114,7 @@ def test_the_whole_cluster_killed_in_mid_reload_resumes_from_the_journal(cluster
     new = slow_to_start(cluster, EAST, 2)
     assert cluster.load(new, "--no-wait").generation == 2
     if phase == "placing":
-        wait_for(lambda: run.stages(2), "a new stage")
+        run.catch_starting(1)
     for node in cluster.nodes:
         cluster.kill(node, whole_host=True)
     for node in reversed(cluster.nodes):

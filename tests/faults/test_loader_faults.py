@@ -246,7 +246,7 @@ def test_a_standby_finishes_the_load_of_a_killed_leader(cluster, start, store):
     first = leader(cluster)
     new = slow_to_start(cluster, EAST, 2)
     loading = in_background(cluster.load, new)
-    wait_for(lambda: run.stages(2), "a new stage")
+    run.catch_starting(1)
     cluster.kill(first)
     assert loading.result().generation == 2
     run.answers(generation=2)
@@ -259,7 +259,7 @@ def test_a_store_that_crashes_in_mid_reload_loses_no_load_key_or_row(cluster, st
     keyed = run.ask(completion(), key="bound")
     new = slow_to_start(cluster, EAST, 2)
     assert cluster.load(new, "--no-wait").generation == 2
-    wait_for(lambda: run.stages(2), "a new stage")
+    run.catch_starting(1)
     postgres.crash()
     unloading = in_background(cluster.unload, 1)
     run.answers(60, generation=1)
