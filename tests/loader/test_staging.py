@@ -178,3 +178,16 @@ def test_a_swap_is_not_failed_by_what_a_host_said_before_it_heard_of_the_swap():
     world["h7"].up = True
     assert isinstance(answer := world.answer(waiting), Settled), answer
     assert world.routes() == {(1, "north")}
+
+
+def test_a_loader_that_has_lost_every_host_takes_no_weights_for_ready():
+    world = loaded("")
+    world["h2"].slow_models.add("b")
+    world.save(plan("b", EAST))
+    world.run(1)
+    placed = world.placed()
+    for is_cut in True, False:
+        for node in world.nodes.values():
+            node.cut_from_loader = is_cut
+        world.run(15)
+        assert world.placed() == placed

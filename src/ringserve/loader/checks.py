@@ -138,6 +138,9 @@ class LoadChecks:
             crowded = crowded or [host for host in ring.hosts if host in leftovers]
         if absent := [host for host in ring.hosts if host not in self.state.agents]:
             self.wait(f"no agent has joined as {listed('host', absent)}", "join", ring.id)
+        elif self.can_fail and self._others and not self.fleet.agents:
+            # Absent hosts hold up no fetch or staging, but with all absent nothing is known of it.
+            self.wait(f"no contact with {listed('host', ring.hosts)}", "join", ring.id)
         elif crowded:
             why = f"waiting for {listed('host', crowded)} to stop the old stages"
             self.wait(why, "room", ring.id)
