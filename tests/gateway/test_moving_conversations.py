@@ -77,6 +77,16 @@ def test_while_memory_is_short_no_turn_prolongs_the_drain_and_none_waits_for_it(
     assert goes_to(rig, 3001, max_tokens=400) == goes_to(rig, 3002, max_tokens=None) == 2
 
 
+@pytest.mark.parametrize(("wait_s", "drain_s", "generation"), [(0, 50, 1), (7, 50, 2), (7, 90, 1)])
+def test_a_turn_that_would_be_late_stays_only_if_drain_s_allows_it(wait_s, drain_s, generation):
+    rig = placing()
+    turn(rig, 3000)
+    rig.report(1, "a", running=1, wait_s=wait_s)
+    rig.report(2, "a", wait_s=wait_s, **BUSY)
+    rig.assign(load(1, a=DRAINING), load(2, a=SERVING, drain_s=drain_s))
+    assert goes_to(rig, 3000, max_tokens=50) == generation
+
+
 def test_a_gateway_that_starts_late_in_a_drain_gives_it_no_more_time():
     first = turn(Rig(load(1, a=SERVING)), 3000)
     rig = Rig()

@@ -126,8 +126,10 @@ class Drains:
         observed = ring.generation.answer_lengths.bound(min(rows * RISK_A_ROW, MOST_RISK))
         likely = min(tokens, max(observed, _least_tokens(ask)))
         likely_s = min(likely * max(ring.report.lap_s, limits.token_gap_s), LONG_ANSWER_S)
-        # The ring may have filled its queue by the time that the turn arrives.
-        start_s = limits.queue_s + ring.generation.first_token_target_s(rows)
+        # The ring may have filled its queue by the time that the turn arrives. Behind a queue that
+        # is long already, the turn would be late, and would let others pass.
+        wait_s = limits.longest_wait_s if ring.wait_s > limits.first_token_s else limits.queue_s
+        start_s = wait_s + ring.generation.first_token_target_s(rows)
         longest_s = start_s + tokens * ring.slow_gap_s
         return _lingers(now, ring, likely_s) and now + longest_s <= self._cut_at(ring)
 
