@@ -261,8 +261,22 @@ def outgrow(tokens):
     return ring, requests
 
 
-def test_answers_that_outgrow_a_slow_rings_cache_all_finish_and_pause_for_a_stated_time():
-    ring, requests = outgrow(5000)
+@pytest.fixture(scope="module")
+def outgrown():
+    """Each of these answers alone could be computed again within the longest silence."""
+    return outgrow(5000)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="admission does not add up the answers' turns"
+)
+def test_answers_that_outgrow_a_slow_rings_cache_together_do_not_pause_for_minutes(outgrown):
+    _, requests = outgrown
+    assert max(each.longest_gap for each in requests) < 180
+
+
+def test_answers_that_outgrow_a_slow_rings_cache_all_finish_and_pause_for_a_stated_time(outgrown):
+    ring, requests = outgrown
     assert all(len(each.tokens) == 5000 and each.finished for each in requests)
     assert max(each.longest_standstill(ring.now) for each in requests) < SILENCE_S
     read_s = 5005 * 0.02
@@ -327,6 +341,8 @@ def prompt_and_paused_answer_in_a_flood(answer_of):
 @pytest.mark.parametrize("answer_of", "af")
 def test_a_prompt_that_gave_its_room_to_an_answer_is_still_read_in_a_flood(answer_of):
     ring, long, paused = prompt_and_paused_answer_in_a_flood(answer_of)
-    assert paused.finished
+    assert paused.finished and paused.times[0] - paused.arrived < SILENCE_S
     ring.run_dry()
+    at_its_share_s = 5 * 30_000 * 0.0024
+    assert long.times[0] - paused.times[-1] < at_its_share_s / 2
     assert long.finished and long.longest_standstill(ring.now) < SILENCE_S

@@ -88,7 +88,7 @@ class Limits(Struct, frozen=True):
     sessions: int = 4096
     """Sessions that one ring holds at once, running and waiting."""
     queue_s: float = 10
-    """A request that would wait longer than this to start is refused, except in a burst."""
+    """How long a tenant's queue may take to read. One prompt can wait up to `longest_wait_s`."""
     stall_s: float = 60
     """A request whose ring makes no progress for this long ends in an error."""
     first_token_s: float = 2

@@ -1,0 +1,62 @@
+"""Clients that each wait for their answers, and ask again when they are refused."""
+
+import pytest
+
+from tests.head.ring import Pipeline
+
+GROWTH = (30, 30), (36, 150)
+CROWD = (30, 30), (100, 10), (30, 140)
+
+
+def slow_ring():
+    """It reads the prompts of 36 clients in about 8 s, which is within `queue_s`."""
+    return Pipeline(1, step_s=0.01, row_s=0.001)
+
+
+def loop(ring, phases, retry_s=1):
+    """Run so many clients for so many seconds, phase by phase."""
+    clients = {}
+    for count, seconds in phases:
+        for _ in range(10 * seconds):
+            for client in range(count):
+                last = clients.get(client)
+                if not last or last.finished or ring.now >= last.ended_at + retry_s:
+                    clients[client] = ring.ask(ring.random.randint(100, 300), 5)
+            ring.run(0.1)
+
+
+def refusals(ring, last_s):
+    ended = (each for each in ring.requests.values() if each.ended)
+    return sum(each.ended_at > ring.now - last_s for each in ended)
+
+
+def test_a_fixed_number_of_clients_is_never_refused_and_starts_within_the_longest_wait():
+    ring = slow_ring()
+    loop(ring, [(36, 180)])
+    ring.run_dry()
+    for each in ring.requests.values():
+        assert each.finished and each.times[0] - each.arrived < ring.limits.longest_wait_s
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="refused retries count as more overload"
+)
+@pytest.mark.parametrize("phases", [GROWTH, CROWD], ids=["growth", "crowd"])
+def test_clients_whose_queue_would_fit_the_limit_come_out_of_an_overload(phases):
+    ring = slow_ring()
+    loop(ring, phases)
+    assert not refusals(ring, last_s=30)
+
+
+def test_an_overload_ends_once_the_clients_are_few_enough_to_be_on_time():
+    ring = slow_ring()
+    loop(ring, [(30, 30), (100, 10), (5, 70), (30, 30)])
+    assert refusals(ring, last_s=110) and not refusals(ring, last_s=60)
+
+
+def test_clients_that_retry_at_once_keep_the_ring_busy_and_harm_no_other_tenant():
+    ring = slow_ring()
+    quiet = ring.offer(1, 80, 30, 10, tenant="quiet")
+    loop(ring, [(30, 30), (36, 60)], retry_s=0)
+    assert all(each.good for each in quiet)
+    assert ring.rows_run > 0.8 * 90 / 0.001
