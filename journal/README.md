@@ -21,7 +21,8 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [Weights travel by digest](weights-by-digest.md) |  |
 | [Staging before a reload](staging-before-a-reload.md) |  |
 | [Refusing early, and sharing a ring among tenants](overload.md) | [admission](admission.md) replaced its shedding and resting |
-| [One rule for admission](admission.md) |  |
+| [One rule for admission](admission.md) | [The next entry](one-admission-rule.md) replaced its order and its preemption |
+| [Late prompts get what the others leave](one-admission-rule.md) |  |
 | [An answer that has begun finishes, in a cache that is kept full](full-cache.md) |  |
 | [Why `saturate` is not twice Ray](saturate.md) | Its figures are of loopback; [links](links.md) has shaped hosts |
 
