@@ -55,10 +55,6 @@ most conversations end by themselves before they must move, and 59% of the histo
 With 20% held back, the worst 10 s were worse than under the old rule. So we hold back half, and chat near the
 knee hardly moves early at all. The deadline went from 280 to 270 s, since some of these reloads passed 5 minutes.
 
-**That gain needs a `max_tokens` that says something.** The benchmark's is the answer's exact length. A client that sends none, or
-thousands, is taken to need 150 s, and gains almost nothing at the knee. Taking it to need 70 s gave 99.4; 94.0 in
-rounds, but reloads of 288 to 377 s. We kept the 5 minutes.
-
 **Two generations' fixed costs do not make haste pay.** Answers that run at the switch keep the old generation's
 microbatch in every round for 150 s in any case. Moving all at once saves only the last 110 s of that, and was far
 worse. What is left between a reload and none is probably that cost, and the old generation's small prefill steps. We did not separate the two.
@@ -105,6 +101,35 @@ staying saves little, and the shortage lasts until the old weights go. No turn w
 
 Under the earlier modes those agents had 99.3; 88.4; 143 s. A head then took warming only when it was idle, so 84,000 rows were read ahead, against 715,000.
 
+## Answers of unknown length
+
+The benchmark's `max_tokens` is each answer's exact length. Clients that send none, or thousands, were all taken to need
+150 s, and so still moved together at 120 s. The tables above have that rule. Any other one length only shifts the step.
+
+So a gateway notes the lengths of each generation's last 1,024 later turns. A turn stays while its chance of passing the
+deadline is small, and a history that costs more to move may take a larger chance. An answer that its limit cut counts
+as endless, so the benchmark's clients are judged as before, and so is everyone on a gateway that has seen few answers.
+
+| Rounds, 4,550 tokens/s, no `max_tokens` | Good; worst; length | Refused | Longest reload |
+|---|---|---|---|
+| All need 150 s | 99.3; 93.8; 277 s | 21 | 301 s |
+| All need 70 s, with earlier constants | 99.4; 94.0 | | 377 s |
+| A chance of 1% for 1,000 rows, up to 10% | 99.4; 94.8; 299 s | 18 | 326 s |
+| **2%, up to 10%** | 99.5; 95.6; 302 s | 13 | 326 s |
+| 5%, up to 50% | 99.6; 96.2; 316 s | 10 | 378 s |
+| With exact lengths, for comparison | 99.6; 96.1; 296 s | 10 | 301 s |
+
+| Cores, the single rule, 3 seeds, no `max_tokens` | Good; worst; length | Misses from 140 to 200 s |
+|---|---|---|
+| 4,200 tokens/s, all need 150 s | 99.6; 95.6; 258 s | 11 |
+| **By observed lengths** | 99.7; 95.3; 268 s | 0, but 11 more from 220 s |
+| 4,600, all need 150 s | 97.3; 81.1; 270 s | 106 |
+| **By observed lengths** | 98.1; 81.5; 289 s | 40 |
+
+The step is gone, but on the cores the worst 10 s are no better: other moments are as bad. The price is a reload that is
+10 to 25 s longer, and now and then passes 5 minutes. No rule avoids that price. An answer cannot change weights, so only one
+that begins a longest answer's time before the deadline is sure to meet it.
+
 ## Real processes
 
 One run each, on 8 cores and shaped hosts at 10 Gbit/s, after a warm-up of 60 or 70 s. At most 0.5% was stolen. None was refused, and no answer was wrong.
@@ -116,3 +141,7 @@ One run each, on 8 cores and shaped hosts at 10 Gbit/s, after a warm-up of 60 or
 | 3,544 | 73 GB | 20% | 99.8; 97; 200 s |
 
 The second run's worst 10 s began 44 s after the command, when early moves are at their peak. None of these runs had the final 50%.
+
+Two later runs had it, at 3,960 tokens/s on one seed, while tests loaded the whole machine. They gave 99.1; 85; 284 s
+before the single rule for admission, and 98.0; 74; 284 s with it. Both had their worst 10 s at 192 s. The cores gave
+99.9; 96.7; 284 s at 4,080, with worst spells of 94, 96 and 100. So 95% in every 10 s at 4,000 tokens/s is not reached.
