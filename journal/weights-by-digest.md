@@ -74,8 +74,8 @@ An uneven source looks harmless, since its link is full either way. But the last
 | The same | 8 | 2,480 tokens/s | 1.34 |
 
 That last run took 20.6 s from the command, where the aim was 20.0. All 306 of its requests were good, and no packet was dropped.
-Its chat was set to 3,000 tokens/s, but so short a window happened to offer less. Two later runs shared their cores with other work,
-which the helper's low priority yields to. They took 1.63 and 1.60 times the floor, with 100% good at 3,207 tokens/s and 98.4% at 3,517.
+Its chat was set to 3,000 tokens/s, but so short a window happened to offer less. Three later runs shared their cores with other work,
+which the helper's low priority yields to. They took 1.32, 1.63 and 1.60 times the floor, with 100% good at 3,236 and 3,207 tokens/s, and 98.4% at 3,517.
 
 The wrong guess was that one event loop could do a standby's TLS. It was 72% busy at 165 MB/s. Threads cut the standby's user time from 8.6 s to 5.2 s for
 2.4 GB, about half of which is now SHA-256 (`experiments/weights_chain.py`; the machine was short of memory in these trials). These gained nothing: a window eight times as large,
