@@ -1,0 +1,56 @@
+# The figures of 0.8.0
+
+[The manual](../docs/performance.md) sums these up. `bench/headline.py` took them on otherwise idle 32-core virtual machines
+(AMD EPYC), one for each of A and B. Four runs went side by side, on 8 cores each, with shaped hosts and fresh seeds. Every run
+is listed. No answer was wrong, and no run had over 1% of its CPU time stolen.
+
+| Code | Commit | What it is |
+|---|---|---|
+| Old | `10161ba` | The last release, timed by the newer `bench` |
+| A | `30790bd` | Borrowing, moves by room, the native step and quick hops |
+
+## Whole reloads
+
+At 10 Gbit/s. The fullest device held 73.0 GB where `device_gb` was 73, and otherwise 144.7. The worst 10 s is timed from the `load`
+command. Misses are first tokens, mean gaps and refusals. Sizes are prompts from 0, 256, 1,024 and 4,096 tokens.
+
+| Code | GB | Seed | Offered | Good, % | Good tokens/s | Worst 10 s | Misses | By size, % | First 120 s | Reload, s | CPU, µs a row |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| A | 73 | 291833642 | 3,430 | 97.5 | 3,336 | 63% at 112 s | 124, 1, 0 | 97, 97, 99, 100 | 99.4% at 3,276 | 221 | 353 |
+| A | 73 | 730239845 | 3,488 | 96.2 | 3,354 | 78% at 52 s | 150, 2, 0 | 95, 96, 97, 98 | 96.5% at 3,515 | 169 | 331 |
+| A | 73 | 556489629 | 3,512 | 98.1 | 3,449 | 72% at 115 s | 69, 1, 0 | 97, 98, 99, 100 | 99.6% at 3,405 | 159 | 335 |
+| A | 73 | 582228507 | 3,839 | 86.0 | 3,332 | 23% at 117 s | 250, 35, 341 | 87, 85, 87, 91 | 94.8% at 3,723 | 173 | 334 |
+| A | 73 | 12742865 | 3,930 | 84.4 | 3,292 | 33% at 89 s | 241, 18, 451 | 82, 84, 86, 81 | 88.0% at 3,846 | 172 | 321 |
+| A | 73 | 356047292 | 3,966 | 80.8 | 3,228 | 24% at 124 s | 383, 40, 463 | 82, 80, 82, 81 | 94.5% at 3,805 | 172 | 321 |
+| A | 145 | 117657761 | 4,077 | 92.6 | 3,811 | 49% at 146 s | 472, 74, 0 | 94, 92, 93, 83 | 96.8% at 3,991 | 288 | 325 |
+| A | 145 | 319911116 | 4,093 | 95.8 | 3,928 | 72% at 93 s | 289, 31, 0 | 96, 96, 96, 92 | 95.3% at 4,073 | 293 | 319 |
+| A | 145 | 628614474 | 4,143 | 96.1 | 4,001 | 66% at 133 s | 261, 39, 0 | 96, 96, 96, 95 | 97.8% at 3,998 | 296 | 321 |
+| A | 145 | 638634248 | 4,580 | 84.6 | 3,889 | 43% at 164 s | 413, 32, 802 | 82, 84, 87, 81 | 86.8% at 4,563 | 285 | 314 |
+| A | 145 | 13244846 | 4,647 | 80.0 | 3,725 | 49% at 66 s | 254, 20, 1,395 | 79, 79, 82, 81 | 84.0% at 4,603 | 284 | 327 |
+| A | 145 | 869905791 | 4,658 | 79.5 | 3,705 | 28% at 71 s | 364, 16, 1,265 | 78, 78, 84, 82 | 81.4% at 4,597 | 279 | 318 |
+
+## Closed loops
+
+`saturate --link 10`, with the contenders in turn.
+
+| Code | Cores | Tokens/s | CPU, µs a row |
+|---|---|---|---|
+| A | 32 | 11,035; 10,576; 11,799 | 222; 237; 227 |
+| Old | 32 | 10,392; 9,550; 9,897 | 344; 303; 318 |
+| gloo | 32 | 10,034; 9,844; 9,940 | 254; 252; 251 |
+
+## Faults
+
+`ringserve bench fault --window 60 --tail 3`, with A. No stream was lost, and no request refused.
+
+| Fault | Seeds | Offered | Median gap, s | p99 gap, s | Trouble, s |
+|---|---|---|---|---|---|
+| `kill-gateway` | 702949223; 337408603; 800427364 | 2,964; 2,662; 2,879 | 0.3; 0.3; 0.3 | 0.7; 0.5; 0.6 | 0; 0; 0 |
+| `lose-gateway` | 746863577; 591141024; 837664727 | 2,835; 2,702; 2,666 | 10.1; 0.3; 0.3 | 10.5; 10.6; 10.5 | 10; 10; 10 |
+| `lose-host` | 634246445; 175909474; 328041715 | 2,528; 2,756; 2,496 | 4.5; 4.4; 4.2 | 9.9; 10.0; 9.3 | 15; 15; 10 |
+| `kill-agent` | 980833346; 596003894; 919220913 | 2,682; 2,736; 2,762 | 2.3; 2.1; 2.2 | 2.3; 2.2; 2.2 | 5; 5; 5 |
+
+## What is doubtful
+
+- **Four rings shared one machine's memory and caches.** The figures of 0.6.0 had a machine for each ring, so compare with Old, not with those.
+- **Faults were struck below their nominal 3,000 tokens/s,** and followed for only about a minute.
