@@ -64,7 +64,11 @@ The source sent 1.05 or 1.06 copies in all but the smallest runs.
 | 4 at once, sharing the window among only those. Chains stayed within a quarter of each other by the end | 8, 1.5 | 1.19 | 1.18 |
 
 An uneven source looks harmless, since its link is full either way. But the last chain then runs at its hosts' full speed, where each host added
-0.3 to 0.4 s. That would be 30 s in a chain of 84. One whole chain of 84 hosts, with a sixth of the source's link, took 1.12. Fourteen rings at full size took 1.23 before Cubic and turns, and 1.16 after. All 504 hosts were not run together here.
+0.3 to 0.4 s. That would be 30 s in a chain of 84. One whole chain of 84 hosts, with a sixth of the source's link, took 1.12. Fourteen rings at full size took 1.23 before Cubic and turns, and 1.16 after.
+
+**All 504 hosts together fail**, in one run on 16 cores at `dca1e4d`. As the load was saved, the two hosts whose logs were read found the loader silent and dropped
+their control links. Only the gateway had joined again 80 s later. The chains' first host could not ask the loader where to read, so the load
+ended after 60 s. Why the loader fell silent was not measured. The suspects are its work on 504 assignments, and then the handshakes of every host at once.
 
 | A ring and a standby, at 2.5 Gbit/s | Cores | Chat | Times the floor |
 |---|---|---|---|
@@ -76,6 +80,7 @@ An uneven source looks harmless, since its link is full either way. But the last
 That last run took 20.6 s from the command, where the aim was 20.0. All 306 of its requests were good, and no packet was dropped.
 Its chat was set to 3,000 tokens/s, but so short a window happened to offer less. Three later runs shared their cores with other work,
 which the helper's low priority yields to. They took 1.32, 1.63 and 1.60 times the floor, with 100% good at 3,236 and 3,207 tokens/s, and 98.4% at 3,517.
+Three more had 8 cores of their own, beside the failed run of the fleet: 1.64, 1.32 and 1.41, with 100% good at 2,897 and 3,140, and 99.4% at 3,154.
 
 The wrong guess was that one event loop could do a standby's TLS. It was 72% busy at 165 MB/s. Threads cut the standby's user time from 8.6 s to 5.2 s for
 2.4 GB, about half of which is now SHA-256 (`experiments/weights_chain.py`; the machine was short of memory in these trials). These gained nothing: a window eight times as large,
