@@ -2,12 +2,13 @@
 
 [The manual](../docs/performance.md) sums these up. `bench/headline.py` took them on otherwise idle 32-core virtual machines
 (AMD EPYC), one for each of A and B. Four runs went side by side, on 8 cores each, with shaped hosts and fresh seeds. Every run
-is listed. No answer was wrong, and no run had over 1% of its CPU time stolen.
+is listed. No answer was wrong, and only the starred runs had over 1% of their CPU time stolen.
 
 | Code | Commit | What it is |
 |---|---|---|
 | Old | `10161ba` | The last release, timed by the newer `bench` |
 | A | `30790bd` | Borrowing, moves by room, the native step and quick hops |
+| B | `dcc181b` | Adds [one rule for admission](one-admission-rule.md), and fixes |
 
 ## Whole reloads
 
@@ -28,6 +29,29 @@ command. Misses are first tokens, mean gaps and refusals. Sizes are prompts from
 | A | 145 | 638634248 | 4,580 | 84.6 | 3,889 | 43% at 164 s | 413, 32, 802 | 82, 84, 87, 81 | 86.8% at 4,563 | 285 | 314 |
 | A | 145 | 13244846 | 4,647 | 80.0 | 3,725 | 49% at 66 s | 254, 20, 1,395 | 79, 79, 82, 81 | 84.0% at 4,603 | 284 | 327 |
 | A | 145 | 869905791 | 4,658 | 79.5 | 3,705 | 28% at 71 s | 364, 16, 1,265 | 78, 78, 84, 82 | 81.4% at 4,597 | 279 | 318 |
+| B | 73 | 507583145 | 3,666 | 85.1 | 3,153 | 3% at 184 s | 409, 49, 331 | 89, 85, 84, 76 | 96.5% at 3,477 | 221 | 370 |
+| B | 73 | 185842952 | 3,690 | 85.7 | 3,196 | 30% at 194 s | 448, 53, 226 | 88, 86, 85, 78 | 98.0% at 3,582 | 210 | 333 |
+| B | 145 | 83360785 | 4,075 | 90.2 | 3,728 | 53% at 151 s | 653, 89, 0 | 91, 91, 89, 82 | 95.7% at 3,957 | 292 | 359 |
+| Old | 145 | 83360785 | 4,117 | 80.3 | 3,370 | 19% at 134 s | 688, 70, 703 | 81, 80, 81, 75 | 91.7% at 3,956 | 282 | 442 |
+| B | 145 | 817274030 | 5,580 | 62.0 | 3,530 | 0% at 36 s | 606, 110, 3,000 | 64, 62, 60, 58 | 52.1% at 5,752 | 279 | 351 |
+| B * | 73 | 13342743 | 3,822 | 25.6 | 755 | 0% at 12 s | 1,085, 1,805, 2,563 | 25, 26, 25, 31 | 41.3% at 3,718 | 308 | 495 |
+| B * | 145 | 202186713 | 4,114 | 32.7 | 1,007 | 0% at 0 s | 1,128, 1,330, 2,499 | 34, 33, 32, 32 | 37.1% at 4,263 | 285 | 477 |
+| Old * | 145 | 202186713 | 4,101 | 14.1 | 472 | 0% at 0 s | 3,797, 1,161, 3,048 | 15, 14, 14, 15 | 22.6% at 4,085 | 368 | 571 |
+| B * | 145 | 314878067 | 5,565 | 14.8 | 592 | 0% at 0 s | 2,181, 1,797, 5,194 | 16, 15, 15, 9 | 25.0% at 5,656 | 313 | 476 |
+
+The starred runs went together, with 9.5, 9.1, 6.6 and 9.0% stolen, and the manual leaves them out. Three more were stopped by a
+time limit after 500 s, where a run needs about 560, and gave no figures: B and Old at 4,100 (seed 183253467), and B at 5,400 (820377453).
+
+## The first 120 s
+
+`--reload --warm 90 --window 120`, with room for two generations.
+
+| Code | Gbit/s | Seed | Offered | Good, % | Worst 10 s, % | Misses | Reload, s | CPU, µs a row |
+|---|---|---|---|---|---|---|---|---|
+| B | 2.5 | 105747006 | 3,545 | 98.0 | 87 | 34, 15, 0 | 277 | 454 |
+| B | 2.5 | 435720655 | 3,519 | 99.8 | 99 | 2, 4, 0 | 284 | 456 |
+| Old | 2.5 | 435720655 | 3,577 | 82.4 | 41 | 215, 18, 209 | 253 | 578 |
+| gloo | 10 | 372225432 | 1,873 | 84.0 | 2 | 133, 74, 0 | | |
 
 ## Closed loops
 
@@ -38,6 +62,9 @@ command. Misses are first tokens, mean gaps and refusals. Sizes are prompts from
 | A | 32 | 11,035; 10,576; 11,799 | 222; 237; 227 |
 | Old | 32 | 10,392; 9,550; 9,897 | 344; 303; 318 |
 | gloo | 32 | 10,034; 9,844; 9,940 | 254; 252; 251 |
+
+With B on 8 cores, one run of `single` took 100.6 ms a token. One of `streams` (seed 488049138) gave 2,984 tokens/s at a median gap of
+197 ms, and **8,098 of its requests failed**. 0.6.0 had 3,310 or more, and none failed. Their codes were not kept; refusals are likeliest.
 
 ## Faults
 
@@ -53,4 +80,6 @@ command. Misses are first tokens, mean gaps and refusals. Sizes are prompts from
 ## What is doubtful
 
 - **Four rings shared one machine's memory and caches.** The figures of 0.6.0 had a machine for each ring, so compare with Old, not with those.
+- **B may be worse than A near the knee.** At 4,080 it was 90% good against 93 to 96%, and with `device_gb = 73` it fell to 85% at 3,680
+  against about 3,900. They ran on different machines and seeds, so the cause is not known. B was not run at 3,500.
 - **Faults were struck below their nominal 3,000 tokens/s,** and followed for only about a minute.
