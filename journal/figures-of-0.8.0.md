@@ -9,6 +9,7 @@ is listed. No answer was wrong, and only the starred runs had over 1% of their C
 | Old | `10161ba` | The last release, timed by the newer `bench` |
 | A | `30790bd` | Borrowing, moves by room, the native step and quick hops |
 | B | `dcc181b` | Adds [one rule for admission](one-admission-rule.md), and fixes |
+| C | `dca1e4d` | More fixes. Its one run had 8 cores of a machine that was in use |
 
 ## Whole reloads
 
@@ -34,6 +35,7 @@ command. Misses are first tokens, mean gaps and refusals. Sizes are prompts from
 | B | 145 | 83360785 | 4,075 | 90.2 | 3,728 | 53% at 151 s | 653, 89, 0 | 91, 91, 89, 82 | 95.7% at 3,957 | 292 | 359 |
 | Old | 145 | 83360785 | 4,117 | 80.3 | 3,370 | 19% at 134 s | 688, 70, 703 | 81, 80, 81, 75 | 91.7% at 3,956 | 282 | 442 |
 | B | 145 | 817274030 | 5,580 | 62.0 | 3,530 | 0% at 36 s | 606, 110, 3,000 | 64, 62, 60, 58 | 52.1% at 5,752 | 279 | 351 |
+| C | 73 | 174817614 | 3,008 | 100 | 3,008 | 100% | 0, 0, 0 | | | 233 | 326 |
 | B * | 73 | 13342743 | 3,822 | 25.6 | 755 | 0% at 12 s | 1,085, 1,805, 2,563 | 25, 26, 25, 31 | 41.3% at 3,718 | 308 | 495 |
 | B * | 145 | 202186713 | 4,114 | 32.7 | 1,007 | 0% at 0 s | 1,128, 1,330, 2,499 | 34, 33, 32, 32 | 37.1% at 4,263 | 285 | 477 |
 | Old * | 145 | 202186713 | 4,101 | 14.1 | 472 | 0% at 0 s | 3,797, 1,161, 3,048 | 15, 14, 14, 15 | 22.6% at 4,085 | 368 | 571 |
