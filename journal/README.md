@@ -125,6 +125,7 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [The figures of 0.4.0](figures-of-0.4.0.md) |  |
 | [The figures of 0.5.0](figures-of-0.5.0.md) |  |
 | [The figures of 0.6.0](figures-of-0.6.0.md) |  |
+| [The figures of 0.8.0](figures-of-0.8.0.md) |  |
 | [What a plan needs, and what limits it now](what-a-plan-needs.md) |  |
 | [On separate machines](machines.md) |  |
 

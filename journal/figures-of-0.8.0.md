@@ -79,6 +79,20 @@ With B on 8 cores, one run of `single` took 100.6 ms a token. One of `streams` (
 | `lose-host` | 634246445; 175909474; 328041715 | 2,528; 2,756; 2,496 | 4.5; 4.4; 4.2 | 9.9; 10.0; 9.3 | 15; 15; 10 |
 | `kill-agent` | 980833346; 596003894; 919220913 | 2,682; 2,736; 2,762 | 2.3; 2.1; 2.2 | 2.3; 2.2; 2.2 | 5; 5; 5 |
 
+## The headline again
+
+`dca1e4d` has the new rule for admission. These whole reloads ran side by side on a third machine, with `device_gb = 73` and at most 0.8% stolen.
+None was refused, and none of 20,483 answers was wrong.
+
+| Seed | Offered | Good, % | Worst 10 s, % | Reload, s | CPU a row, µs |
+|---|---|---|---|---|---|
+| 503163893 | 3,557 | 99.0 | 93 | 173 | 299 |
+| 864692766 | 3,541 | 99.6 | 94 | 175 | 296 |
+| 971923019 | 3,458 | 99.5 | 88 | 195 | 306 |
+
+There, `streams` with seed 488049138 gave 3,398 tokens/s with no failure, and a first token's p99 of 42 s. So B's failures depend on the machine.
+The guess is that a slower one tips the tenant into overload, where its retries keep it.
+
 ## What is doubtful
 
 - **Four rings shared one machine's memory and caches.** The figures of 0.6.0 had a machine for each ring, so compare with Old, not with those.
