@@ -7,11 +7,12 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from ringserve.backends.answer import Finish
+from ringserve.gateway.api.completions import ChatEncoder, CompletionEncoder
 from ringserve.gateway.api.events import Arguments, Call, Content, End, Reasoning, joined
 from ringserve.gateway.api.ids import CompletionId
 from ringserve.gateway.api.reading import Reader, Style
 from ringserve.gateway.api.request import Ask
-from ringserve.gateway.api.response import ChatEncoder, CompletionEncoder, Heading
+from ringserve.gateway.api.response import Heading
 from ringserve.gateway.api.thinking import Thinking
 from ringserve.gateway.api.tool_calls import Calling
 
@@ -30,7 +31,7 @@ TOKENS = st.lists(st.sampled_from(WORDS), min_size=1, max_size=12)
 
 
 def heading(style):
-    return Heading(CompletionId(True, 1, bytes(16), bytes(16)), "m", 3, 0, None, style)
+    return Heading(CompletionId("chat", 1, bytes(16), bytes(16)), "m", 3, 0, None, style)
 
 
 def chunks(encoder, style, tokens):

@@ -83,7 +83,7 @@ def test_tls_keeps_no_room_for_a_whole_response():
 def test_a_response_is_charged_until_it_has_left(tmp_path):
     async def main():
         async with serving(tmp_path, False) as front:
-            request = post({"prompt": " " * 100_000}).replace(site.CHAT, site.TOKENIZE)
+            request = post({"prompt": " " * 100_000}).replace(b"/v1/chat/completions", b"/tokenize")
             with await front.connect(request):
                 await until(lambda: front.site.connections and front.connection.blocked)
                 assert front.site._memory.used > 3 * len(request)

@@ -118,7 +118,7 @@ def test_a_model_that_cannot_chat_may_be_the_first():
 
 @pytest.mark.parametrize("load_id", [NO_LOAD, 5, 2**63 - 1])
 def test_an_id_survives_its_text(load_id):
-    name = CompletionId(True, 12, b"n" * 16, b"h" * 16, load_id)
+    name = CompletionId("chat", 12, b"n" * 16, b"h" * 16, load_id)
     assert parse_completion_id(str(name)) == name
     assert parse_completion_id(f"{name}0") is None
 

@@ -9,12 +9,13 @@ from pathlib import Path
 from ringserve.backends.interface import ModelError
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import resolve_model
+from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.ids import ID_BYTES, CompletionId
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.reading import Reader
 from ringserve.gateway.api.request import parse
-from ringserve.gateway.api.response import ENCODERS, Heading
+from ringserve.gateway.api.response import Heading
 from ringserve.gateway.tenants import ANYONE
 from ringserve.protocol.plan.schema import Limits
 from ringserve.system.errors import RingserveError
@@ -60,7 +61,7 @@ def run(args: argparse.Namespace) -> None:
 
 def answer(reference: Reference, body: bytes, context_tokens: int, model: str) -> bytes:
     ask = parse(body, chat=None)
-    name = CompletionId(ask.chat, 0, bytes(ID_BYTES), ask.input_hash(ANYONE))
+    name = CompletionId(ask.endpoint, 0, bytes(ID_BYTES), ask.input_hash(ANYONE))
     prompt = prepare(ask, reference.tokenizer, context_tokens, name.request)
     try:
         tokens = list(reference.generate(prompt.tokens, prompt.options))
@@ -72,5 +73,5 @@ def answer(reference: Reference, body: bytes, context_tokens: int, model: str) -
         name, ask.model or model, len(prompt.tokens), 0, prompt.drawn_seed, prompt.style
     )
     events = Reader(prompt.style).read("".join(pieces), tokens[-1][2])
-    encoder = ENCODERS[ask.endpoint](heading, int(time.time()), ask)
+    encoder = APIS[ask.endpoint].encoder(heading, int(time.time()), ask)
     return bytes(encoder.whole(events, len(tokens), text.take_notes()))

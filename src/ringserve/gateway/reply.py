@@ -8,11 +8,12 @@ import struct
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.events import Call, Content, Event
 from ringserve.gateway.api.ids import CompletionId
 from ringserve.gateway.api.reading import Reader
-from ringserve.gateway.api.response import ENCODERS, Encoder, Heading, error_event
+from ringserve.gateway.api.response import Encoder, Heading
 from ringserve.gateway.api.streams import EventIds
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.conversation import TAIL_SIZE, answer_key
@@ -102,7 +103,8 @@ class Reply:
         self._hold = hold
         self._reader: Reader
         self._encoder: Encoder
-        self._ids = EventIds(arrival.position)
+        self._api = APIS[arrival.ask.endpoint]
+        self._ids = EventIds(arrival.position, self._api.numbered)
         self._ring = 0
         self._waiting = _Queue()
         self._tail = self._call_id = ""
@@ -134,7 +136,7 @@ class Reply:
         ask = self.arrival.ask
         self._reader = Reader(heading.style)
         created = heading.id.born // 1000 or int(self.arrival.unix_time)
-        self._encoder = ENCODERS[ask.endpoint](heading, created, ask)
+        self._encoder = self._api.encoder(heading, created, ask)
         if not ask.stream:
             return
         self.placed(self._ring)
@@ -143,8 +145,7 @@ class Reply:
             self._encoder.chunk(self._read(known, 0), position.start, b"")
 
     def fail(self, error: ApiError) -> None:
-        """End a stream. The error has the id of the event before it, from which to resume."""
-        self.connection.end_stream(self._ids.last + error_event(error))
+        self.connection.end_stream(self._ids.label_error(self._api.error_event(error)))
 
     def add(self, text: Text) -> None:
         if self.streaming and not self._waiting.count and self.connection.writable:

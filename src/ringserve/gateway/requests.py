@@ -184,11 +184,11 @@ class Request:
         return self.avoid.get(ring.id, now) > now
 
     def completion_id(self, load: Load) -> CompletionId:
-        chat = self.arrival.ask.chat
+        endpoint = self.arrival.ask.endpoint
         # A key that was stored with no load id was first answered under an id with none.
         load_id = NO_LOAD if self.origin and not self.origin.load_id else load.load_id
         hashes = self.nonce, self.input_hash
-        return CompletionId(chat, load.generation, *hashes, load_id, self.born or 0)
+        return CompletionId(endpoint, load.generation, *hashes, load_id, self.born or 0)
 
     def note_first_token(self, now: float, draft: Draft, cached: int) -> None:
         draft.first_token_at = now

@@ -25,11 +25,11 @@ from msgspec.structs import replace
 
 from ringserve.gateway import metrics
 from ringserve.gateway.answers import INLINE_SIZE
+from ringserve.gateway.api.endpoints import APIS, api_at
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, prepare
-from ringserve.gateway.api.request import Ask, parse
-from ringserve.gateway.api.tokenize import Job
-from ringserve.gateway.api.tokenize import parse as parse_job
+from ringserve.gateway.api.request import Ask
+from ringserve.gateway.api.tokenize import JOBS, Job
 from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import Gateway, stopping
@@ -64,15 +64,11 @@ ERROR_LOG_S = 1.0
 """Each error code is logged at most this often, so that a flood cannot fill the disk."""
 KEEP_ALIVE_S = 3.7
 """Streams are looked at about once a second, so none is silent for more than 5 s."""
-CHAT = b"/v1/chat/completions"
-COMPLETIONS = b"/v1/completions"
-TOKENIZE = b"/tokenize"
-DETOKENIZE = b"/detokenize"
 MODELS = b"/v1/models"
 HEALTH = b"/health"
 LIVE = b"/live"
 METRICS = b"/metrics"
-POSTS = (CHAT, COMPLETIONS, TOKENIZE, DETOKENIZE)
+POSTS = (*(api.path for api in APIS.values()), *JOBS)
 PAGES = (MODELS, HEALTH, LIVE, METRICS)
 _STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"')
 _NO_SITE = re.compile(rb"([^.:]*|[0-9.]+|\[.*\]|[^:]*\.localhost)(:[0-9]*)?")
@@ -159,7 +155,7 @@ class Site:
         exchange.response_headers = self._access.origins.headers(origin, preflight=preflight)
         is_public = self._access.public_metrics
         open_metrics = path == METRICS and (is_public or _is_local(connection, exchange))
-        authorization = exchange.headers.get(b"authorization", b"")
+        authorization = _authorization(exchange.headers)
         if self._keys is None:
             exchange.tenant = ANYONE
         elif open_metrics and authorization:
@@ -340,10 +336,10 @@ class Site:
         if exchange.headers.get(b"content-encoding", b"").lower() not in (b"", b"identity"):
             exchange.response_headers += b"Accept-Encoding: identity\r\n"
             raise ApiError("unsupported_media_type", "a compressed body is not supported")
-        if len(exchange.body) > INLINE_SIZE or exchange.target in (TOKENIZE, DETOKENIZE):
+        if len(exchange.body) > INLINE_SIZE or exchange.target in JOBS:
             self.parse_pool.check_room(tenant)
         self._parsing[exchange] = connection, (began := clock.now())
-        if exchange.target in (TOKENIZE, DETOKENIZE):
+        if exchange.target in JOBS:
             read = partial(_read_job, exchange)
             self.parse_pool.add(
                 tenant, exchange, read, partial(self._convert, connection, exchange)
@@ -391,7 +387,7 @@ class Site:
         self._act()
 
     def _convert(self, connection: Connection, exchange: Exchange, job: Job | ApiError) -> None:
-        """Answer `/tokenize` or `/detokenize`, whose body has been read."""
+        """Answer a request that needs only a tokenizer, whose body has been read."""
 
         def done(number: int, result: bytes | ApiError) -> None:
             if not self._parsing.pop(exchange, None):
@@ -455,7 +451,13 @@ def _send_error(connection: Connection, error: ApiError, headers: bytes = b"") -
         headers += b"Retry-After: %d\r\n" % error.retry_after_s
     elif error.status == 401:
         headers += b"WWW-Authenticate: Bearer\r\n"
-    connection.respond(error.status, headers, error.body())
+    connection.respond(error.status, headers, api_at(connection.current.target).error_body(error))
+
+
+def _authorization(headers: dict[bytes, bytes]) -> bytes:
+    """Anthropic's clients send their key as `x-api-key`."""
+    key = headers.get(b"x-api-key")
+    return headers.get(b"authorization") or (b"Bearer " + key if key else b"")
 
 
 def _is_health(path: bytes) -> bool:
@@ -479,7 +481,7 @@ def _methods(path: bytes) -> tuple[bytes, ...]:
 def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
     body = exchange.body
     exchange.body = bytearray()
-    ask = parse(body, chat=exchange.target == CHAT)
+    ask = api_at(exchange.target).parse(body)
     ids = len(ask.prompt) if isinstance(ask.prompt, tuple) else 0
     exchange.decoded_bytes = VALUE_BYTES * (_values(body) - ids) + ID_BYTES * ids
     arrival = Arrival(
@@ -496,7 +498,7 @@ def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
 
 
 def _read_job(exchange: Exchange) -> Job:
-    job = parse_job(exchange.body, detokenize=exchange.target == DETOKENIZE)
+    job = JOBS[exchange.target](exchange.body)
     exchange.decoded_bytes = VALUE_BYTES * _values(exchange.body)
     return job
 

@@ -11,19 +11,29 @@
 
 import re
 from hashlib import blake2b
+from typing import Literal
 
 from msgspec import Struct
 
 ID_BYTES = 16
 NO_LOAD = -1
 """Stands in for the load of an id that names none. It equals no load's id."""
+Endpoint = Literal["chat", "completions", "responses", "messages"]
+_PREFIXES: dict[Endpoint, str] = {
+    "chat": "chatcmpl-",
+    "completions": "cmpl-",
+    "responses": "resp_",
+    "messages": "msg_",
+}
+_ENDPOINTS = {prefix: endpoint for endpoint, prefix in _PREFIXES.items()}
 _ID = re.compile(
-    r"(chat)?cmpl-([0-9]{1,18})-([0-9a-f]{32})([0-9a-f]{32})(?:([0-9a-f]{16})([0-9a-f]{12})?)?"
+    f"({'|'.join(_ENDPOINTS)})"
+    r"([0-9]{1,18})-([0-9a-f]{32})([0-9a-f]{32})(?:([0-9a-f]{16})([0-9a-f]{12})?)?"
 )
 
 
 class CompletionId(Struct, frozen=True):
-    chat: bool
+    endpoint: Endpoint
     generation: int
     nonce: bytes
     input_hash: bytes
@@ -36,19 +46,21 @@ class CompletionId(Struct, frozen=True):
         return request_id(self.nonce, self.input_hash, self.born)
 
     def __str__(self) -> str:
-        kind = "chatcmpl" if self.chat else "cmpl"
+        kind = _PREFIXES[self.endpoint]
         load = "" if self.load_id == NO_LOAD else f"{self.load_id:016x}"
         born = f"{self.born:012x}" if load and self.born else ""
-        return f"{kind}-{self.generation}-{self.nonce.hex()}{self.input_hash.hex()}{load}{born}"
+        return f"{kind}{self.generation}-{self.nonce.hex()}{self.input_hash.hex()}{load}{born}"
 
 
 def parse_completion_id(text: str) -> CompletionId | None:
     """Return the id's parts, or None if the text is no completion's id."""
     if match := _ID.fullmatch(text):
-        chat, generation, nonce, input_hash, load, born = match.groups()
+        prefix, generation, nonce, input_hash, load, born = match.groups()
         load_id = int(load, 16) if load else NO_LOAD
         hashes = bytes.fromhex(nonce), bytes.fromhex(input_hash)
-        return CompletionId(bool(chat), int(generation), *hashes, load_id, int(born or "0", 16))
+        return CompletionId(
+            _ENDPOINTS[prefix], int(generation), *hashes, load_id, int(born or "0", 16)
+        )
     return None
 
 

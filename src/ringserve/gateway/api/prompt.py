@@ -15,13 +15,13 @@ from msgspec.structs import asdict, replace
 from ringserve.backends.answer import Options
 from ringserve.backends.features import Chat, Features
 from ringserve.backends.interface import PromptError, Tokenizer
+from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.fields import invalid, unsupported
 from ringserve.gateway.api.grammar.answers import grammar
-from ringserve.gateway.api.ids import digest
+from ringserve.gateway.api.ids import Endpoint, digest
 from ringserve.gateway.api.reading import Style
-from ringserve.gateway.api.request import PLAIN, Ask, Endpoint, Extras
-from ringserve.gateway.api.response import ENCODERS
+from ringserve.gateway.api.request import PLAIN, Ask, Extras
 from ringserve.gateway.api.text import AnswerText
 from ringserve.gateway.api.thinking import Thinking, thinking_after
 from ringserve.gateway.api.tool_calls import Calling
@@ -46,7 +46,7 @@ class Prompt(Struct, frozen=True):
     endpoint: Endpoint = "completions"
 
     def answer_text(self) -> AnswerText:
-        notes = ENCODERS[self.endpoint].NOTES() if self.options.logprobs else None
+        notes = APIS[self.endpoint].encoder.NOTES() if self.options.logprobs else None
         return AnswerText(self.options.stop, notes)
 
 

@@ -29,7 +29,7 @@ from ringserve.gateway.api.fields import (
     labels_hash,
     unsupported,
 )
-from ringserve.gateway.api.ids import digest
+from ringserve.gateway.api.ids import Endpoint, digest
 from ringserve.gateway.api.messages import Message, read_message
 from ringserve.gateway.api.thinking import Shown
 
@@ -46,8 +46,6 @@ COMPLETION_TOKENS = 16
 """OpenAI's default length for a plain completion. A chat answer may fill the context."""
 UNSET = -1
 """What many front ends send for no `seed`, no `top_k` and no limit on an answer's length."""
-
-Endpoint = Literal["chat", "completions"]
 
 _Limit = Annotated[float, Meta(ge=UNSET, le=1 << 31, multiple_of=1)]
 """JSON has one kind of number, so a client may write the integer 4 as 4.0."""
@@ -116,6 +114,10 @@ class Ask(Struct, frozen=True):
     labels_hash: bytes = b""
     session: bytes = b""
     """A hash of the `session_id`, if there is one."""
+    translated_from: Endpoint | None = None
+    """The API whose request was read as this chat."""
+    repeated: bytes = b""
+    """The fields of the request that its answer repeats, as JSON with no braces."""
 
     @property
     def chat(self) -> bool:
@@ -123,7 +125,7 @@ class Ask(Struct, frozen=True):
 
     @property
     def endpoint(self) -> Endpoint:
-        return "chat" if self.messages else "completions"
+        return self.translated_from or ("chat" if self.messages else "completions")
 
     @property
     def has_grammar(self) -> bool:
@@ -155,7 +157,7 @@ class _StreamOptions(Struct):
     include_event_ids: bool | None = None
 
 
-class _Body(Struct):
+class ChatBody(Struct):
     messages: Annotated[list[Message], Meta(max_length=MAX_MESSAGES)] | None = None
     prompt: str | list[str | _Whole | list[_Whole]] | None = None
     model: Annotated[str, Meta(max_length=256)] | None = None
@@ -194,8 +196,8 @@ class _Body(Struct):
     top_logprobs: _Logprobs | None = None
 
 
-SUPPORTED = frozenset(_Body.__struct_fields__)
-_decode = msgspec.json.Decoder(_Body).decode
+SUPPORTED = frozenset(ChatBody.__struct_fields__)
+_decode = msgspec.json.Decoder(ChatBody).decode
 _decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
 
 
@@ -206,7 +208,7 @@ def parse(data: bytes | bytearray, *, chat: bool | None) -> Ask:
         fields = _decode_fields(text)
         check_other_fields(fields, SUPPORTED)
         is_chat = body.prompt is None if chat is None else chat
-        ask = _ask(body, is_chat, labels_hash(fields, SUPPORTED))
+        ask = ask_of(body, is_chat, labels_hash(fields, SUPPORTED))
         return msgspec.structs.replace(ask, session=label_hash(fields, "session_id"))
 
 
@@ -226,7 +228,7 @@ def reading(data: bytes | bytearray) -> Iterator[bytes | bytearray]:
         raise ApiError("invalid_json", "the body is nested too deeply") from None
 
 
-def _ask(body: _Body, is_chat: bool, labels: bytes) -> Ask:
+def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
     messages, chat = _chat(body) if is_chat else ((), None)
     prompt = "" if is_chat else _prompt(body)
     constraint = read_constraint(
@@ -273,7 +275,7 @@ def _ask(body: _Body, is_chat: bool, labels: bytes) -> Ask:
     )
 
 
-def _max_tokens(body: _Body, default: int | None) -> int | None:
+def _max_tokens(body: ChatBody, default: int | None) -> int | None:
     """None stands for the rest of the context."""
     for name in ("max_completion_tokens", "max_tokens"):
         if getattr(body, name) == 0:
@@ -282,7 +284,7 @@ def _max_tokens(body: _Body, default: int | None) -> int | None:
     return None if limit is None or limit == UNSET else int(limit)
 
 
-def _shown(body: _Body) -> Shown:
+def _shown(body: ChatBody) -> Shown:
     shown = _REASONING_FORMATS.get(body.reasoning_format or "auto")
     if shown is None:
         raise unsupported("reasoning_format", f"must be one of {', '.join(_REASONING_FORMATS)}")
@@ -305,7 +307,7 @@ def _hash_of(extras: Extras, spells_tokens: bool) -> bytes:
     return digest(msgspec.json.encode(extras) + (rules if ruled else b""))
 
 
-def _chat(body: _Body) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
+def _chat(body: ChatBody) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
     """Return the (role, content) pairs, and the whole chat if they do not say it all."""
     if not body.messages:
         raise invalid("messages", "needs at least one message")
@@ -330,7 +332,7 @@ def _chat(body: _Body) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
     return tuple(pairs), None if plain and chat == Chat(messages) else chat
 
 
-def _prompt(body: _Body) -> str | tuple[int, ...]:
+def _prompt(body: ChatBody) -> str | tuple[int, ...]:
     prompt: Any = body.prompt
     if isinstance(prompt, list) and len(prompt) == 1 and isinstance(prompt[0], str | list):
         prompt = prompt[0]
@@ -348,7 +350,7 @@ def _prompt(body: _Body) -> str | tuple[int, ...]:
     return tuple(map(int, prompt))
 
 
-def _sampling(body: _Body, is_chat: bool) -> Sampling:
+def _sampling(body: ChatBody, is_chat: bool) -> Sampling:
     logprobs = None
     if body.logprobs is True:
         logprobs = int(body.top_logprobs or 0)

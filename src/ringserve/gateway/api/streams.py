@@ -4,7 +4,8 @@ An encoder turns each piece of an answer, which is one or more tokens, into some
 What has been said after N tokens depends on those tokens alone (see `events`). So an id needs only
 a count of tokens, and a stream is resumed by reading and encoding that many again, unsent. An
 id in the middle of a piece names the piece, which is then encoded again just as it was.
-No encoder knows of any of this.
+How many events came before depends on the pieces, so an API that numbers its events has that count
+in the id too. No encoder knows of any of this.
 """
 
 import re
@@ -18,7 +19,7 @@ from ringserve.gateway.api.ids import CompletionId, parse_completion_id
 HEADER = "Last-Event-ID"
 _COUNT = rb"([0-9]{1,9})"
 _ID = re.compile(
-    rb"([a-z0-9-]+)\.%b\.([0-9a-f]{1,8})\.%b(?:-%b-%b)?\.([0-9a-f]{4})" % (4 * (_COUNT,))
+    rb"([a-z0-9_-]+)\.%b\.([0-9a-f]{1,8})\.%b(?:-%b-%b)?(?:n%b)?\.([0-9a-f]{4})" % (5 * (_COUNT,))
 )
 
 
@@ -34,6 +35,8 @@ class Position(Struct, frozen=True):
     end: int
     events: int
     """It also has this many events of the piece from `start` to `end`."""
+    numbered: int = 0
+    """The `sequence_number` of its next event."""
 
 
 def parse_event_id(header: bytes) -> Position:
@@ -41,12 +44,13 @@ def parse_event_id(header: bytes) -> Position:
     match = _ID.fullmatch(header)
     completion = parse_completion_id(match[1].decode()) if match else None
     # Safeguard: an event id's checksum
-    if not (match and completion and int(match[7], 16) == crc_hqx(header[:-5], 0)):
+    if not (match and completion and int(match[8], 16) == crc_hqx(header[:-5], 0)):
         raise bad_id("is not the id of an event")
     start, end, events = int(match[4]), int(match[5] or match[4]), int(match[6] or 0)
     if not (end > start if events else end == start > 0):
         raise bad_id("is not the id of an event")
-    return Position(completion, int(match[2]), int(match[3], 16), start, end, events)
+    numbered = int(match[7] or 0)
+    return Position(completion, int(match[2]), int(match[3], 16), start, end, events, numbered)
 
 
 def bad_id(why: str) -> ApiError:
@@ -56,11 +60,13 @@ def bad_id(why: str) -> ApiError:
 class EventIds:
     """Labels the events of one response, and leaves out those that its client has."""
 
-    def __init__(self, resumed: Position | None) -> None:
+    def __init__(self, resumed: Position | None, is_numbered: bool = False) -> None:
         self.last = b""
         """The `id` line of the newest event."""
         self._tokens = resumed.start if resumed else 0
         self._known_events = resumed.events if resumed else 0
+        self._is_numbered = is_numbered
+        self._numbered = resumed.numbered if resumed else 0
         self._prefix = b""
         self._checksum = 0
 
@@ -79,6 +85,17 @@ class EventIds:
                 place = b"%d" % tokens
             else:
                 place = b"%d-%d-%d" % (start, tokens, count)
+            if self._is_numbered:
+                event = self._number(event)
+                place += b"n%d" % self._numbered
             self.last = b"id: %b%b.%04x\n" % (self._prefix, place, crc_hqx(place, self._checksum))
             labelled += b"%b%b\n\n" % (self.last, event)
         return labelled
+
+    def label_error(self, data: bytes) -> bytes:
+        """An error has the id of the event before it, from which to resume."""
+        return self.last + (self._number(data[:-2]) + b"\n\n" if self._is_numbered else data)
+
+    def _number(self, event: bytes) -> bytes:
+        self._numbered += 1
+        return b'%b,"sequence_number":%d}' % (event[:-1], self._numbered - 1)

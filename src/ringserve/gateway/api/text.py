@@ -11,13 +11,13 @@ from ringserve.gateway.api.logprobs import Notes
 
 
 class AnswerText:
-    __slots__ = ("_held", "_longest", "_notes", "_stops", "tail")
+    __slots__ = ("_held", "_longest", "_notes", "_stopped_by", "_stops", "tail")
 
     def __init__(self, stops: tuple[bytes, ...], notes: Notes | None = None) -> None:
         self._notes = notes
         self._stops = stops
         self._longest = max(map(len, stops), default=0)
-        self._held = b""
+        self._held = self._stopped_by = b""
         self.tail = b""
         """As much of the end of the answer as a replay needs to judge stop strings."""
 
@@ -29,7 +29,8 @@ class AnswerText:
         if self._stops:
             self.tail = (self.tail + token)[-self._longest :]
             if finish == Finish.STOP_STRING:
-                safe = pending[: self._stop_at(pending)]
+                at, self._stopped_by = self._stop_in(pending)
+                safe = pending[:at]
             elif not finish:
                 safe = pending[: self._possible_stop_at(pending)]
         text, used = utf_8_decode(safe, "replace", finish != 0)
@@ -37,14 +38,17 @@ class AnswerText:
         return text
 
     def take_notes(self) -> bytes:
-        """Return the log probabilities since the last call. Joined notes are notes too."""
-        return self._notes.take() if self._notes else b""
+        """Return the log probabilities since the last call. Joined notes are notes too.
 
-    def _stop_at(self, pending: bytes) -> int:
-        """Where the earliest stop string that the newest token completes begins."""
+        An answer with no log probabilities has one note at most: the stop string that ended it.
+        """
+        return self._notes.take() if self._notes else self._stopped_by
+
+    def _stop_in(self, pending: bytes) -> tuple[int, bytes]:
+        """The place and text of the earliest stop string that the newest token completes."""
         known = len(self._held)
-        found = (pending.find(stop, max(0, known - len(stop) + 1)) for stop in self._stops)
-        return min((at for at in found if at >= 0), default=len(pending))
+        found = ((pending.find(stop, max(0, known - len(stop) + 1)), stop) for stop in self._stops)
+        return min((each for each in found if each[0] >= 0), default=(len(pending), b""))
 
     def _possible_stop_at(self, pending: bytes) -> int:
         earliest = len(pending)

@@ -1,5 +1,7 @@
 """`/tokenize` and `/detokenize`, as vLLM defines them. A prompt gets the ids that it runs as."""
 
+from collections.abc import Callable
+from functools import partial
 from typing import Annotated, Any
 
 from msgspec import Meta, Struct
@@ -57,6 +59,12 @@ def parse(data: bytes | bytearray, *, detokenize: bool) -> Job:
     empty = wishes.prompt == "" and not wishes.messages
     ask = request.Ask() if empty else request.parse(data, chat=None)
     return Job(wishes.model or None, ask, bool(wishes.return_token_strs))
+
+
+JOBS: dict[bytes, Callable[[bytes | bytearray], Job]] = {
+    b"/tokenize": partial(parse, detokenize=False),
+    b"/detokenize": partial(parse, detokenize=True),
+}
 
 
 def _features(tokenizer: Tokenizer, param: str) -> Features:

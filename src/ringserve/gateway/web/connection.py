@@ -114,6 +114,11 @@ class Connection(asyncio.Protocol):
         return not self._queue and self._reading is None
 
     @property
+    def current(self) -> Exchange:
+        """The request that is being answered."""
+        return self._queue[0]
+
+    @property
     def is_reading(self) -> bool:
         return self._reading is not None
 
