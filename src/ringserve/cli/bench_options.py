@@ -145,7 +145,7 @@ def add_hosts_and_faults(parser: argparse.ArgumentParser) -> None:
         "--victim",
         type=names,
         metavar="NODE[,NODE]",
-        help="the fault's host, or a reset's two nodes (default: the middle of the first ring)",
+        help="the fault's hosts, or a reset's two nodes (default: the middle of the first ring)",
     )
     add(
         "--standby",
@@ -186,6 +186,8 @@ def settings_from(args: argparse.Namespace) -> Settings:
         defaults["rate"] = workloads.OVERLOAD_RATE * (args.rings or 1) / args.slow
     if args.fault in faults.OF_GATEWAYS:
         defaults["gateways"] = 2
+    if args.fault in faults.SCENARIOS:
+        defaults |= faults.SCENARIOS[args.fault].defaults
     if args.deep:
         defaults |= {"stages": args.total_stages, "stages_per_host": workloads.DEEP_STAGES_PER_HOST}
     defaults["layers"] = max(defaults["layers"], args.stages or defaults["stages"])
@@ -305,9 +307,11 @@ def _shape(args: argparse.Namespace) -> Shape:
     else:
         splits = [args.split or even_split(args.layers, args.stages)] * args.rings
         rings = place(splits, args.stages_per_host)
-    standby = args.fault in faults.WITH_STANDBY if args.standby is None else args.standby
+    standby = args.fault in faults.STANDBYS if args.standby is None else args.standby
     if standby and not args.plan:
-        rings = tuple(replace(ring, standby=(SPARE,)) for ring in rings)
+        more = range(2, faults.STANDBYS.get(args.fault, 1) + 1)
+        spares = (SPARE, *(f"{SPARE}{number}" for number in more))
+        rings = tuple(replace(ring, standby=spares) for ring in rings)
     delays = {name: vars(args)[name] for name in _DELAYS if vars(args)[name] is not None}
     tables: dict[str, dict[str, Any]] = {}
     for document in (

@@ -224,6 +224,9 @@ class Network:
         """Nobody is told: no reset or end of file leaves the machine any more."""
         _batch("ip", f"link set {self._port(machine)} down")
 
+    def plug_in(self, machine: str) -> None:
+        _batch("ip", f"link set {self._port(machine)} up")
+
     def close(self) -> None:
         for line in self._delay_lines:
             line.communicate()

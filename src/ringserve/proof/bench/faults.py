@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 from ringserve.proof import history, sickness
+from ringserve.proof.bench import scenarios
 from ringserve.proof.bench.hosts import speed_of
 from ringserve.proof.bench.shape import SPARE
 from ringserve.proof.bench.target import Setup
@@ -28,6 +29,7 @@ IN_A_RELOAD = ("lose-host-staging", "lose-host-placing", "lose-host-draining")
 """A host is lost in that phase of a reload."""
 LOSSES = ("lose-host", *IN_A_RELOAD)
 OF_GATEWAYS = ("kill-gateway", "lose-gateway")
+SCENARIOS = {"lose-rack": scenarios.RACK, "lose-second-host": scenarios.SECOND_HOST}
 KINDS = (
     "reset",
     "replace",
@@ -37,8 +39,10 @@ KINDS = (
     *LOSSES,
     *SICKNESSES,
     *OF_GATEWAYS,
+    *SCENARIOS,
 )
-WITH_STANDBY = (*LOSSES, *SICKNESSES)
+STANDBYS = dict.fromkeys((*LOSSES, *SICKNESSES), 1)
+STANDBYS |= {kind: each.standbys for kind, each in SCENARIOS.items()}
 NEED_LINKS = ("reset", "lose-gateway", "slow-link", *sickness.LOST_PACKETS)
 SLOWDOWN = 5
 REPLACE_LIMIT_S = 900
@@ -64,6 +68,8 @@ def aim(
     middle = hosts.index(shape.rings[0].stages[shape.middle].host)
     known = [host for ring in shape.rings for host in ring.hosts]
     usual = [hosts[middle]]
+    if kind in SCENARIOS:
+        usual = [hosts[(middle + step) % len(hosts)] for step in SCENARIOS[kind].victims]
     if kind in NEED_LINKS and not setup.links:
         raise RingserveError(f"--fault {kind} needs --link")
     gateways = [f"gw{number + 1}" for number in range(setup.gateways)]
@@ -99,10 +105,12 @@ def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack
             cluster.kill(victim)
             time.sleep(RESTART_S)
             cluster.restart(victim)
-        case kind if kind in ("kill-host", *LOSSES):
-            if kind in LOSSES and cluster.machines:
-                cluster.machines.unplug(victim)
+        case "kill-host":
             cluster.kill(victim, whole_host=True)
+        case kind if kind in LOSSES:
+            scenarios.lose(cluster, fault.victims)
+        case kind if kind in SCENARIOS:
+            SCENARIOS[kind].strike(cluster, fault.victims)
         case "slow-stage":
             lasting.enter_context(sickness.noted(cluster, victim, "slow"))
             stage = _first_stage(cluster, victim)

@@ -85,7 +85,7 @@ class Run:
             if settings.setup:
                 self._cluster |= self._watcher.figures()
         if fault := settings.fault:
-            self._cluster["fault"]["named_after_s"] = self._watcher.named_after_s(fault.victims[0])
+            self._cluster["fault"]["named_after_s"] = self._watcher.named_after_s(fault.victims[-1])
         if settings.fault or settings.workload == "swap":
             self._cluster["usage"] = faults.judge_usage(self._target.cluster, self._spools)
         if settings.workload == "fleet":
@@ -300,9 +300,12 @@ class Run:
             self._wait_for_phase(fault.kind)
         elif not self._wait_for_staging(self._start_at + settings.traffic.end_s):
             raise RingserveError("the window ended before the standby was staged")
-        at = self._wait_for(settings.event_s)
+        self._wait_for(settings.event_s)
+        if (scenario := faults.SCENARIOS.get(fault.kind)) and scenario.lead_up:
+            scenario.lead_up(self._target.cluster, fault.victims)
+        at = now() - self._start_at
         say(f"{fault.kind}: {' and '.join(fault.victims)}")
-        self._lasting.enter_context(self._watcher.following(fault.victims[0]))
+        self._lasting.enter_context(self._watcher.following(fault.victims[-1]))
         figures = faults.strike(self._target.cluster, settings.setup, fault, self._lasting)
         self._cluster["fault"] = {"at_s": at, "kind": fault.kind, "victims": fault.victims}
         self._cluster["fault"] |= figures
