@@ -187,7 +187,7 @@ def test_the_hash_stays_as_released():
         ({"stop_token_ids": [5]}, "stop_token_ids"),
         ({"chat_template_kwargs": {"a": 1}}, "chat_template_kwargs"),
         ({"add_special_tokens": True}, "add_special_tokens"),
-        ({"reasoning_effort": "high"}, "reasoning_effort"),
+        ({"reasoning_effort": "vast"}, "reasoning_effort"),
         ({"regex": "a+"}, "regex"),
         ({"lora_path": "a"}, "lora_path"),
         ({"return_token_ids": True}, "return_token_ids"),

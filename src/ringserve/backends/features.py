@@ -34,6 +34,8 @@ class Chat(Struct, frozen=True, omit_defaults=True):
     add_generation_prompt: bool = True
     add_special_tokens: bool = False
     may_think: bool = True
+    effort: str = ""
+    """A `reasoning_effort` that turns thinking on. "default" leaves its degree to the template."""
     at_once: bool = False
     """A grammar leaves no room for thinking, so the prompt must not open any."""
     inline_thinking: bool = False

@@ -44,6 +44,7 @@ MAX_STOP_TOKENS = 256
 MAX_LOGPROBS = 20
 COMPLETION_TOKENS = 16
 """OpenAI's default length for a plain completion. A chat answer may fill the context."""
+EFFORTS = ("none", "default", "minimal", "low", "medium", "high", "xhigh", "max")
 UNSET = -1
 """What many front ends send for no `seed`, no `top_k` and no limit on an answer's length."""
 
@@ -237,8 +238,8 @@ def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
         body.parallel_tool_calls is not False,
         body.response_format,
     )
-    if body.reasoning_effort not in (None, "none"):
-        raise unsupported("reasoning_effort", 'is not supported, except as "none"')
+    if body.reasoning_effort not in (None, *EFFORTS):
+        raise invalid("reasoning_effort", f"must be one of {', '.join(EFFORTS)}")
     for name in ("min_tokens", "ignore_eos"):
         if getattr(body, name) and constraint.has_grammar:
             raise unsupported(name, "cannot be used where a schema decides the answer's end")
@@ -327,7 +328,8 @@ def _chat(body: ChatBody) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
         variables=body.chat_template_kwargs or {},
         add_generation_prompt=body.add_generation_prompt is not False,
         add_special_tokens=bool(body.add_special_tokens),
-        may_think=body.reasoning_effort is None,
+        may_think=body.reasoning_effort != "none",
+        effort="" if body.reasoning_effort == "none" else body.reasoning_effort or "",
     )
     return tuple(pairs), None if plain and chat == Chat(messages) else chat
 
