@@ -9,7 +9,6 @@ from ringserve.backends.interface import PromptError
 from ringserve.rows import TokenIds
 from ringserve.system import confined
 
-LONE_SURROGATE = "the prompt is not valid Unicode: it holds a lone surrogate"
 TOO_COSTLY = "the schema cannot be enforced: it takes too much time or memory, or is too deep"
 SCHEMA_LIMITS = confined.Limits(seconds=8, memory_bytes=256 << 20, stack_bytes=8 << 20)
 
@@ -22,6 +21,13 @@ def on_schema(function: Callable[..., T], *arguments: object) -> T:
         return confined.run(SCHEMA_LIMITS, function, *arguments)
     except confined.EndedError:
         raise PromptError(TOO_COSTLY) from None
+
+
+def check_unicode(text: str) -> None:
+    try:
+        text.encode()
+    except UnicodeEncodeError as error:
+        raise PromptError("the prompt is not valid Unicode: it holds a lone surrogate") from error
 
 
 def checked_ids(ids: Sequence[int], count: int) -> TokenIds:

@@ -1,15 +1,16 @@
 """The stand-in's tokens: text to ids, and a finished row to the next token."""
 
 import re
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from zlib import crc32
 
 import numpy as np
 from xxhash import xxh3_64_intdigest
 
+from ringserve.backends import memo
 from ringserve.backends.features import Features
-from ringserve.backends.interface import PromptError, Token
-from ringserve.backends.prompts import LONE_SURROGATE, checked_ids
+from ringserve.backends.interface import Token
+from ringserve.backends.prompts import check_unicode, checked_ids
 from ringserve.rows import MAY_END, SAMPLE, Rows, Table, TokenIds
 
 _PIECES = re.compile(r"\s?\S{1,16}|\s")
@@ -23,27 +24,22 @@ class StandInTokenizer:
     features: Features | None = None
 
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:
-        ids: list[int] = []
-        try:
-            for role, content in [*messages, ("assistant", "")]:
-                ids.append(crc32(b"\xff" + role.encode()))
-                ids += _ids_of(content)
-        except UnicodeEncodeError as error:
-            raise PromptError(LONE_SURROGATE) from error
-        return np.array(ids, np.uint32)
+        parts: list[TokenIds] = []
+        for role, content in [*messages, ("assistant", "")]:
+            check_unicode(role)
+            parts += np.array([crc32(b"\xff" + role.encode())], np.uint32), self.text(content)
+        return np.concatenate(parts)
 
     def text(self, text: str) -> TokenIds:
-        try:
-            return np.array(_ids_of(text), np.uint32)
-        except UnicodeEncodeError as error:
-            raise PromptError(LONE_SURROGATE) from error
+        return memo.joined("stand-in", [text], _ids_of)
 
     def ids(self, ids: Sequence[int]) -> TokenIds:
         return checked_ids(ids, 1 << 32)
 
 
-def _ids_of(text: str) -> list[int]:
-    return list(map(crc32, map(str.encode, _PIECES.findall(text))))
+def _ids_of(text: str) -> TokenIds:
+    check_unicode(text)
+    return np.fromiter(map(crc32, map(str.encode, _PIECES.findall(text))), np.uint32)
 
 
 def next_tokens(table: Table, rows: Rows) -> list[Token]:

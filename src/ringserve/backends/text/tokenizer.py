@@ -30,9 +30,10 @@ from ringserve.backends.features import (
     ThinkTags,
 )
 from ringserve.backends.interface import ModelError, PromptError
-from ringserve.backends.prompts import LONE_SURROGATE, checked_ids
+from ringserve.backends.prompts import checked_ids
 from ringserve.backends.sampling.sampler import MARKERS, pack
 from ringserve.backends.text.files import TextFiles
+from ringserve.backends.text.parts import PartTokenizer
 from ringserve.backends.text.template import ChatTemplate, load_template
 from ringserve.backends.text.vocabulary import Vocabulary
 from ringserve.rows import TokenIds
@@ -50,6 +51,7 @@ class LlamaTokenizer:
 
     def __init__(self, checkpoint: TextFiles) -> None:
         self.vocabulary = vocabulary = Vocabulary(checkpoint)
+        self._plain = PartTokenizer(vocabulary.tokenizer, vocabulary.size, {})
         self.silent_tokens: tuple[int, ...] | None = vocabulary.silent_tokens
         self.template = load_template(checkpoint, vocabulary)
         self.features: Features | None = self
@@ -117,12 +119,10 @@ class LlamaTokenizer:
         # Give the template's control tokens their secret names, and the request its spellings back.
         text = self._spelling.sub(lambda match: self._secret_name(match[0]), text)
         text = self._hidden.sub(self._shown, text)
-        renamed, real_ids = self._renamed
-        ids = _encode(renamed, text, chat.add_special_tokens)
-        return self.ids([real_ids.get(token, token) for token in ids])
+        return self._renamed.ids(text, chat.add_special_tokens)
 
     def text(self, text: str, add_special_tokens: bool = True) -> TokenIds:
-        return self.ids(_encode(self.vocabulary.tokenizer, text, add_special_tokens))
+        return self._plain.ids(text, add_special_tokens)
 
     def ids(self, ids: Sequence[int]) -> TokenIds:
         return checked_ids(ids, self.vocabulary.size)
@@ -195,8 +195,8 @@ class LlamaTokenizer:
         return f"<{self._secret}c{self._control[spelling]}>"
 
     @functools.cached_property
-    def _renamed(self) -> tuple[Tokenizer, dict[int, int]]:
-        """A copy that knows control tokens only by secret names, and the real ids for its own."""
+    def _renamed(self) -> PartTokenizer:
+        """A copy that knows control tokens only by secret names."""
         written = json.loads(self.vocabulary.tokenizer.to_str())
         for entry in written["added_tokens"]:
             if entry["content"] in self._control:
@@ -205,7 +205,8 @@ class LlamaTokenizer:
         copy = Tokenizer.from_str(json.dumps(written))
         real_ids = {entry["content"]: entry["id"] for entry in written["added_tokens"]}
         added = copy.get_added_tokens_decoder()
-        return copy, {token: real_ids[entry.content] for token, entry in added.items()}
+        changed = {token: real_ids[entry.content] for token, entry in added.items()}
+        return PartTokenizer(copy, self.vocabulary.size, changed)
 
 
 def _guarded(vocabulary: Vocabulary, literals: str) -> dict[str, int]:
@@ -271,13 +272,3 @@ def _forget_spellings(
 def _looks_like_markup(token: str) -> bool:
     """Added tokens may also be plain words or runs of spaces, which any text may hold."""
     return len(token) > 2 and token[0] in "<[" and token.rstrip()[-1] in ">]"
-
-
-def _encode(tokenizer: Tokenizer, text: str, add_special_tokens: bool) -> list[int]:
-    try:
-        text.encode()
-    except UnicodeEncodeError as error:
-        raise PromptError(LONE_SURROGATE) from error
-    # Unlike `encode`, this releases the interpreter lock.
-    [encoding] = tokenizer.encode_batch_fast([text], add_special_tokens=add_special_tokens)
-    return list(encoding.ids)
