@@ -3,9 +3,11 @@
 import datetime
 import json
 import tomllib
+from functools import partial
 from pathlib import Path
 from random import Random
 
+import numpy as np
 import pytest
 
 pytest.importorskip("tokenizers")
@@ -18,8 +20,10 @@ from tokenizers import AddedToken, decoders, normalizers, pre_tokenizers, proces
 
 from ringserve.backends.features import Chat
 from ringserve.backends.interface import PromptError
+from ringserve.backends.memo import Memo, joined
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import backend_for
+from ringserve.backends.text.parts import PartTokenizer
 from tests.backends.models import CALLING_TEMPLATES, edit_json, real_model, tiny_model
 
 CORPUS = [
@@ -285,3 +289,50 @@ def test_only_libraries_that_split_text_alike_can_be_installed():
     # Unicode 16 made the first a letter, and Unicode 17 the second.
     split = pre_tokenizers.ByteLevel(add_prefix_space=False).pre_tokenize_str
     assert [len(split(f"a{letter}")) for letter in "\u1c89\u088f"] == [1, 2]
+
+
+ADDED = ["<a>", "<a>b", "b<a", "<<a>", "[I]", "[I] ", " [I]", "a>[", "<ﬁ>", "ab", "  ", "<"]
+
+
+@pytest.mark.parametrize("style", ["bytes", "pieces", "old pieces"])
+def test_a_text_in_remembered_parts_has_the_ids_of_the_whole(style, monkeypatch):
+    def counting(way, parts, encode):
+        counts.append(len(parts := list(parts)))
+        return joined(way, parts, encode)
+
+    monkeypatch.setattr("ringserve.backends.memo.joined", counting)
+    random, written, counts = Random(1), trained(style).to_str(), []
+    for _ in range(150):
+        whole = tokenizers.Tokenizer.from_str(written)
+        flags = "single_word", "lstrip", "rstrip", "normalized", "special"
+        for content in random.sample(ADDED, random.randint(1, 5)):
+            whole.add_tokens([AddedToken(content, **{f: random.random() < 0.25 for f in flags})])
+        parts, memo = PartTokenizer(whole, 1000, {}), Memo(20_000)
+        for _ in range(40):
+            text = "".join(random.choices([*ADDED, "<s>", " ", "\n", "b", "e", "\u0301"], k=9))
+            assert memo.run("t", partial(parts.ids, text, False)).tolist() == whole.encode(text).ids
+    assert sum(count > 1 for count in counts) > 2000, (
+        "too few texts were cut for this to show anything"
+    )
+
+
+def test_a_turn_tokenizes_only_what_its_owner_has_not_sent_before():
+    seen = []
+
+    def encode(text):
+        seen.append(text)
+        return np.array([len(text)], np.uint32)
+
+    def new_in(owner, way, *parts):
+        seen.clear()
+        assert memo.run(owner, partial(joined, way, parts, encode)).tolist() == [*map(len, parts)]
+        return seen
+
+    memo = Memo(5 * 400)
+    assert new_in("acme", 1, "one", "three") == ["one", "three"]
+    assert new_in("acme", 1, "one", "three", "four") == ["four"]
+    assert new_in("other", 1, "one") == ["one"]
+    assert new_in("acme", 2, "one") == ["one"]
+    assert new_in("acme", 1, "one", "sixth") == ["sixth"]
+    assert new_in("acme", 1, "one", "three") == ["three"], "the longest unused makes room"
+    assert new_in("acme", 1, "long" * 1000) and memo.free_bytes >= 0
