@@ -1,0 +1,162 @@
+"""Writes the answers of `/v1/chat/completions` and `/v1/completions`.
+
+A stream ends with a finish reason, then usage if it was asked for, then `[DONE]`.
+"""
+
+from abc import abstractmethod
+from typing import Any, ClassVar
+
+from msgspec.json import encode
+
+from ringserve.gateway.api.events import Arguments, Call, Content, End, Event, Reasoning, joined
+from ringserve.gateway.api.logprobs import ChatNotes, CompletionNotes
+from ringserve.gateway.api.request import Ask
+from ringserve.gateway.api.response import Body, Encoder, Heading
+
+
+class _ChoiceEncoder(Encoder):
+    """The envelope of OpenAI's two completion APIs, which differ only within their one choice."""
+
+    CHUNK: ClassVar[str]
+    WHOLE: ClassVar[str]
+
+    def __init__(self, heading: Heading, created: int, ask: Ask) -> None:
+        self._heading = heading
+        self._created = created
+        self._ask = ask
+        self._begun = False
+        # All that a stream's chunks have in common is encoded once.
+        self._chunk_opening = b"data: " + self._opening(self.CHUNK)
+        self._no_usage = b',"usage":null' if ask.include_usage else b""
+
+    @abstractmethod
+    def _delta(self, events: list[Event]) -> bytes:
+        """The fields of a chunk's choice that say these events."""
+
+    @abstractmethod
+    def _message(self, events: list[Event]) -> Body:
+        """The fields of a whole answer's choice that say its events."""
+
+    def chunk(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
+        if self._begun and not (events or notes):
+            return b""
+        ask, opening, end = self._ask, self._chunk_opening, _end(events)
+        usage = b"," + self._usage(tokens) if ask.continuous_usage else self._no_usage
+        data = b'%b"choices":[{"index":0,%b%b%b}\n\n' % (
+            opening,
+            self._delta(events),
+            self._closing(end, notes),
+            usage,
+        )
+        self._begun = True
+        if not end:
+            return data
+        if ask.include_usage:
+            data += b'%b"choices":[],%b}\n\n' % (opening, self._usage(tokens))
+        return data + b"data: [DONE]\n\n"
+
+    def whole(self, events: list[Event], tokens: int, notes: bytes) -> Body:
+        message = self._message(events)
+        return Body(
+            b'%b"choices":[{"index":0,%b' % (self._opening(self.WHOLE), message.before),
+            message.said,
+            b"%b%b,%b}" % (message.after, self._closing(_end(events), notes), self._usage(tokens)),
+        )
+
+    def _opening(self, kind: str) -> bytes:
+        """The fields that every response and chunk begins with, ready for more."""
+        heading = self._heading
+        fields = {
+            "id": str(heading.id),
+            "object": kind,
+            "created": self._created,
+            "model": heading.model,
+            "system_fingerprint": f"generation-{heading.id.generation}",
+        }
+        if heading.drawn_seed is not None:
+            fields["seed"] = heading.drawn_seed
+        return b"{%b," % _fields(fields)
+
+    def _closing(self, end: End | None, notes: bytes) -> bytes:
+        logprobs = self.NOTES.splice(notes) if self._heading.style.logprobs else b"null"
+        reason = encode(end.reason) if end else b"null"
+        return b',"logprobs":%b,"finish_reason":%b}]' % (logprobs, reason)
+
+    def _usage(self, tokens: int) -> bytes:
+        prompt, cached = self._heading.prompt_tokens, self._heading.cached_tokens
+        return (
+            b'"usage":{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d,'
+            b'"prompt_tokens_details":{"cached_tokens":%d}}'
+        ) % (prompt, tokens, prompt + tokens, cached)
+
+
+class CompletionEncoder(_ChoiceEncoder):
+    NOTES = CompletionNotes
+    CHUNK = WHOLE = "text_completion"
+
+    def _delta(self, events: list[Event]) -> bytes:
+        return b'"text":' + encode(_text(events, Content))
+
+    def _message(self, events: list[Event]) -> Body:
+        return Body(b'"text":', {Content: encode(_text(events, Content))}, b"")
+
+
+class ChatEncoder(_ChoiceEncoder):
+    """Thinking goes out twice: vLLM's clients read `reasoning`, and others `reasoning_content`."""
+
+    NOTES = ChatNotes
+    CHUNK = "chat.completion.chunk"
+    WHOLE = "chat.completion"
+    _has_calls = False
+
+    def _delta(self, events: list[Event]) -> bytes:
+        if self._begun and len(events) == 1 and type(only := events[0]) is Content:
+            return b'"delta":{"content":%b}' % encode(only.text)  # Nearly every chunk is such.
+        delta: dict[str, Any] = {} if self._begun else {"role": "assistant"}
+        if reasoning := _text(events, Reasoning):
+            delta["reasoning"] = delta["reasoning_content"] = reasoning
+        delta["content"] = self._content(events)
+        if calls := _calls(events):
+            delta["tool_calls"] = [{"index": index} | call for index, call in calls.items()]
+        return b'"delta":' + encode(delta)
+
+    def _message(self, events: list[Event]) -> Body:
+        said: dict[type[Event], bytes] = {}
+        after: dict[str, Any] = {"refusal": None}
+        if reasoning := _text(events, Reasoning):
+            said[Reasoning] = b'"reasoning":%b,' % encode(reasoning)
+            after["reasoning_content"] = reasoning
+        said[Content] = b'"content":' + encode(self._content(events))
+        if calls := _calls(events):
+            said[Arguments] = b',"tool_calls":' + encode(list(calls.values()))
+        return Body(b'"message":{"role":"assistant",', said, b",%b}" % _fields(after))
+
+    def _content(self, events: list[Event]) -> str | None:
+        """As at OpenAI, an answer that is only calls has null for its content."""
+        self._has_calls |= any(isinstance(event, Call) for event in events)
+        may_be_calls = self._has_calls or (self._heading.style.calling and not _end(events))
+        return _text(events, Content) or (None if may_be_calls else "")
+
+
+def _end(events: list[Event]) -> End | None:
+    return events[-1] if events and isinstance(events[-1], End) else None
+
+
+def _text(events: list[Event], kind: type[Content] | type[Reasoning]) -> str:
+    return "".join([event.text for event in events if isinstance(event, kind)])
+
+
+def _calls(events: list[Event]) -> dict[int, dict[str, Any]]:
+    """By index. A call that began in an earlier chunk has only its arguments."""
+    calls: dict[int, dict[str, Any]] = {}
+    for event in joined(events):
+        if isinstance(event, Call):
+            function = {"name": event.name, "arguments": ""}
+            calls[event.index] = {"id": event.id, "type": "function", "function": function}
+        elif isinstance(event, Arguments):
+            calls.setdefault(event.index, {"function": {}})["function"]["arguments"] = event.text
+    return calls
+
+
+def _fields(fields: dict[str, Any]) -> bytes:
+    return encode(fields)[1:-1]

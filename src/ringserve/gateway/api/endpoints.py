@@ -1,0 +1,45 @@
+"""All that differs between the APIs: how a body is read, and how answers and errors are spelled.
+
+Each parser gives an `Ask`, and each encoder takes `events`. So routing, resends, resuming and bills
+never know which API a request came by.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from ringserve.gateway.api import completions, request
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.ids import Endpoint
+from ringserve.gateway.api.request import Ask
+from ringserve.gateway.api.response import Encoder
+
+
+@dataclass(frozen=True)
+class Api:
+    path: bytes
+    parse: Callable[[bytes | bytearray], Ask]
+    encoder: type[Encoder]
+    error_body: Callable[[ApiError], bytes] = ApiError.body
+    error_data: Callable[[ApiError], bytes] = ApiError.body
+    """The error as the data of a stream's last event."""
+    numbered: bool = False
+    """Each event of a stream has a `sequence_number`."""
+
+    def error_event(self, error: ApiError) -> bytes:
+        return b"event: error\ndata: %b\n\n" % self.error_data(error)
+
+
+APIS: dict[Endpoint, Api] = {
+    "chat": Api(
+        b"/v1/chat/completions", partial(request.parse, chat=True), completions.ChatEncoder
+    ),
+    "completions": Api(
+        b"/v1/completions", partial(request.parse, chat=False), completions.CompletionEncoder
+    ),
+}
+
+
+def api_at(path: bytes) -> Api:
+    """The API that a path is at or under. Any other path has OpenAI's errors."""
+    return next((api for api in APIS.values() if path.startswith(api.path)), APIS["chat"])
