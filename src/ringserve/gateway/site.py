@@ -23,6 +23,7 @@ from urllib.parse import unquote
 from msgspec.json import encode
 from msgspec.structs import replace
 
+from ringserve.backends.memo import Memo
 from ringserve.gateway import metrics
 from ringserve.gateway.answers import INLINE_SIZE
 from ringserve.gateway.api.endpoints import APIS, api_at
@@ -109,6 +110,7 @@ class Site:
         self._memory = Budget(BUDGET_BYTES)
         self._busy_connections = Budget(max_connections)
         self.parse_pool = ParsePool()
+        self._memo = Memo()
         self._parsing: dict[Exchange, tuple[Connection, float]] = {}
         """The requests that the pool has and the core has not, and since when."""
         self._spent_s = 0.0
@@ -281,7 +283,8 @@ class Site:
 
         client = self._clients[job.client]
         work = partial(prepare, job.ask, job.tokenizer, job.context_tokens, job.request)
-        self.parse_pool.add(client.arrival.tenant, client, work, done)
+        remembering = partial(self._memo.run, (client.arrival.tenant, job.ask.cache_salt), work)
+        self.parse_pool.add(client.arrival.tenant, client, remembering, done)
 
     def _dismiss(self, client: Reply) -> None:
         self.connections[client.connection] = None

@@ -1,7 +1,7 @@
 """The stand-in's tokens: text to ids, and a finished row to the next token."""
 
 import re
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from zlib import crc32
 
 import numpy as np

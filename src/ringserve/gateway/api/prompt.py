@@ -66,10 +66,14 @@ def check_count(ask: Ask, tokenizer: Tokenizer, context_tokens: int) -> None:
     if ask.extras.chat:
         text = encode(ask.extras.chat).decode()
     most = max(MOST_TOKENS, 2 * context_tokens)
-    count = 0
+    count, bytes_left = 0, len(text.encode())
     for at in range(0, len(text), PIECE):
+        if count + bytes_left <= most:  # Not even a token for each byte would be too many.
+            return
+        piece = text[at : at + PIECE]
+        bytes_left -= len(piece.encode())
         with blaming(_field(ask)):
-            count += len(tokenizer.text(text[at : at + PIECE]))
+            count += len(tokenizer.text(piece))
         if count > most:
             raise _too_long(ask, context_tokens, f"over {most}")
 
