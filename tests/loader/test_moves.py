@@ -428,7 +428,6 @@ def test_two_generations_do_not_move_together_onto_a_third():
     assert "no room" in why(world.ask(op.Replace("h2", "h4", wait=False)))
 
 
-@pytest.mark.xfail(strict=True, reason="a way back that uses the new host does not follow a move")
 def test_a_failed_load_brings_no_ring_back_to_a_host_that_was_replaced_meanwhile():
     world = World("h1 h2 h3 h4 h5")
     world.run(1)
@@ -441,3 +440,19 @@ def test_a_failed_load_brings_no_ring_back_to_a_host_that_was_replaced_meanwhile
     world.set_up(True, "h3")
     world.run(20)
     assert "h3" not in {host for _, _, host in world.placed()}
+
+
+def test_nor_a_ring_that_was_retired_before_its_own_move_was_made():
+    world, rings = World("h1 h2 h3"), {"east": "h1 h2"}
+    world.load(plan("a", rings))
+    world["h1"].slow_models = {"b"}
+    world["h3"].slow_starts = {"a"}
+    world.save(plan("b", rings, strategy="swap"))
+    replacing = world.begin(op.Replace("h2", "h3"))
+    world.run(2)
+    world["h1"].slow_models, world["h1"].slow_starts = set(), {"b"}
+    world.run(5)
+    world["h3"].slow_starts, world["h1"].crashing_models = set(), {"b"}
+    assert isinstance(world.answer(replacing), op.Done)
+    world.run(20)
+    assert world.placed() == {(3, "east", "h1"), (3, "east", "h3")}

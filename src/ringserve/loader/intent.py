@@ -186,15 +186,21 @@ def edit(intent: Intent, change: Callable[[Target], Target]) -> Intent:
 
 
 def moved(
-    target: Target, running: Mapping[str, tuple[str, ...]], left: Mapping[str, str]
+    target: Target,
+    running: Mapping[str, tuple[str, ...]],
+    left: Mapping[str, str],
+    *,
+    replaces: bool = False,
 ) -> Target:
     """The target after a move, in which hosts have `left` their stages to others.
 
     A ring that is `running` has the hosts that it runs on. Any other follows the move, so that a
-    way back does not lead to a lost host, unless the target uses the new host already.
+    way back does not lead to a lost host. But only an operator who `replaces` a host can know that
+    its stages fit beside those which the target has on the new one.
     """
     used = {host for r in target.plan.rings if r.name not in running for host in r.hosts}
-    heirs = {old: new for old, new in left.items() if new not in used}
+    # Safeguard: every way back follows a replace
+    heirs = {old: new for old, new in left.items() if replaces or new not in used}
 
     def placed(ring: Ring) -> Ring:
         hosts = running.get(ring.name, ())

@@ -28,6 +28,8 @@ class MoveBegan(Struct, frozen=True, tag=True):
     automatic: bool
     by: str
     reason: str
+    replaces: bool = False
+    """It is part of a `replace`, which takes the old host out of every target of the model."""
 
 
 class Slowed(Struct, frozen=True, tag=True):

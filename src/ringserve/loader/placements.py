@@ -118,10 +118,11 @@ def check_no_other_move(ring: LiveRing, hosts: tuple[str, ...]) -> None:
 
 
 def begin(review: Review, change: Change, ring: LiveRing, hosts: tuple[str, ...]) -> None:
-    if ring.move is None or ring.move.automatic:
+    replaces = isinstance(change, operator.Replace)
+    if ring.move is None or ring.move.automatic or replaces > ring.move.replaces:
         at = ring.id
         move = records.MoveBegan(at.generation, at.ring, hosts, False, change.by, change.reason)
-        review.journal.write(move)
+        review.journal.write(replace(move, replaces=replaces))
 
 
 def follow(review: Review, unmoved: list[LiveRing], among: Iterable[LiveRing]) -> Progress | None:

@@ -422,12 +422,14 @@ class State(Struct):
         # Safeguard: a host that a move brought silences nothing
         ring.newcomers = tuple(h for h in ring.hosts if h in ring.newcomers or h not in stayed)
         self._note_busy()
+        self._move_targets(ring, left, replaces=bool(move and move.replaces))
 
+    def _move_targets(self, ring: LiveRing, left: dict[str, str], *, replaces: bool) -> None:
         def moved(target: Target) -> Target:
             live = self.live.get(target.generation)
             running = live.standing() if live else {}
             hosts = {name: each.ring.stage_hosts for name, each in running.items()}
-            return intents.moved(target, hosts, left)
+            return intents.moved(target, hosts, left, replaces=replaces)
 
         live = self.live[ring.id.generation]
         live.target = moved(live.target)
@@ -463,6 +465,8 @@ class State(Struct):
                     self.leftovers.setdefault(host, {})[ring.id.generation] = self.sequence
             ring.state = RingState.RETIRED
             ring.sequence = self.sequence
+            if ring.move and ring.move.replaces:  # The ring may still be a failed load's way back.
+                self._move_targets(ring, ring.substitutions(), replaces=True)
             ring.move = None
             ring.outgoing = None
         for generation, live in list(self.live.items()):
