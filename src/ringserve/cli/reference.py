@@ -11,7 +11,7 @@ from ringserve.backends.reference import Reference
 from ringserve.backends.registry import resolve_model
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.api.ids import ID_BYTES, CompletionId
+from ringserve.gateway.api.ids import ID_BYTES, CompletionId, Endpoint
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.reading import Reader
 from ringserve.gateway.api.request import parse
@@ -36,6 +36,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="YYYY-MM-DD",
         help="the day of the load, for a chat template that prints it (default: today, in UTC)",
     )
+    parser.add_argument(
+        "--api",
+        choices=APIS,
+        help="whose bodies these are (default: chat, or completions for one with a prompt)",
+    )
     parser.epilog = "Reads one request body a line, and prints one response or error a line."
 
 
@@ -49,9 +54,9 @@ def run(args: argparse.Namespace) -> None:
         if not line.strip():
             continue
         try:
-            response = answer(reference, line, context_tokens, args.model)
+            response = answer(reference, line, context_tokens, args.model, args.api)
         except ApiError as error:
-            response = error.body()
+            response = APIS[args.api or "chat"].error_body(error)
             refusals.append(f"line {number}: {error}")
         sys.stdout.buffer.write(response + b"\n")
         sys.stdout.buffer.flush()
@@ -59,8 +64,10 @@ def run(args: argparse.Namespace) -> None:
         raise RingserveError(f"{len(refusals)} refused, the first on {refusals[0]}")
 
 
-def answer(reference: Reference, body: bytes, context_tokens: int, model: str) -> bytes:
-    ask = parse(body, chat=None)
+def answer(
+    reference: Reference, body: bytes, context_tokens: int, model: str, api: Endpoint | None = None
+) -> bytes:
+    ask = APIS[api].parse(body) if api else parse(body, chat=None)
     name = CompletionId(ask.endpoint, 0, bytes(ID_BYTES), ask.input_hash(ANYONE))
     prompt = prepare(ask, reference.tokenizer, context_tokens, name.request)
     try:

@@ -24,7 +24,10 @@ PAUSE_S = 1.0
 """About how long a broken stream waits, once every gateway has turned it away."""
 UNAVAILABLE = (502, 503, 504)
 _ID = re.compile(rb"^id: (.*)$", re.MULTILINE)
-_END = re.compile(rb"^(data: \[DONE\]|event: error)$", re.MULTILINE)
+_END = re.compile(
+    rb"^(data: \[DONE\]|event: (error|message_stop|response\.(completed|incomplete)))$",
+    re.MULTILINE,
+)
 _PASSING = re.compile(
     rb'(id: .*\n)?event: error\ndata: .*"(gateway_stopping|stream_resumed)".*\n\n'
 )
@@ -94,7 +97,7 @@ class Attempts:
         self.url = gateways.pick(gateways.urls)
         self.last_event_id = ""
         self.has_ended = False
-        """The caller has `[DONE]` or an error. Until then, a stream that stops is broken."""
+        """The caller has the last event or an error. Until then, a stream that stops is broken."""
         self._gateways = gateways
         self._untried = list(gateways.urls)
         self._give_up_at = math.inf

@@ -1,7 +1,7 @@
-"""Transports for OpenAI's client that spread requests over gateways, and resume broken streams.
+"""Transports for stock clients that spread requests over gateways, and resume broken streams.
 
-Pass `http_client=DefaultHttpxClient(transport=Transport(urls))` to `OpenAI`. They need only
-`httpx2`, which that client installs.
+Pass `http_client=DefaultHttpxClient(transport=Transport(urls))` to `OpenAI` or `Anthropic`. They
+need only `httpx2`, which those clients install.
 """
 
 import asyncio
@@ -149,7 +149,7 @@ def _error_event(refusal: httpx2.Response) -> bytes:
         error = refusal.json()["error"]
     except (ValueError, LookupError, TypeError):  # A proxy wrote it.
         error = {"message": f"the stream could not be resumed: HTTP {refusal.status_code}"}
-    return b"event: error\ndata: %b\n\n" % json.dumps({"error": error}).encode()
+    return b"event: error\ndata: %b\n\n" % json.dumps({"type": "error", "error": error}).encode()
 
 
 class Transport(httpx2.BaseTransport):

@@ -48,8 +48,15 @@ def tokens_held(
 
 
 def _runs(body: Body, events: list[Event], answer: bytes, at: int) -> Iterator[_Run]:
-    """Where a text occurs twice, the place is taken that bills less."""
     texts = [(type(e), _escaped(e.text)) for e in events if isinstance(e, _Text)]
+    for place, (_, text) in zip(body.places or _places(body, texts), texts, strict=True):
+        at = max(at, answer.find(text, at))
+        yield _Run(place, at, len(text))
+        at += len(text)
+
+
+def _places(body: Body, texts: Sequence[tuple[type[_Text], bytes]]) -> list[int]:
+    """Where a text occurs twice, the place is taken that bills less."""
     offsets = accumulate(map(len, body.said.values()), initial=len(body.before))
     starts = dict(zip(body.said, offsets, strict=False))
     places: list[int] = []
@@ -57,10 +64,7 @@ def _runs(body: Body, events: list[Event], answer: bytes, at: int) -> Iterator[_
     for kind, text in reversed(texts):
         earliest[kind] = body.said[kind].rindex(text, 0, earliest.get(kind))
         places.append(starts[kind] + earliest[kind])
-    for _, text in texts:
-        at = max(at, answer.find(text, at))
-        yield _Run(places.pop(), at, len(text))
-        at += len(text)
+    return places[::-1]
 
 
 def _escaped(text: str) -> bytes:

@@ -31,6 +31,7 @@ from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, prepare
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.tokenize import JOBS, Job
+from ringserve.gateway.api.translation import STORED
 from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import Gateway, stopping
@@ -55,6 +56,8 @@ PARSE_S = 30.0
 VALUE_BYTES = 128
 ID_BYTES = 40
 """About what a JSON value, or a prompt's token id, takes once it is decoded."""
+REPEATS = 4
+"""What an answer repeats of its request is held by the request, its encoder and two events."""
 FREE_HEAD_BYTES = 1024
 """A small request for a page costs no budget, so probes are answered under any load."""
 LOGPROB_BYTES = 80
@@ -70,6 +73,7 @@ HEALTH = b"/health"
 LIVE = b"/live"
 METRICS = b"/metrics"
 POSTS = (*(api.path for api in APIS.values()), *JOBS)
+STATEFUL = (b"/v1/responses/", b"/v1/conversations", b"/v1/messages/batches")
 PAGES = (MODELS, HEALTH, LIVE, METRICS)
 _STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"')
 _NO_SITE = re.compile(rb"([^.:]*|[0-9.]+|\[.*\]|[^:]*\.localhost)(:[0-9]*)?")
@@ -477,6 +481,8 @@ def _methods(path: bytes) -> tuple[bytes, ...]:
         return (b"POST",)
     if path in PAGES or path.startswith((MODELS + b"/", HEALTH + b"/")):
         return b"GET", b"HEAD"
+    if path.startswith(STATEFUL):
+        raise ApiError("unsupported_parameter", f"this endpoint {STORED}")
     served = b", ".join(POSTS + PAGES).decode()
     raise ApiError("not_found", f"there is no such endpoint; the gateway serves {served}")
 
@@ -487,6 +493,8 @@ def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
     ask = api_at(exchange.target).parse(body)
     ids = len(ask.prompt) if isinstance(ask.prompt, tuple) else 0
     exchange.decoded_bytes = VALUE_BYTES * (_values(body) - ids) + ID_BYTES * ids
+    if ask.translation:
+        exchange.decoded_bytes += REPEATS * len(ask.translation.repeated)
     arrival = Arrival(
         client,
         exchange.tenant,

@@ -195,9 +195,8 @@ class ChatTemplate:
             return ""
 
     def _render(self, chat: Chat, form: Form) -> str:
-        switches = {} if chat.may_think else dict.fromkeys(_THINKING_SWITCHES, False)
         taken = {name: value for name, value in chat.variables.items() if name in self._variables}
-        variables = self._given | switches | taken
+        variables = self._given | _thinking_variables(chat) | taken
         formed = form(list(map(self._with_known_role, chat.messages)))
         chat, tags = self._without_stray_tags(replace(chat, messages=formed))
         messages = list(map(self._adapt, chat.messages))
@@ -262,6 +261,13 @@ def load_template(checkpoint: TextFiles, vocabulary: Vocabulary) -> ChatTemplate
         raise ModelError(
             f"the chat template in {checkpoint.folder} is broken: {problem}"
         ) from error
+
+
+def _thinking_variables(chat: Chat) -> dict[str, Any]:
+    if chat.may_think and not chat.effort:
+        return {}
+    degree = {} if chat.effort in ("", "default") else {"reasoning_effort": chat.effort}
+    return dict.fromkeys(_THINKING_SWITCHES, chat.may_think) | degree
 
 
 def _literals(tree: nodes.Template) -> list[str]:

@@ -22,19 +22,19 @@ class Function(Struct, frozen=True):
     strict: bool | None = None
 
 
-class _Tool(Struct):
+class Tool(Struct):
     function: Function
 
 
-class _AllowedTools(Struct):
+class AllowedTools(Struct):
     mode: Literal["auto", "required"]
-    tools: Annotated[list[_Tool], Meta(min_length=1)]
+    tools: Annotated[list[Tool], Meta(min_length=1)]
 
 
 class ToolChoice(Struct):
     type: Literal["function", "allowed_tools"] = "function"
     function: Function | None = None
-    allowed_tools: _AllowedTools | None = None
+    allowed_tools: AllowedTools | None = None
 
 
 class _Schema(Struct):
@@ -110,7 +110,7 @@ def _functions(tools: list[dict[str, Any]]) -> dict[str, Function]:
         if tool.get("type", "function") != "function":
             raise unsupported(f"{param}.type", 'is not supported, except as "function"')
         try:
-            function = convert(tool, _Tool).function
+            function = convert(tool, Tool).function
         except ValidationError as error:
             raise invalid(param, f"is no function tool: {error}") from None
         if tool.get("defer_loading") or tool["function"].get("defer_loading"):

@@ -9,10 +9,14 @@ from dataclasses import dataclass
 from functools import partial
 
 from ringserve.gateway.api import completions, request
+from ringserve.gateway.api.anthropic import answer as anthropic
+from ringserve.gateway.api.anthropic import request as anthropic_request
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.ids import Endpoint
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.response import Encoder
+from ringserve.gateway.api.responses import answer as responses
+from ringserve.gateway.api.responses import request as responses_request
 
 
 @dataclass(frozen=True)
@@ -36,6 +40,21 @@ APIS: dict[Endpoint, Api] = {
     ),
     "completions": Api(
         b"/v1/completions", partial(request.parse, chat=False), completions.CompletionEncoder
+    ),
+    "responses": Api(
+        b"/v1/responses",
+        responses_request.parse,
+        responses.ResponsesEncoder,
+        responses.error_body,
+        responses.error_data,
+        numbered=True,
+    ),
+    "messages": Api(
+        b"/v1/messages",
+        anthropic_request.parse,
+        anthropic.MessagesEncoder,
+        anthropic.error_body,
+        anthropic.error_body,
     ),
 }
 

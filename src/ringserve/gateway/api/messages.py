@@ -18,10 +18,10 @@ _THOUGHTS = ("reasoning", "thinking")
 """The types of the parts in which some clients keep an answer's thinking."""
 _MAY_BE_EMPTY = ("assistant", "tool", "function")
 _ABSENT = Raw(b"null")
-_Name = Annotated[str, Meta(max_length=256)]
+Name = Annotated[str, Meta(max_length=256)]
 
 
-class _Part(Struct):
+class Part(Struct):
     type: str
     text: str | None = None
     refusal: str | None = None
@@ -29,14 +29,14 @@ class _Part(Struct):
     thinking: str | None = None
 
 
-class _Invocation(Struct):
-    name: _Name
+class Invocation(Struct):
+    name: Name
     arguments: str | dict[str, Any] | None = None
 
 
-class _Call(Struct):
-    id: _Name
-    function: _Invocation
+class PastCall(Struct):
+    id: Name
+    function: Invocation
     type: Literal["function"] | None = None
 
 
@@ -45,12 +45,12 @@ class _Unread(Struct):
 
 
 class Message(Struct):
-    role: _Name
-    content: str | list[_Part] | None = None
+    role: Name
+    content: str | list[Part] | None = None
     refusal: str | None = None
-    name: _Name | None = None
-    tool_calls: list[_Call] | None = None
-    tool_call_id: _Name | None = None
+    name: Name | None = None
+    tool_calls: list[PastCall] | None = None
+    tool_call_id: Name | None = None
     reasoning_content: str | None = None
     thinking: str | bool | _Unread | list[_Unread] | None = None
     """Only text is reasoning. Some clients send their settings or signed blocks under this name."""
@@ -108,7 +108,7 @@ def _thoughts(message: Message) -> str:
     return "\n".join(part.reasoning or part.thinking or part.text or "" for part in thoughts)
 
 
-def _part_text(part: _Part, field: str) -> str:
+def _part_text(part: Part, field: str) -> str:
     if part.type not in ("text", "refusal"):
         raise unsupported(field, f"has the type {part.type[:64]!r}, but only text is supported")
     text = part.text if part.type == "text" else part.refusal
@@ -117,7 +117,7 @@ def _part_text(part: _Part, field: str) -> str:
     return text
 
 
-def _read_call(call: _Call) -> dict[str, Any]:
+def _read_call(call: PastCall) -> dict[str, Any]:
     """Templates take a call's arguments as an object, where OpenAI's API has JSON text.
 
     A model may have written any text there, and its chat must still be able to go on.

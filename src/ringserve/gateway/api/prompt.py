@@ -15,6 +15,7 @@ from msgspec.structs import asdict, replace
 from ringserve.backends.answer import Options
 from ringserve.backends.features import Chat, Features
 from ringserve.backends.interface import PromptError, Tokenizer
+from ringserve.gateway.api.blocks import BlockEncoder, SummarizedText
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.fields import invalid, unsupported
@@ -46,7 +47,10 @@ class Prompt(Struct, frozen=True):
     endpoint: Endpoint = "completions"
 
     def answer_text(self) -> AnswerText:
-        notes = APIS[self.endpoint].encoder.NOTES() if self.options.logprobs else None
+        encoder = APIS[self.endpoint].encoder
+        if issubclass(encoder, BlockEncoder):
+            return SummarizedText(self.options.stop, self.style.thinking)
+        notes = encoder.NOTES() if self.options.logprobs else None
         return AnswerText(self.options.stop, notes)
 
 
@@ -139,7 +143,10 @@ def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes)
     tokens = tokenize(ask, tokenizer)
     if not len(tokens):
         raise invalid(_field(ask), "has no tokens")
-    max_tokens = ask.max_tokens or max(1, ask.min_tokens, context_tokens - len(tokens))
+    room = max(1, ask.min_tokens, context_tokens - len(tokens))
+    max_tokens = ask.max_tokens or room
+    if ask.translation:  # Clients of these APIs send one large limit, however long the prompt.
+        max_tokens = min(max_tokens, room)
     if len(tokens) + max_tokens > context_tokens:
         size = f"{len(tokens)} and the answer may take {max_tokens}"
         raise _too_long(ask, context_tokens, size)

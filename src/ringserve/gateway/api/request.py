@@ -48,7 +48,7 @@ EFFORTS = ("none", "default", "minimal", "low", "medium", "high", "xhigh", "max"
 UNSET = -1
 """What many front ends send for no `seed`, no `top_k` and no limit on an answer's length."""
 
-_Limit = Annotated[float, Meta(ge=UNSET, le=1 << 31, multiple_of=1)]
+Limit = Annotated[float, Meta(ge=UNSET, le=1 << 31, multiple_of=1)]
 """JSON has one kind of number, so a client may write the integer 4 as 4.0."""
 _Index = Annotated[float, Meta(ge=0, le=1 << 31, multiple_of=1)]
 _Whole = int | Annotated[float, Meta(ge=-(2**53), le=2**53, multiple_of=1)]
@@ -88,6 +88,16 @@ _PINNED = b".1"
 _TAGS = re.compile("|".join((THINK, THOUGHT, *RESULT_TAGS)))
 
 
+class Translation(Struct, frozen=True):
+    """What is left of another API's request once it has been read as a chat."""
+
+    endpoint: Endpoint
+    repeated: bytes = b""
+    """The fields that its answer repeats, as JSON with no braces."""
+    namespaces: dict[str, str] = {}
+    """By the name that a function has in the chat."""
+
+
 class Ask(Struct, frozen=True):
     """What a client asks for, before any generation's tokenizer has seen it."""
 
@@ -115,10 +125,7 @@ class Ask(Struct, frozen=True):
     labels_hash: bytes = b""
     session: bytes = b""
     """A hash of the `session_id`, if there is one."""
-    translated_from: Endpoint | None = None
-    """The API whose request was read as this chat."""
-    repeated: bytes = b""
-    """The fields of the request that its answer repeats, as JSON with no braces."""
+    translation: Translation | None = None
 
     @property
     def chat(self) -> bool:
@@ -126,7 +133,9 @@ class Ask(Struct, frozen=True):
 
     @property
     def endpoint(self) -> Endpoint:
-        return self.translated_from or ("chat" if self.messages else "completions")
+        if self.translation:
+            return self.translation.endpoint
+        return "chat" if self.messages else "completions"
 
     @property
     def has_grammar(self) -> bool:
@@ -158,41 +167,46 @@ class _StreamOptions(Struct):
     include_event_ids: bool | None = None
 
 
-class ChatBody(Struct):
-    messages: Annotated[list[Message], Meta(max_length=MAX_MESSAGES)] | None = None
-    prompt: str | list[str | _Whole | list[_Whole]] | None = None
+class Settings(Struct):
+    """The fields that every API has under the same names."""
+
     model: Annotated[str, Meta(max_length=256)] | None = None
-    max_tokens: _Limit | None = None
-    max_completion_tokens: _Limit | None = None
     min_tokens: _Index | None = None
     ignore_eos: bool | None = None
-    stop: str | Annotated[list[str], Meta(max_length=MAX_STOPS)] | None = None
     seed: _Whole | None = None
     temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
     top_p: _Share | None = None
     stream: bool | None = None
-    stream_options: _StreamOptions | None = None
     cache_salt: _Salt | None = None
     extra_key: _Salt | None = None
-    tools: Annotated[list[dict[str, Any]], Meta(max_length=MAX_TOOLS)] | None = None
-    tool_choice: Literal["none", "auto", "required"] | ToolChoice | None = None
-    parallel_tool_calls: bool | None = None
-    response_format: ResponseFormat | None = None
     chat_template_kwargs: dict[str, Any] | None = None
-    add_generation_prompt: bool | None = None
-    add_special_tokens: bool | None = None
     skip_special_tokens: bool | None = None
-    reasoning_effort: str | None = None
-    reasoning_format: str | None = None
-    separate_reasoning: bool | None = None
-    include_reasoning: bool | None = None
-    top_k: _Limit | None = None
+    top_k: Limit | None = None
     min_p: _Share | None = None
     presence_penalty: _Penalty | None = None
     frequency_penalty: _Penalty | None = None
     repetition_penalty: Annotated[float, Meta(ge=0.01, le=100)] | None = None
     logit_bias: Annotated[_Biases, Meta(max_length=MAX_BIASES)] | _Nothing | None = None
     stop_token_ids: Annotated[list[_Index], Meta(max_length=MAX_STOP_TOKENS)] | None = None
+
+
+class ChatBody(Settings):
+    messages: Annotated[list[Message], Meta(max_length=MAX_MESSAGES)] | None = None
+    prompt: str | list[str | _Whole | list[_Whole]] | None = None
+    max_tokens: Limit | None = None
+    max_completion_tokens: Limit | None = None
+    stop: str | Annotated[list[str], Meta(max_length=MAX_STOPS)] | None = None
+    stream_options: _StreamOptions | None = None
+    tools: Annotated[list[dict[str, Any]], Meta(max_length=MAX_TOOLS)] | None = None
+    tool_choice: Literal["none", "auto", "required"] | ToolChoice | None = None
+    parallel_tool_calls: bool | None = None
+    response_format: ResponseFormat | None = None
+    add_generation_prompt: bool | None = None
+    add_special_tokens: bool | None = None
+    reasoning_effort: str | None = None
+    reasoning_format: str | None = None
+    separate_reasoning: bool | None = None
+    include_reasoning: bool | None = None
     logprobs: bool | _Logprobs | None = None
     top_logprobs: _Logprobs | None = None
 

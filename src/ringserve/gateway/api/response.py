@@ -8,6 +8,7 @@ from abc import ABC, abstractmethod
 from typing import ClassVar
 
 from msgspec import Struct
+from msgspec.json import encode
 
 from ringserve.backends.answer import Finish
 from ringserve.gateway.api.events import Event
@@ -27,6 +28,12 @@ class Heading(Struct, frozen=True):
     drawn_seed: int | None
     style: Style = Style()
 
+    def names(self) -> bytes:
+        """The fields by which an answer names itself, its model and its generation."""
+        names = str(self.id).encode(), encode(self.model), self.id.generation
+        seed = b"" if self.drawn_seed is None else b',"seed":%d' % self.drawn_seed
+        return b'"id":"%b","model":%b,"system_fingerprint":"generation-%d"' % names + seed
+
 
 class Body(Struct, frozen=True):
     """A whole answer, in parts, so that a body that is cut can be billed for what it held."""
@@ -35,6 +42,8 @@ class Body(Struct, frozen=True):
     said: dict[type[Event], bytes]
     """In order, the part that holds the texts of each kind of event."""
     after: bytes
+    places: list[int] | None = None
+    """Where each event's text begins in the body, from an encoder that needs no `said`."""
 
     def __bytes__(self) -> bytes:
         return b"".join((self.before, *self.said.values(), self.after))

@@ -11,13 +11,13 @@ from ringserve.gateway.api.logprobs import Notes
 
 
 class AnswerText:
-    __slots__ = ("_held", "_longest", "_notes", "_stopped_by", "_stops", "tail")
+    __slots__ = ("_held", "_longest", "_notes", "_stops", "stopped_by", "tail")
 
     def __init__(self, stops: tuple[bytes, ...], notes: Notes | None = None) -> None:
         self._notes = notes
         self._stops = stops
         self._longest = max(map(len, stops), default=0)
-        self._held = self._stopped_by = b""
+        self._held = self.stopped_by = b""
         self.tail = b""
         """As much of the end of the answer as a replay needs to judge stop strings."""
 
@@ -29,7 +29,7 @@ class AnswerText:
         if self._stops:
             self.tail = (self.tail + token)[-self._longest :]
             if finish == Finish.STOP_STRING:
-                at, self._stopped_by = self._stop_in(pending)
+                at, self.stopped_by = self._stop_in(pending)
                 safe = pending[:at]
             elif not finish:
                 safe = pending[: self._possible_stop_at(pending)]
@@ -38,11 +38,8 @@ class AnswerText:
         return text
 
     def take_notes(self) -> bytes:
-        """Return the log probabilities since the last call. Joined notes are notes too.
-
-        An answer with no log probabilities has one note at most: the stop string that ended it.
-        """
-        return self._notes.take() if self._notes else self._stopped_by
+        """Return the log probabilities since the last call. Joined notes are notes too."""
+        return self._notes.take() if self._notes else b""
 
     def _stop_in(self, pending: bytes) -> tuple[int, bytes]:
         """The place and text of the earliest stop string that the newest token completes."""

@@ -48,6 +48,11 @@ class ThoughtParser:
         self._held = ""
         """Text that may yet turn out to belong to a tag."""
 
+    @property
+    def is_past(self) -> bool:
+        """Whether no later text can be thinking."""
+        return self._place == "past"
+
     def feed(self, text: str, last: bool) -> tuple[str, str]:
         """Take more text, and return the thinking and then the other text that it releases."""
         thought = ""

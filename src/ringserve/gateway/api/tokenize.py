@@ -1,4 +1,7 @@
-"""`/tokenize` and `/detokenize`, as vLLM defines them. A prompt gets the ids that it runs as."""
+"""vLLM's `/tokenize` and `/detokenize`, and the endpoints that only count a prompt's tokens.
+
+A prompt gets the ids that it runs as.
+"""
 
 from collections.abc import Callable
 from functools import partial
@@ -10,8 +13,10 @@ from msgspec.json import decode, encode
 from ringserve.backends.features import Features
 from ringserve.backends.interface import Tokenizer
 from ringserve.gateway.api import request
+from ringserve.gateway.api.anthropic import request as anthropic
 from ringserve.gateway.api.fields import unsupported
 from ringserve.gateway.api.prompt import blaming, check_count, tokenize
+from ringserve.gateway.api.responses import request as responses
 
 
 class _Wishes(Struct):
@@ -30,6 +35,8 @@ class Job(Struct, frozen=True):
     model: str | None
     source: request.Ask | list[int]
     with_pieces: bool = False
+    count_as: bytes = b""
+    """The template of an answer that is only the count."""
 
     def answer(self, tokenizer: Tokenizer, context_tokens: int) -> bytes:
         """A prompt may be longer than the context: finding that out is a use of `/tokenize`."""
@@ -38,6 +45,8 @@ class Job(Struct, frozen=True):
             with blaming("tokens"):
                 return encode({"prompt": features.decode(self.source)})
         check_count(self.source, tokenizer, context_tokens)
+        if self.count_as:
+            return self.count_as % len(tokenize(self.source, tokenizer))
         ids = tokenize(self.source, tokenizer).tolist()
         pieces = _features(tokenizer, "return_token_strs").pieces(ids) if self.with_pieces else None
         return encode(
@@ -61,9 +70,21 @@ def parse(data: bytes | bytearray, *, detokenize: bool) -> Job:
     return Job(wishes.model or None, ask, bool(wishes.return_token_strs))
 
 
+def _count_response(data: bytes | bytearray) -> Job:
+    ask = responses.parse(data)
+    return Job(ask.model, ask, count_as=b'{"object":"response.input_tokens","input_tokens":%d}')
+
+
+def _count_message(data: bytes | bytearray) -> Job:
+    ask = anthropic.parse(data, to_count=True)
+    return Job(ask.model, ask, count_as=b'{"input_tokens":%d}')
+
+
 JOBS: dict[bytes, Callable[[bytes | bytearray], Job]] = {
     b"/tokenize": partial(parse, detokenize=False),
     b"/detokenize": partial(parse, detokenize=True),
+    b"/v1/responses/input_tokens": _count_response,
+    b"/v1/messages/count_tokens": _count_message,
 }
 
 

@@ -1,0 +1,258 @@
+"""Reads the body of `/v1/responses` as a chat."""
+
+from typing import Annotated, Any, Literal
+
+from msgspec import Meta, Struct
+from msgspec.json import Decoder, encode
+
+from ringserve.gateway.api.constraints import (
+    AllowedTools,
+    Function,
+    ResponseFormat,
+    Tool,
+    ToolChoice,
+)
+from ringserve.gateway.api.fields import invalid, unsupported
+from ringserve.gateway.api.messages import Name
+from ringserve.gateway.api.request import MAX_STOPS, Ask, Limit, Settings, Translation, reading
+from ringserve.gateway.api.translation import (
+    STORED,
+    Fields,
+    Turns,
+    chat_of,
+    function_tool,
+    only_functions,
+    only_text,
+    translated,
+)
+
+_TEXTS = frozenset(
+    ("input_text", "output_text", "text", "refusal", "reasoning_text", "summary_text")
+)
+
+
+class _Part(Struct):
+    type: str
+    text: str | None = None
+    refusal: str | None = None
+
+
+class _Item(Struct):
+    """An item of any type, so that one which is not supported can be refused by its name."""
+
+    type: str | None = None
+    role: Literal["user", "assistant", "system", "developer"] | None = None
+    content: str | list[_Part] | None = None
+    summary: list[_Part] | None = None
+    call_id: Name | None = None
+    name: Name | None = None
+    namespace: Name | None = None
+    arguments: str | dict[str, Any] | None = None
+    output: str | list[_Part] | _Part | None = None
+
+
+class _Tool(Struct, omit_defaults=True):
+    type: str
+    name: Name | None = None
+    description: str | None = None
+    parameters: dict[str, Any] | None = None
+    strict: bool | None = None
+    defer_loading: bool | None = None
+    external_web_access: bool | None = None
+    tools: "list[_Tool] | None" = None
+
+
+class _Choice(Struct, omit_defaults=True):
+    type: str
+    name: Name | None = None
+    namespace: Name | None = None
+    mode: Literal["auto", "required"] | None = None
+    tools: "list[_Choice] | None" = None
+
+
+class _Format(Struct, omit_defaults=True):
+    type: str
+    name: Name | None = None
+    schema: dict[str, Any] | None = None
+    strict: bool | None = None
+
+
+class _Text(Struct, omit_defaults=True):
+    format: _Format | None = None
+    verbosity: Name | None = None
+
+
+class _Reasoning(Struct):
+    effort: Name | None = None
+
+
+class _StreamOptions(Struct):
+    include_event_ids: bool | None = None
+
+
+class _Body(Settings):
+    input: str | list[_Item] | None = None
+    instructions: str | None = None
+    max_output_tokens: Limit | None = None
+    stop: str | Annotated[list[str], Meta(max_length=MAX_STOPS)] | None = None
+    tools: list[_Tool] | None = None
+    tool_choice: Literal["none", "auto", "required"] | _Choice | None = None
+    parallel_tool_calls: bool | None = None
+    text: _Text | None = None
+    reasoning: _Reasoning | None = None
+    include: list[str] | None = None
+    stream_options: _StreamOptions | None = None
+    metadata: dict[str, Any] | None = None
+
+
+_FIELDS = Fields(
+    read=set(_Body.__struct_fields__) - {"metadata"},
+    stored=("previous_response_id", "conversation", "prompt", "background"),
+    neutral={"truncation": ("disabled",), "context_management": ([],)},
+)
+_decode = Decoder(_Body).decode
+
+
+def parse(data: bytes | bytearray) -> Ask:
+    with reading(data) as text:
+        labels = _FIELDS.check(text)
+        body = _decode(text)
+        _check_options(body)
+        namespaces: dict[str, str] = {}
+        chat = chat_of(body, _turns(body), _functions(body.tools or [], namespaces))
+        chat.max_tokens = body.max_output_tokens
+        chat.stop = body.stop
+        chat.parallel_tool_calls = body.parallel_tool_calls
+        choice = body.tool_choice
+        chat.tool_choice = _tool_choice(choice) if isinstance(choice, _Choice) else choice
+        if body.reasoning:
+            chat.reasoning_effort = body.reasoning.effort
+        if body.text and (form := body.text.format):
+            chat.response_format = ResponseFormat(form.type, body=form.schema)
+        return translated(chat, labels, Translation("responses", _repeated(body), namespaces))
+
+
+def _check_options(body: _Body) -> None:
+    if body.text and body.text.verbosity not in (None, "medium"):
+        raise unsupported("text.verbosity", 'is not supported, except as "medium"')
+    if body.include and "message.output_text.logprobs" in body.include:
+        raise unsupported("include", "asks for log probabilities; use /v1/chat/completions")
+    if body.stream_options and body.stream_options.include_event_ids is False:
+        raise unsupported("stream_options.include_event_ids", "is for /v1/chat/completions")
+
+
+def _turns(body: _Body) -> Turns:
+    turns = Turns()
+    if body.instructions:
+        turns.say("system", [body.instructions])
+    if isinstance(body.input, str):
+        turns.say("user", [body.input])
+        return turns
+    if body.input is None:
+        raise invalid("input", "is missing")
+    for index, item in enumerate(body.input):
+        match item.type or ("message" if item.role or item.content else "item_reference"):
+            case "message":
+                if not item.role:
+                    raise invalid(f"input[{index}]", "needs a `role`")
+                turns.say(item.role, _texts(item.content, index, "content"))
+            case "reasoning":
+                turns.think("\n".join(_texts(item.content or item.summary or "", index, "content")))
+            case "function_call":
+                if not (item.call_id and item.name):
+                    raise invalid(f"input[{index}]", "needs a `call_id` and a `name`")
+                turns.call(item.call_id, _full_name(item.namespace, item.name), item.arguments)
+            case "function_call_output":
+                if not item.call_id:
+                    raise invalid(f"input[{index}]", "needs a `call_id`")
+                turns.result(item.call_id, _texts(item.output, index, "output"))
+            case "item_reference":
+                raise unsupported(f"input[{index}]", f"is an item_reference, which {STORED}")
+            case other:
+                raise only_text(f"input[{index}]", other)
+    return turns
+
+
+def _texts(content: str | list[_Part] | _Part | None, index: int, name: str) -> list[str]:
+    if isinstance(content, str):
+        return [content]
+    if not isinstance(content, list):
+        raise invalid(f"input[{index}].{name}", "must be a string or a list of parts")
+    texts: list[str] = []
+    for part in content:
+        text = part.refusal if part.type == "refusal" else part.text
+        if text is None or part.type not in _TEXTS:
+            param = f"input[{index}].{name}[{len(texts)}]"
+            is_text = part.type in _TEXTS
+            raise invalid(param, "has no text") if is_text else only_text(param, part.type)
+        texts.append(text)
+    return texts
+
+
+def _functions(tools: list[_Tool], namespaces: dict[str, str]) -> list[dict[str, Any]]:
+    """A chat has no namespaces. One becomes part of each name, and of the first description."""
+    functions = []
+    for index, tool in enumerate(tools):
+        if _is_idle(tool):
+            continue
+        if tool.type != "namespace":
+            functions.append(_function(tool, f"tools[{index}]"))
+            continue
+        for at, inner in enumerate(tool.tools or ()):
+            preface = None if at else tool.description
+            functions.append(_function(inner, f"tools[{index}].tools[{at}]", tool.name, preface))
+            namespaces[functions[-1]["function"]["name"]] = tool.name or ""
+    return functions
+
+
+def _is_idle(tool: _Tool) -> bool:
+    """Codex offers a search of only the server's stored pages by default, and there are none."""
+    return tool.type == "web_search" and tool.external_web_access is False
+
+
+def _function(
+    tool: _Tool, param: str, namespace: str | None = None, preface: str | None = None
+) -> dict[str, Any]:
+    if tool.type != "function":
+        raise only_functions(param, tool.type)
+    if not tool.name:
+        raise invalid(param, "needs a `name`")
+    if tool.defer_loading:
+        raise unsupported(f"{param}.defer_loading", "is not supported")
+    description = f"{preface}\n\n{tool.description or ''}" if preface else tool.description
+    return function_tool(
+        _full_name(namespace, tool.name), description, tool.parameters, tool.strict
+    )
+
+
+def _full_name(namespace: str | None, name: str) -> str:
+    return f"{namespace}.{name}" if namespace else name
+
+
+def _tool_choice(choice: _Choice) -> ToolChoice:
+    if choice.type != "allowed_tools":
+        return ToolChoice(function=_chosen(choice))
+    tools = [Tool(_chosen(each)) for each in choice.tools or ()]
+    return ToolChoice("allowed_tools", allowed_tools=AllowedTools(choice.mode or "auto", tools))
+
+
+def _chosen(choice: _Choice) -> Function:
+    if choice.type != "function":
+        raise only_functions("tool_choice", choice.type)
+    return Function(_full_name(choice.namespace, choice.name or ""))
+
+
+def _repeated(body: _Body) -> bytes:
+    fields = {
+        "instructions": body.instructions,
+        "tools": [tool for tool in body.tools or () if not _is_idle(tool)],
+        "tool_choice": body.tool_choice or "auto",
+        "parallel_tool_calls": body.parallel_tool_calls is not False,
+        "text": body.text or {"format": {"type": "text"}},
+        "reasoning": body.reasoning,
+        "max_output_tokens": body.max_output_tokens and int(body.max_output_tokens),
+        "temperature": 1.0 if body.temperature is None else body.temperature,
+        "top_p": 1.0 if body.top_p is None else body.top_p,
+        "metadata": body.metadata or {},
+    }
+    return encode(fields)[1:-1]
