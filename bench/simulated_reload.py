@@ -8,6 +8,8 @@ words below, and its loads: output tokens a second for `chat`, and how many for 
     steady     no reload
     unlimited  requests have no `max_tokens`, so nobody knows how long an answer will be
     borrow     devices of 73 GB, so that the generations share one cache's room
+    long       attention costs what it does in the long profile, on such devices, as for `agents`
+    knee       an H200's floor: a step costs the same up to 180 rows
     quick      hops of 0.1 ms in place of 0.4
     slow       hops of 0.8 ms, with more jitter
 
@@ -31,7 +33,8 @@ from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.core import TICK_S, Gateway
 from ringserve.gateway.requests import Arrival
-from ringserve.proof.bench.traffic import ChatTraffic, words
+from ringserve.proof.bench.traffic import Agent, ChatTraffic
+from ringserve.proof.bench.workloads import LONG_PROFILE
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import (
     AssignedLoad,
@@ -46,16 +49,18 @@ from ringserve.protocol.plan.schema import Limits, Plan
 from ringserve.protocol.sessions import Open, Tokens
 from tests.schedule.model_ring import ModelRing, Shape
 
-WARM_UP_S = 120
+WARM_UP_S = {"chat": 120, "agents": 45}
+TAIL_S = {"chat": 15, "agents": 30}
 LOAD_S = 19
 AFTER_S = 30
-STEADY_S = 300
+STEADY_S = {"chat": 300, "agents": 120 - AFTER_S}
 GIVE_UP_S = 600
 HOPS = {
     "usual": {"hop_ms": 0.4, "jitter_ms": 0.15},
     "quick": {"hop_ms": 0.1, "jitter_ms": 0.03, "handover_ms": 0.05, "flag_ms": 0.02},
     "slow": {"hop_ms": 0.8, "jitter_ms": 0.4, "handover_ms": 0.5, "flag_ms": 0.2},
 }
+KNEE = {"batch_ms": 0.675, "row_us": 3.75, "knee_rows": 180}
 ANSWER_WORD = " 000000"
 """Every token that the model ring makes is 0."""
 
@@ -242,45 +247,55 @@ def chat(world, seed, tokens_per_s):
 
 
 def agents(world, seed, count):
-    systems = [(("system", words(Random(number), 4000)),) for number in range(4)]
+    """Read the first contexts two at a time, and then set all agents going."""
+    unread, read = [Agent(seed, number) for number in range(count)], []
 
-    def draw(rng, median, sigma, most):
-        return min(most, rng.lognormvariate(math.log(median), sigma))
+    def read_next():
+        if unread:
+            agent = unread.pop(0)
+            history = (("system", agent.system),)
+            world.say(history, agent.first.user, 1, lambda after: has_read(agent, after))
 
-    def step(rng, history, added):
-        if sum(len(content) for _, content in history) > 110_000 * len(ANSWER_WORD):
-            history, added = history[:1], 4000
-        pause_s = draw(rng, 2, 1.5, 180) if rng.random() < 0.8 else draw(rng, 86, 0.8, 600)
-        more = draw(rng, 600, 1, 16_000)
-        turn = words(rng, math.ceil(added)), math.ceil(draw(rng, 60, 0.8, 800))
-        world.say(history, *turn, lambda after: world.after(pause_s, step, rng, after, more))
+    def has_read(agent, history):
+        if history[-1][1]:
+            read.append((agent, history))
+        else:
+            unread.insert(0, agent)
+        world.after(0 if history[-1][1] else 1, read_next)
 
-    for number in range(count):
-        rng = Random(f"{seed}/{number}")
-        first = max(1, draw(rng, 27_000, 0.6, 100_000) - 4000)
-        step(rng, rng.choice(systems), first)
-        world.run(first / 8000)
+    def go_on(agent, history):
+        turn = agent.next_turn()
+        said = history[:1] if turn.restarts else history, turn.user, turn.answer_tokens
+        world.after(turn.pause_s, world.say, *said, lambda after: go_on(agent, after))
+
+    read_next()
+    read_next()
+    while len(read) < count:
+        world.run(1)
+    for each in read:
+        go_on(*each)
 
 
 def run(case, level, seed, make_world=World):
     workload, *options = case.split("+")
     hops = HOPS[next((word for word in options if word in HOPS), "usual")]
-    limits = Limits(context_tokens=131_072)
-    shape = Shape(
-        wire_us=13.7, check_order=False, limits=limits, device_gb=73 * ("borrow" in options), **hops
-    )
+    costs = {"device_gb": 73 * ("borrow" in options)}
+    costs |= LONG_PROFILE["stand_in"] if workload == "agents" or "long" in options else {}
+    costs |= KNEE if "knee" in options else {}
+    limits = Limits(**LONG_PROFILE["limits"])
+    shape = Shape(wire_us=13.7, check_order=False, limits=limits, **costs, **hops)
     world = make_world(shape, seed, "unlimited" in options)
     {"chat": chat, "agents": agents}[workload](world, seed, level)
-    world.run(WARM_UP_S if workload == "chat" else 0)
+    world.run(WARM_UP_S[workload])
     began = world.now
     if "steady" in options:
-        world.retired_at = began + STEADY_S
+        world.retired_at = began + STEADY_S[workload]
     else:
         world.after(LOAD_S, world.load, 2)
     while world.now < min(world.retired_at, began + GIVE_UP_S) + AFTER_S:
         world.run(1)
     ended = world.now
-    world.run(15)  # An answer that still runs then is judged on what it has.
+    world.run(TAIL_S[workload])  # An answer that still runs then is judged on what it has.
     return score(world, began, ended)
 
 
@@ -301,6 +316,7 @@ def score(world, began, ended):
         "worst_at_s": worst_at,
         "long_good": 100 * statistics.mean(each.good for each in scored if each.prompt > 2000),
         "late": sum(each.late for each in served),
+        "gappy": sum(not (each.good or each.late) for each in served),
         "refused": sum(each.refused for each in scored),
         "first_p99_s": np.quantile([each.first - each.arrived for each in served], 0.99),
         "reload_s": ended - began - AFTER_S,

@@ -115,12 +115,34 @@ def test_answers_of_one_reference_can_be_interleaved(model):
     assert list(zip(*together, strict=True)) == alone
 
 
+def test_a_reference_that_reuses_prefixes_gives_the_same_answers_from_fewer_rows(model):
+    plain, reusing, options = Reference(model), Reference(model, reuses=True), Options(3)
+    prompts = [range(1, end) for end in (500, 600, 97, 33, 700)] + [[*range(1, 200), 7] * 2, [9]]
+    for prompt in prompts:
+        assert list(reusing.generate(prompt, options)) == list(plain.generate(prompt, options))
+    list(reusing.generate(range(5000), options))
+    with patch.object(backend, "run_layers", wraps=layers.run_layers) as kernel:
+        list(reusing.generate(range(5100), options))
+    assert sum(len(call.args[0]) for call in kernel.call_args_list) < 150
+
+
 def test_batches_take_at_least_their_delay(model):
     stage = load(model, range(4), batch_ms=0.2, row_us=50)
     for _ in range(100):  # Enough to learn the oversleep, and so to wake early.
         started = clock.now()
         stage.wait(started, 10, 3)
         assert clock.now() >= started + 4 * (0.0002 + 10 * 0.00005) * 3
+
+
+def test_attention_reads_each_sequence_once_a_step_and_attends_from_every_row(model, monkeypatch):
+    stage = load(model, range(4), read_ns=1000, attend_ns=10)
+    (table, rows), (other, other_rows) = batch(40), batch(10, [20])
+    other["session"] = 2
+    stage.run([(table[:32], rows[:32]), (table[32:], rows[32:]), (other, other_rows)])
+    wakes = []
+    monkeypatch.setattr(backend, "_sleep_until", wakes.append)
+    stage.wait(0, 50, 3)
+    assert wakes == [pytest.approx(4 * ((39 + 9) * 1000e-9 + (780 + 45) * 10e-9) * 3)]
 
 
 def test_an_unused_cache_takes_no_memory(model):

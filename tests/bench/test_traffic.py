@@ -10,7 +10,7 @@ import pytest
 from ringserve.backends.reference import Reference
 from ringserve.backends.stand_in import write_model
 from ringserve.head.schedule.mixes import MIXES
-from ringserve.proof.bench.traffic import ChatTraffic, count_tokens, unique_turns
+from ringserve.proof.bench.traffic import Agent, ChatTraffic, count_tokens, unique_turns
 
 
 def length(text):
@@ -108,3 +108,21 @@ def test_closed_loops_ask_unique_prompts_within_half_of_the_given_lengths():
     assert (min(prompts), max(prompts), min(answers), max(answers)) == (128, 384, 32, 96)
     assert fmean(prompts) == pytest.approx(256, rel=0.02)
     assert len({turn.user[:13] for turn in turns}) == len(turns)
+
+
+def test_agents_have_the_stated_lengths_and_pauses_and_start_again_when_full():
+    agents = [Agent(1, number) for number in range(200)]
+    firsts = [length(each.system) + length(each.first.user) for each in agents]
+    assert median(firsts) == pytest.approx(27_000, rel=0.1)
+    assert max(firsts) <= 100_000
+    assert len({each.system for each in agents}) == 4
+    turns = [agents[0].next_turn() for _ in range(3000)]
+    assert median(length(turn.user) for turn in turns) == pytest.approx(600, rel=0.1)
+    assert median(turn.answer_tokens for turn in turns) == pytest.approx(60, rel=0.1)
+    assert fmean(turn.pause_s for turn in turns) == pytest.approx(28, rel=0.15)
+    context = firsts[0]
+    for turn in turns:
+        assert turn.restarts == (context > 110_000)
+        context = (4000 if turn.restarts else context) + length(turn.user)
+        assert context == 8000 or not turn.restarts
+        context += turn.answer_tokens + 2

@@ -17,6 +17,7 @@ import numpy as np
 
 from ringserve.backends.answer import Options
 from ringserve.backends.interface import Pin, Sizes
+from ringserve.backends.stand_in.backend import attention
 from ringserve.host.agent import instructions as do
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.core import TICK_S, AgentCore
@@ -42,6 +43,10 @@ class Shape:
     stages_per_host: int = 2
     batch_ms: float = 1
     row_us: float = 5
+    read_ns: float = 0
+    attend_ns: float = 0
+    knee_rows: int = 0
+    """So many rows of a step are free, as on a GPU that waits for its weights meanwhile."""
     hop_ms: float = 0.2
     wire_us: float = 4
     slow_wire_us: float = 0
@@ -305,6 +310,10 @@ class ModelRing:
         shape, index, tokens = self.shape, order.index, []
         batches = [buffer.batch for buffer in order.buffers]
         rows, last = sum(batch.rows for batch in batches), index == len(shape.layers) - 1
+        layer_s = shape.batch_ms / 1000 + max(0, rows - shape.knee_rows) * shape.row_us / 1e6
+        if shape.read_ns or shape.attend_ns:
+            newest, positions = attention([self._tables[b.ring, b.lane, b.number] for b in batches])
+            layer_s += (newest * shape.read_ns + positions * shape.attend_ns) / 1e9
         for batch in batches:
             samples = 0
             if last:
@@ -318,7 +327,6 @@ class ModelRing:
         if last:
             self.rows_run += rows
             self.steps[batches[0].lane] += 1
-        layer_s = shape.batch_ms / 1000 + rows * shape.row_us / 1e6
         seconds = shape.layers[index] * layer_s * self.slowdown[index] + self._jitter_s() / 2
         seconds += self.stalls.pop(index, 0)
         stage, flag_s = (order.ring, index), min(shape.flag_ms, shape.handover_ms) / 1000

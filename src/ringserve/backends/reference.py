@@ -35,8 +35,14 @@ RETRY_S = 0.01
 class Reference:
     """A whole model. Answers may be interleaved, and threads may share it."""
 
-    def __init__(self, folder: Path, date: str | None = None, pin: Pin | None = None) -> None:
-        """`date` is the day that the chat template takes for today, if it asks."""
+    def __init__(
+        self, folder: Path, date: str | None = None, pin: Pin | None = None, *, reuses: bool = False
+    ) -> None:
+        """`date` is the day that the chat template takes for today, if it asks.
+
+        With `reuses`, a prompt goes on from the whole blocks that it shares with the last one. That
+        checks a long conversation's turns many times sooner, but is no test of a back end's cache.
+        """
         backend = backend_for(folder)
         pin = pin or backend.pin(folder, {})
         if date and pin.date:
@@ -51,6 +57,8 @@ class Reference:
         chunk = min(MAX_BATCH_ROWS, max(1, CHUNK_BYTES // pin.row_bytes))
         self._rows = np.empty((chunk, pin.row_bytes), np.uint8)
         self._used = 0
+        self._reuses = reuses
+        self._kept: tuple[TokenIds, list[int]] = np.empty(0, np.uint32), []
         self._free: list[int] = []
         self._lock = threading.RLock()
 
@@ -60,19 +68,33 @@ class Reference:
         """Yield each token's id and text, and whether the answer ends with it."""
         if not len(prompt_ids):
             raise PromptError("the prompt is empty")
-        blocks: list[int] = []
+        prompt = np.asarray(prompt_ids, np.uint32)
+        blocks = self._swap_kept(prompt[:-1], [])
+        done = len(blocks) * BLOCK_ROWS
         try:
-            self._take(blocks, blocks_for(len(prompt_ids)))
-            table = sequence_table(prompt_ids, options, blocks)
+            self._take(blocks, blocks_for(len(prompt)) - len(blocks))
+            table = sequence_table(prompt, options, blocks)[done:]
             table["session"] = next(self._sessions)
             table["seat"] = blocks[0]
             while len(table) > len(self._rows):
                 self._run(table[: len(self._rows)])
                 table = table[len(self._rows) :]
+                done += len(self._rows)
             yield from self._answer(table, options, blocks)
         finally:
+            whole = done // BLOCK_ROWS * self._reuses
             with self._lock:
-                self._free += reversed(blocks)
+                earlier = self._swap_kept(prompt, blocks[:whole])
+                self._free += reversed(earlier + blocks[whole:])
+
+    def _swap_kept(self, prompt: TokenIds, blocks: list[int]) -> list[int]:
+        """Keep these first blocks of a prompt. Return those kept so far with which it begins."""
+        with self._lock:
+            (tokens, kept), self._kept = self._kept, (prompt[: len(blocks) * BLOCK_ROWS], blocks)
+            same = np.append(tokens[: len(prompt)] == prompt[: len(tokens)], False)
+            shared = int(same.argmin()) // BLOCK_ROWS
+            self._free += kept[shared:]
+            return kept[:shared]
 
     def _answer(
         self, table: Table, options: Options, blocks: list[int]

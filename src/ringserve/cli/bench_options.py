@@ -84,6 +84,7 @@ def add_traffic(parser: argparse.ArgumentParser) -> None:
     add("--trace", type=Path, metavar="FILE", help="replay this, at --rate or at its own speed")
     add("--small-tenant", type=_amount, metavar="N", help="add one with N small requests a second")
     add("--sessions", type=_count, help="how many closed loops")
+    add("--agents", type=_count, help="how many coding agents; it selects the long profile")
     add("--prompt-tokens", type=_count, help="a closed loop's mean prompt")
     add("--answer-tokens", type=_count, help="a closed loop's mean answer")
     add("--warm", type=_amount, help="seconds before the window")
@@ -179,9 +180,11 @@ def settings_from(args: argparse.Namespace) -> Settings:
     if args.workload == "fleet" and not args.rate:
         defaults |= workloads.FLEET_PROBE
     # Other shards cannot hear when the reload ends, so a sharded run keeps a fixed window.
-    is_open = args.workload == "chat" and not (args.window or args.fault or args.shard[1] > 1)
-    if is_open and (args.reload or args.reload_plan):
+    is_open = not (args.window or args.fault or args.shard[1] > 1)
+    if is_open and args.workload in ("chat", "agents") and (args.reload or args.reload_plan):
         defaults |= workloads.WHOLE_RELOAD
+        if args.workload == "chat":
+            defaults["warm"] = workloads.CHAT_RELOAD_WARM_S
     if args.workload == "overload":
         defaults["rate"] = workloads.OVERLOAD_RATE * (args.rings or 1) / args.slow
     if args.fault in faults.OF_GATEWAYS:
@@ -193,14 +196,14 @@ def settings_from(args: argparse.Namespace) -> Settings:
     defaults["layers"] = max(defaults["layers"], args.stages or defaults["stages"])
     if args.trace:
         defaults["rate"] = TraceTraffic(0, args.trace).tokens_per_s
-    if args.sessions:
-        defaults["rate"] = 0
+    if args.sessions or args.agents:
+        defaults |= {"rate": 0, "sessions": 0}
     if args.plan:
         defaults |= dict.fromkeys(_DELAYS)
     for name, value in defaults.items():
         if getattr(args, name) is None:
             setattr(args, name, value)
-    if not (args.rate or (args.prompt_tokens and args.answer_tokens)):
+    if not (args.rate or args.agents or (args.prompt_tokens and args.answer_tokens)):
         raise RingserveError("--sessions needs --prompt-tokens and --answer-tokens here")
     if args.url and args.small_tenant and len(args.api_key) < 2:
         raise RingserveError("a small tenant needs an --api-key of its own, after the others")
@@ -218,8 +221,10 @@ def settings_from(args: argparse.Namespace) -> Settings:
         running_usage=args.workload in ("overload", "tenant") or bool(setup and setup.shape.model),
         trace=str(args.trace.resolve()) if args.trace else "",
         small_per_s=args.small_tenant,
+        agents=args.agents,
     )
-    wanted = traffic.rate / TOKENS_PER_PROCESS + traffic.sessions / SESSIONS_PER_PROCESS
+    loops = traffic.sessions + traffic.agents
+    wanted = traffic.rate / TOKENS_PER_PROCESS + loops / SESSIONS_PER_PROCESS
     return Settings(
         workload=args.workload,
         traffic=traffic,
@@ -249,6 +254,11 @@ def _check(args: argparse.Namespace) -> None:
     for wrong, message in (
         (args.rate and args.sessions, "give --rate or --sessions, not both"),
         (args.trace and args.sessions, "give --trace or --sessions, not both"),
+        (
+            (args.agents or args.workload == "agents")
+            and (args.rate or args.sessions or args.trace),
+            "agents set their own pace; drop --rate, --sessions and --trace",
+        ),
         (args.deep and args.workload != "fleet", "--deep belongs to the fleet workload"),
         (
             (args.layer_mb or args.source_link) and not args.workload.startswith("weights"),
@@ -316,6 +326,7 @@ def _shape(args: argparse.Namespace) -> Shape:
     tables: dict[str, dict[str, Any]] = {}
     for document in (
         *documents,
+        workloads.LONG_PROFILE if args.agents and not args.plan else {},
         {"stand_in": delays} if delays else {},
         {"reload": {"strategy": "swap"}} if args.workload == "swap" else {},
         parse_toml("\n".join(args.set)),

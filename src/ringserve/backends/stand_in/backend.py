@@ -51,6 +51,8 @@ class Config(Struct, frozen=True):
 class Delay(Struct, frozen=True, forbid_unknown_fields=True):
     batch_ms: Annotated[float, Meta(ge=0, le=60_000)] = 0
     row_us: Annotated[float, Meta(ge=0, le=60_000_000)] = 0
+    read_ns: Annotated[float, Meta(ge=0, le=1_000_000)] = 0
+    attend_ns: Annotated[float, Meta(ge=0, le=1_000_000)] = 0
     load_s: Annotated[float, Meta(ge=0, le=3600)] = 0
     device_gb: DeviceGb | None = None
 
@@ -66,6 +68,10 @@ class StandInSlice:
         self._last = last
         self._batch_s = count * delay.batch_ms / 1e3
         self._row_s = count * delay.row_us / 1e6
+        self._read_s = count * delay.read_ns / 1e9
+        self._attend_s = count * delay.attend_ns / 1e9
+        self._attention_s = 0.0
+        """What attention costs in the last `run`."""
         self._oversleep_s = 0.0
         self.row_sums: list[tuple[bytes, bytes]] = []
 
@@ -79,11 +85,14 @@ class StandInSlice:
                 os.sched_yield()
             self.row_sums.append(run_layers(table, rows, self._embed, self._weights, self._memory))
             tokens.append(next_tokens(table, rows) if self._last else [])
+        if self._read_s or self._attend_s:
+            newest, positions = attention([table for table, _ in batches])
+            self._attention_s = newest * self._read_s + positions * self._attend_s
         return tokens
 
     def wait(self, started: float, rows: int, slowdown: float) -> None:
         """Ask to wake early by the median oversleep, and spin for whatever is then left."""
-        delay = (self._batch_s + rows * self._row_s) * slowdown
+        delay = (self._batch_s + rows * self._row_s + self._attention_s) * slowdown
         deadline = started + delay
         wake = deadline - min(self._oversleep_s, delay * MAX_SPIN_SHARE)
         if _sleep_until(wake):
@@ -178,6 +187,17 @@ def _read_pinned(folder: Path, pin: Pin, layers: range) -> Lanes:
     for name in (f"padding.{layer}" for layer in padded):
         files.check_digest(pin, folder / files.WEIGHTS, name, found.get(name, "none"))
     return tensors
+
+
+def attention(tables: Sequence[Table]) -> tuple[int, int]:
+    """The sum of each sequence's newest position in a step, and that of all rows' positions."""
+    newest: dict[int, int] = {}
+    total = 0
+    for table in tables:
+        positions = table["position"].tolist()
+        newest.update(zip(table["session"].tolist(), positions, strict=True))
+        total += sum(positions)
+    return sum(newest.values()), total
 
 
 def _sleep_until(deadline: float) -> bool:

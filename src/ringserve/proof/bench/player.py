@@ -21,6 +21,7 @@ import uvloop
 from ringserve.head.schedule.mixes import MIXES
 from ringserve.proof import client
 from ringserve.proof.bench import traffic as generate
+from ringserve.proof.bench.progress import say
 from ringserve.proof.bench.record import (
     GAP_BUCKETS_PER_E,
     MOMENT_S,
@@ -41,6 +42,8 @@ PATIENCE_S = 900
 """Under a flood, a stream may rightly wait for minutes. The run's tail ends the wait anyway."""
 RETRY_S = 1
 """A closed loop waits this long after a failure, or it would spin on refusals."""
+READ_AT_ONCE = 2
+"""How many agents' first contexts a process sends at a time. Two keep a ring busy."""
 
 
 @dataclass(frozen=True)
@@ -57,6 +60,9 @@ class Part:
     spool: Path
     resumes: bool = False
     """Whether to leave a failed gateway for another, as the shipped transport does."""
+
+    def tenant(self, topic: int) -> int:
+        return topic % max(1, len(self.keys) - bool(self.traffic.small_per_s))
 
 
 @dataclass
@@ -77,11 +83,36 @@ def play(part: Part, pipe: Connection) -> None:
     raise_file_limit()
     gc.freeze()
     gc.set_threshold(100_000)  # A full collection stalls every stream of the process at once.
+    numbers = range(part.first, part.traffic.agents, part.step)
+    agents = [generate.Agent(part.traffic.seed, number) for number in numbers]
+    firsts = dict(zip(agents, uvloop.run(_read_first_contexts(part, agents)), strict=True))
     pipe.send(Progress())
     origin = pipe.recv()
     with part.spool.open("wb") as spool:
-        load = uvloop.run(_Player(part, origin, spool).play(pipe))
+        load = uvloop.run(_Player(part, origin, spool).play(pipe, firsts))
     pipe.send(load)  # The process is killed once this has arrived, so the spool is closed first.
+
+
+async def _read_first_contexts(part: Part, agents: list[generate.Agent]) -> list[Exchange]:
+    sender = client.Client(reuse_connections=False, patience_s=PATIENCE_S)
+    places = asyncio.Semaphore(READ_AT_ONCE)
+
+    async def read(agent: generate.Agent) -> Exchange:
+        messages = [
+            {"role": "system", "content": agent.system},
+            {"role": "user", "content": agent.first.user},
+        ]
+        body = generate.request_body(part.model, messages, agent.first.answer_tokens)
+        api_key = part.keys[part.tenant(agent.topic)] if part.keys else ""
+        request = client.Request(part.urls[0], body, api_key=api_key)
+        async with places:
+            while (exchange := await sender.run(client.Call(request))).status == 429:
+                await asyncio.sleep(RETRY_S)
+        return exchange
+
+    if agents and not part.first:
+        say("reading the agents' first contexts")
+    return await asyncio.gather(*map(read, agents))
 
 
 def _buckets(seconds: npt.ArrayLike) -> list[int]:
@@ -107,7 +138,7 @@ class _Player:
         self._scored_open = 0
         self._tasks: set[asyncio.Task[object]] = set()
 
-    async def play(self, pipe: Connection) -> Load:
+    async def play(self, pipe: Connection, firsts: dict[generate.Agent, Exchange]) -> Load:
         part = self._part
         async with asyncio.TaskGroup() as self._group:
             if self._traffic.rate:
@@ -116,6 +147,8 @@ class _Player:
                 self._start(self._ask_as_small_tenant())
             for number in range(part.first, self._traffic.sessions, part.step):
                 self._start(self._loop(number))
+            for agent, first in firsts.items():
+                self._start(self._work_as(agent, first))
             await self._watch(pipe)
             for task in self._tasks:
                 task.cancel()
@@ -170,7 +203,7 @@ class _Player:
         history = (
             [{"role": "system", "content": conversation.system}] if conversation.system else []
         )
-        tenant = self._tenant(conversation.topic)
+        tenant = self._part.tenant(conversation.topic)
         previous_tokens = 0
         for turn in conversation.turns:
             due += turn.pause_s
@@ -181,13 +214,32 @@ class _Player:
             previous_tokens = exchange.tokens[0] if exchange.tokens else 0
             due = self._now()
 
+    async def _work_as(self, agent: generate.Agent, exchange: Exchange) -> None:
+        """Go on from the `exchange` that read the agent's first context."""
+        tenant = self._part.tenant(agent.topic)
+        self._book(exchange, agent.first, exchange.at - self._origin, tenant)
+        counted = 0
+        while True:
+            if exchange.at - self._origin < self._traffic.end_s:
+                tokens = generate.count_tokens(exchange.body["messages"])
+                self._load.live_tokens += tokens - counted
+                counted = tokens
+            turn = agent.next_turn()
+            history = [*exchange.body["messages"], {"role": "assistant", "content": exchange.text}]
+            previous_tokens = exchange.tokens[0] if exchange.tokens else 0
+            if turn.restarts:
+                history, previous_tokens = history[:1], 0
+            due = max(0, self._now()) + turn.pause_s
+            await asyncio.sleep(due - self._now())
+            exchange = await self._ask(history, turn, due, tenant, previous_tokens)
+
     async def _loop(self, number: int) -> None:
         traffic = self._traffic
         await asyncio.sleep(-self._now())
         for turn in generate.unique_turns(
             traffic.seed, number, traffic.prompt_tokens, traffic.answer_tokens
         ):
-            if _error(await self._ask([], turn, self._now(), self._tenant(number))):
+            if _error(await self._ask([], turn, self._now(), self._part.tenant(number))):
                 await asyncio.sleep(RETRY_S)
 
     async def _ask_as_small_tenant(self) -> None:
@@ -196,9 +248,6 @@ class _Player:
             await asyncio.sleep(due - self._now())
             turn = generate.small_turn(self._traffic.seed, number)
             self._start(self._ask([], turn, due, SMALL_TENANT))
-
-    def _tenant(self, topic: int) -> int:
-        return topic % max(1, len(self._part.keys) - bool(self._traffic.small_per_s))
 
     async def _ask(
         self,
@@ -221,29 +270,36 @@ class _Player:
             return await self._client.run(call)
         finally:
             exchange = call.ended.result()
-            request = Request(
-                due=due,
-                end=self._now(),
-                pause_s=turn.pause_s,
-                tenant=tenant,
-                prompt_tokens=generate.count_tokens(messages),
-                asked_tokens=turn.answer_tokens,
-                status=exchange.status,
-                error=_error(exchange),
-                generation=exchange.generation,
-                previous_tokens=previous_tokens,
-            )
             self._progress.open -= 1
             self._progress.ended += 1
-            self._progress.failed += request.error is not None
+            self._progress.failed += _error(exchange) is not None
             self._scored_open -= self._scored(due)
-            self._book(request, exchange)
-            self._keep(exchange)
+            self._book(exchange, turn, due, tenant, previous_tokens)
 
     def _keep(self, exchange: Exchange) -> None:
         self._spool.write(msgspec.json.encode(exchange) + b"\n")
 
-    def _book(self, request: Request, exchange: Exchange) -> None:
+    def _book(
+        self,
+        exchange: Exchange,
+        turn: generate.Turn,
+        due: float,
+        tenant: int,
+        previous_tokens: int = 0,
+    ) -> None:
+        self._keep(exchange)
+        request = Request(
+            due=due,
+            end=exchange.ended_at - self._origin,
+            pause_s=turn.pause_s,
+            tenant=tenant,
+            prompt_tokens=generate.count_tokens(exchange.body["messages"]),
+            asked_tokens=turn.answer_tokens,
+            status=exchange.status,
+            error=_error(exchange),
+            generation=exchange.generation,
+            previous_tokens=previous_tokens,
+        )
         self._load.requests.append(request)
         if exchange.tokens:
             request.prompt_tokens, request.cached_tokens, _ = exchange.tokens

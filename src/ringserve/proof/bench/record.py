@@ -19,7 +19,7 @@ UNFINISHED = "unfinished"
 
 
 class Traffic(Struct, frozen=True):
-    """With a `rate`, conversations in an open loop. Otherwise `sessions` closed loops."""
+    """With a `rate`, conversations in an open loop. Otherwise `agents`, or `sessions` loops."""
 
     seed: int
     warm_s: float
@@ -38,6 +38,7 @@ class Traffic(Struct, frozen=True):
     """A file to replay in place of the mix."""
     small_per_s: float = 0
     """Requests a second of one more tenant, whose prompts and answers are small."""
+    agents: int = 0
 
     @property
     def end_s(self) -> float:
@@ -80,6 +81,8 @@ class Load(Struct):
     cpu_s: float = 0
     moments: set[int] = set()
     """The spans of `MOMENT_S` in which any token came."""
+    live_tokens: int = 0
+    """The sum of its agents' latest prompts, at the window's end."""
 
 
 class Record(Struct):

@@ -23,6 +23,10 @@ _FAULT = (
 _WEIGHTS = ("weights.took_s", "weights.floor_s", "weights.times_floor", "weights.source_copies")
 _HEADLINES = {
     "chat": (*_CHAT, "good_tokens_per_s", "worst_10_s.good_share", *_RELOAD),
+    "agents": (
+        *("traffic.agents", "good_share", "worst_10_s.good_share", "live_tokens", "tokens_per_s"),
+        *("cached_share", "reload.took_s", *_COUNTED),
+    ),
     "saturate": ("tokens_per_s", "rows_per_s", "cpu_us_per_row.total"),
     "streams": ("tokens_per_s", "rows_per_s", "gap_ms.p50"),
     "single": ("mean_gap_ms.p50", "gap_ms.p99"),
@@ -85,7 +89,7 @@ def _traffic(figures: Figures) -> Iterator[tuple[str, str]]:
         f"{figures['sessions']:,.0f} open on average, {figures['peak_sessions']:,} at the peak;"
         f" {figures['conversations']:,.0f} conversations",
     )
-    if figures["traffic"]["rate"] and figures["requests"]:
+    if not figures["traffic"]["sessions"] and figures["requests"]:
         worst = figures["worst_10_s"]
         yield (
             "good",

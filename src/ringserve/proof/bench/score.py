@@ -38,7 +38,7 @@ SWAP_WINDOW_S = 120
 FIRST_PART_S = 120
 FIRST_PART_LEAD_S = 20
 """The peers are scored on a reload's first part alone, which begins this long before it."""
-PROMPT_SIZES = (0, 256, 1024, 4096, 16384)
+PROMPT_SIZES = (0, 256, 1024, 4096, 16384, 65536)
 INTERRUPTED_S = 0.5
 """A stream that is silent from a fault until this long after it counts as interrupted."""
 REFUSALS = ("overloaded", "no_ring", "stalled")
@@ -149,6 +149,8 @@ def score(record: Record) -> Figures:
         },
     }
     figures |= _of_cluster(record.cluster, requests, figures["rows_per_s"])
+    if traffic.agents:
+        figures["live_tokens"] = sum(load.live_tokens for load in loads)
     start = traffic.warm_s - FIRST_PART_LEAD_S
     if is_whole_reload and 0 <= start <= traffic.end_s - FIRST_PART_S:
         figures["first_120_s"] = _first_part(requests, start)

@@ -12,11 +12,23 @@ from ringserve.head.schedule.mixes import (
     LONG_PROMPT_TOKENS,
     MEAN_TURNS,
     MIXES,
+    LogNormal,
     Mix,
 )
 
 CONTEXT_TOKENS = 32_768
 SMALL_TOKENS = 30
+
+AGENT_SYSTEMS = 4
+AGENT_SYSTEM_TOKENS = 4000
+AGENT_FIRST = LogNormal(27_000, 0.6, 100_000)
+AGENT_ADDED = LogNormal(600, 1.0, 16_000)
+AGENT_ANSWER = LogNormal(60, 0.8, 800)
+TOOL_PAUSE_S = LogNormal(2, 1.5, 180)
+PERSON_PAUSE_S = LogNormal(86, 0.8, 600)
+PERSON_SHARE = 0.2
+AGENT_MOST_TOKENS = 110_000
+AGENT_RESTART_TOKENS = 8000
 
 Message = dict[str, str]
 
@@ -27,6 +39,8 @@ class Turn:
     """From the end of the answer before."""
     user: str
     answer_tokens: int
+    restarts: bool = False
+    """It drops the history, but for the system prompt."""
 
 
 @dataclass(frozen=True)
@@ -102,6 +116,27 @@ class ChatTraffic:
                 break
             turns.append(Turn(mix.pause_s.draw(rng) if turns else 0, words(rng, user), answer))
         return Conversation(topic, system, tuple(turns))
+
+
+class Agent:
+    """A coding agent: a long first context, and then turns that add to it for ever."""
+
+    def __init__(self, seed: int, number: int) -> None:
+        self._rng = rng = Random(f"{seed}/agent/{number}")
+        self.topic = rng.randrange(AGENT_SYSTEMS)
+        self.system = words(Random(f"{seed}/system/{self.topic}"), AGENT_SYSTEM_TOKENS)
+        self._tokens = max(AGENT_FIRST.tokens(rng), AGENT_SYSTEM_TOKENS + 1)
+        self.first = Turn(0, words(rng, self._tokens - AGENT_SYSTEM_TOKENS), 1)
+        """The turn that is read before the run."""
+
+    def next_turn(self) -> Turn:
+        rng = self._rng
+        pause_s = (PERSON_PAUSE_S if rng.random() < PERSON_SHARE else TOOL_PAUSE_S).draw(rng)
+        added, answer = AGENT_ADDED.tokens(rng), AGENT_ANSWER.tokens(rng)
+        if restarts := self._tokens > AGENT_MOST_TOKENS:
+            self._tokens, added = AGENT_SYSTEM_TOKENS, AGENT_RESTART_TOKENS - AGENT_SYSTEM_TOKENS
+        self._tokens += added + answer + 2
+        return Turn(pause_s, words(rng, added), answer, restarts)
 
 
 def unique_turns(seed: int, number: int, prompt_tokens: int, answer_tokens: int) -> Iterator[Turn]:

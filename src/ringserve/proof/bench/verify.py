@@ -1,9 +1,9 @@
 """Checks every answer against the reference, after the timed part and on every core."""
 
-import io
 import multiprocessing
 import os
 import time
+from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from ringserve.backends.reference import Reference
 from ringserve.proof.bench.progress import EVERY_S, say
 from ringserve.proof.history import Exchange
 from ringserve.proof.oracle import Oracle, mixed_generations
@@ -21,7 +22,19 @@ Weights = Mapping[int | None, Path]
 """Each generation's model folder. `None` stands for every other generation."""
 
 
-_oracle = Oracle()
+Portion = tuple[Path, list[int]]
+"""A spool, and where some of its lines begin."""
+
+
+class _Body(msgspec.Struct):
+    messages: list[msgspec.Raw] = []
+
+
+class _Asked(msgspec.Struct):
+    body: _Body
+
+
+_oracle = Oracle(lambda folder: Reference(Path(folder), reuses=True))
 
 
 def fault(exchange: Exchange, weights: Weights) -> str:
@@ -69,18 +82,34 @@ def _give_way() -> None:
     os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 
-def _portions(spool: Path) -> Iterator[tuple[Path, int, int]]:
+def _portions(spool: Path) -> Iterator[Portion]:
+    """A conversation's turns stay together, so that the reference reads its history only once."""
+    conversations = defaultdict(list)
+    start = 0
     with spool.open("rb") as file:
-        start = 0
-        while file.readlines(PORTION_BYTES):
-            yield spool, start, file.tell() - start
-            start = file.tell()
+        for line in file:
+            opening = msgspec.json.decode(line, type=_Asked).body.messages[:2]
+            conversations[hash(b"".join(map(bytes, opening)))].append((start, len(line)))
+            start += len(line)
+    starts: list[int] = []
+    size = 0
+    for lines in conversations.values():
+        starts += (start for start, _ in lines)
+        size += sum(length for _, length in lines)
+        if size >= PORTION_BYTES:
+            yield spool, starts
+            starts, size = [], 0
+    if starts:
+        yield spool, starts
 
 
-def _check(weights: Weights, portion: tuple[Path, int, int]) -> list[str]:
-    spool, start, size = portion
+def _lines(spool: Path, starts: list[int]) -> Iterator[bytes]:
     with spool.open("rb") as file:
-        file.seek(start)
-        lines = io.BytesIO(file.read(size))
-    answered = (exchange for exchange in spooled(lines) if exchange.status == 200)
+        for start in starts:
+            file.seek(start)
+            yield file.readline()
+
+
+def _check(weights: Weights, portion: Portion) -> list[str]:
+    answered = (exchange for exchange in spooled(_lines(*portion)) if exchange.status == 200)
     return [(why := fault(one, weights)) and f"{one.completion!r}: {why}" for one in answered]

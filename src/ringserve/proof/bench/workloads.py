@@ -18,6 +18,7 @@ _TESSALY: dict[str, Any] = {
     "tail": 240,
     "rate": 0,
     "sessions": 0,
+    "agents": 0,
     "prompt_tokens": 0,
     "answer_tokens": 0,
     "small_tenant": 0,
@@ -27,6 +28,10 @@ _CLOSED = _TESSALY | {"sessions": 800, "prompt_tokens": 512, "answer_tokens": 12
 
 WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
     "chat": ("conversations that arrive at random, on the Tessaly profile", _CHAT),
+    "agents": (
+        "coding agents with long, growing contexts, on the long profile",
+        _TESSALY | {"agents": 60, "warm": 45, "window": 120},
+    ),
     "saturate": (
         "800 closed loops with no compute delay: the runtime's own cost",
         _CLOSED
@@ -85,7 +90,13 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
         | {"sessions": 12, "prompt_tokens": 16, "answer_tokens": 4},
     ),
 }
-WHOLE_RELOAD = {"warm": 120, "window": math.inf, "event_at": 0, "tail": 30}
+LONG_PROFILE: dict[str, dict[str, Any]] = {
+    "stand_in": {"read_ns": 0.95, "attend_ns": 0.04, "device_gb": 73},
+    "limits": {"context_tokens": 131_072},
+}
+"""What the plan has besides, wherever the traffic is agents."""
+CHAT_RELOAD_WARM_S = 120
+WHOLE_RELOAD = {"window": math.inf, "event_at": 0, "tail": 30}
 """The window begins with the `load` command, and the reload's end decides its length."""
 FLEET_PROBE = {"warm": 0, "window": 5}
 """A fleet with no chat load still has to answer a few requests."""
