@@ -49,7 +49,7 @@ def main(model="HuggingFaceTB/SmolLM2-135M-Instruct"):
     matrices = [
         torch.tensor(matrix.astype(np.float32))
         for layer in layers
-        for matrix in (layer.qkv, layer.output, layer.gate, layer.up, layer.down)
+        for matrix in (layer.qkv, layer.output, *layer.mlps[0])
     ]
     arranged = map(NativeEngine.arrange_layer, layers)
     cache = Cache(config, empty_cache(cache_planes(config, len(layers)), 1))

@@ -12,7 +12,8 @@ import safetensors.numpy
 from huggingface_hub import hf_hub_download
 from tokenizers import Tokenizer
 
-from ringserve.backends.llama.checkpoint import EMBEDDING, Checkpoint
+from ringserve.backends.llama.config import parse_config
+from ringserve.backends.llama.tensors import EMBEDDING, slice_shapes
 
 CONFIG = {
     "model_type": "llama",
@@ -34,9 +35,10 @@ def main(folder):
     tokenizer = Tokenizer.from_file(hf_hub_download("openai-community/gpt2", "tokenizer.json"))
     tokenizer.save(str(folder / "tokenizer.json"))
     random = np.random.default_rng(1)
+    shapes = slice_shapes(parse_config(folder, CONFIG), range(30), EMBEDDING, EMBEDDING)
     tensors = {
         name: random.normal("norm" in name, 0.03, shape).astype("bfloat16")
-        for name, shape in Checkpoint(folder, None).shapes(range(30)).items()
+        for name, shape in shapes.items()
     }
     # llama.cpp's server fails an answer that is not valid UTF-8, so only words may be picked.
     texts = tokenizer.decode_batch([[token] for token in range(CONFIG["vocab_size"])])

@@ -11,6 +11,7 @@ import pytest
 import safetensors.numpy
 
 from ringserve.backends.answer import Options
+from ringserve.backends.folder import INDEX, read_config
 from ringserve.backends.interface import ModelError
 from ringserve.backends.reference import sequence_table
 from ringserve.backends.registry import backend_for, resolve_model
@@ -57,10 +58,80 @@ def edit_json(path, **changes):
     path.write_text(json.dumps(written | changes))
 
 
+def in_fp8(name, matrix, grid, scheme):
+    """A matrix and its grid of scales, with the names and types that its publishers use."""
+    blocks = matrix.astype(np.float32).reshape(grid[0], len(matrix) // grid[0], grid[1], -1)
+    scales = np.abs(blocks).max((1, 3)) / 448
+    if scheme["quant_method"] == "compressed-tensors":
+        scales = scales.astype("bfloat16")
+    values = (blocks / scales[:, None, :, None]).astype("float8_e4m3fn").reshape(matrix.shape)
+    if "weight_block_size" in scheme:
+        return {name: values, f"{name}_scale_inv": scales}
+    if scheme["quant_method"] == "fp8":
+        inputs = {name.replace(".weight", ".input_scale"): np.array(0.01, np.float32)}
+        return {name: values, f"{name}_scale": scales.reshape(()), **inputs}
+    return {name: values, f"{name}_scale": scales}
+
+
+def compressed_tensors(ignore=(), **weights):
+    """A `quantization_config` as LLM Compressor writes it."""
+    unused = dict.fromkeys(["actorder", "block_structure", "group_size"]) | {"observer_kwargs": {}}
+    common = unused | {"num_bits": 8, "type": "float", "symmetric": True}
+    group = {
+        "targets": ["Linear"],
+        "weights": common | {"strategy": "channel", "dynamic": False, "observer": "mse"} | weights,
+        "input_activations": common | {"strategy": "token", "dynamic": True, "observer": None},
+        "output_activations": None,
+    }
+    return {
+        "quant_method": "compressed-tensors",
+        "format": "float-quantized",
+        "quantization_status": "compressed",
+        "config_groups": {"group_0": group},
+        "ignore": ["lm_head", *ignore],
+        "global_compression_ratio": 1.2,
+        "kv_cache_scheme": None,
+        "sparsity_config": {},
+    }
+
+
+MIXTRAL = {"model_type": "mixtral", "num_local_experts": 4, "intermediate_size": 64}
+QWEN3_MOE = {
+    "model_type": "qwen3_moe",
+    "num_experts": 34,
+    "num_experts_per_tok": 5,
+    "moe_intermediate_size": 32,
+    "intermediate_size": 64,
+    "mlp_only_layers": [1],
+}
+FP8 = {
+    "blocks": {
+        "quant_method": "fp8",
+        "fmt": "e4m3",
+        "activation_scheme": "dynamic",
+        "weight_block_size": [16, 32],
+        "modules_to_not_convert": ["lm_head", "model.layers.1.mlp.gate", "2.self_attn.o_proj"],
+    },
+    "tensors": {
+        "quant_method": "fp8",
+        "activation_scheme": "static",
+        "ignored_layers": ["lm_head"],
+    },
+    "channels": compressed_tensors(["re:.*o_proj"]),
+    "fbgemm": {
+        "quant_method": "fbgemm_fp8",
+        "activation_scale_ub": 1200.0,
+        "modules_to_not_convert": ["model.layers.0", "model.layers.1.self_attn", "lm_head"],
+    },
+}
+QWEN3_MOE_FP8 = QWEN3_MOE | {"norm_topk_prob": True, "quantization_config": FP8["blocks"]}
+
+
 def tiny_model(folder, seed=0, dtype="bfloat16", shards=1, **changes):
     """Write three layers of random weights, with a token for each byte."""
     tokenizers = pytest.importorskip("tokenizers")
-    checkpoint = pytest.importorskip("ringserve.backends.llama.checkpoint")
+    names = pytest.importorskip("ringserve.backends.llama.tensors")
+    parse_config = pytest.importorskip("ringserve.backends.llama.config").parse_config
     config = {
         "model_type": "llama",
         "num_hidden_layers": 3,
@@ -76,24 +147,27 @@ def tiny_model(folder, seed=0, dtype="bfloat16", shards=1, **changes):
     (folder / "config.json").write_text(json.dumps(config | changes))
 
     random = np.random.default_rng(seed)
-    parsed = checkpoint.parse_config(folder, config | changes)
-    output = checkpoint.EMBEDDING if parsed.tie_word_embeddings else checkpoint.OUTPUT
-    shapes = checkpoint.slice_shapes(parsed, range(3), checkpoint.EMBEDDING, output)
+    parsed = parse_config(folder, config | changes)
+    output = names.EMBEDDING if parsed.tie_word_embeddings else names.OUTPUT
+    shapes = names.slice_shapes(parsed, range(3), names.EMBEDDING, output)
     weight_map = {}
     for name in shapes:
         shard = int(name.split(".")[2]) if "layers" in name else 0
         weight_map[name] = f"model-{shard}.safetensors" if shards > 1 else "model.safetensors"
+    index = {}
     for file in dict.fromkeys(weight_map.values()):
         tensors = {
             name: random.normal("norm" in name, 0.15, shape).astype(dtype)
             for name, shape in shapes.items()
             if weight_map[name] == file
         }
+        for name in [name for name in tensors if f"{name}_scale" in tensors]:
+            grid = tensors.pop(f"{name}_scale").shape
+            tensors |= in_fp8(name, tensors[name], grid, changes["quantization_config"])
         safetensors.numpy.save_file(tensors, folder / file)
+        index |= dict.fromkeys(tensors, file)
     if shards > 1:
-        (folder / checkpoint.INDEX).write_text(
-            json.dumps({"metadata": {}, "weight_map": weight_map})
-        )
+        (folder / INDEX).write_text(json.dumps({"metadata": {}, "weight_map": index}))
 
     byte_level = tokenizers.pre_tokenizers.ByteLevel
     vocabulary = {piece: token for token, piece in enumerate(sorted(byte_level.alphabet()))}
@@ -158,6 +232,8 @@ def logits_of(folder, prompts, threads=2):
 
 def assert_agrees_with_transformers(folder, prompts):
     transformers, torch = pytest.importorskip("transformers"), pytest.importorskip("torch")
+    if "quantization_config" in read_config(folder):
+        pytest.importorskip("accelerate")
     torch.set_num_threads(1)
     model = transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
     for prompt, ours in zip(prompts, logits_of(folder, prompts), strict=True):

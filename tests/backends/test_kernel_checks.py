@@ -20,6 +20,7 @@ VARIANTS = {
     "wide heads": {"head_dim": 80, "num_key_value_heads": 1, "num_attention_heads": 6},
     "bias": {"model_type": "qwen2", "dtype": "float32"},
     "head norms": {"model_type": "qwen3", "head_dim": 32},
+    "experts in fp8": models.QWEN3_MOE_FP8 | {"num_experts": 5},  # Each row uses them all.
 }
 TABLE = sequence_table([0] * 128, Options(1), [4, 2, 5, 6, 0, 7, 8, 9])
 

@@ -23,6 +23,9 @@ from ringserve.backends.reference import Reference
 from ringserve.backends.registry import backend_for
 from ringserve.backends.sampling.draw import pick
 from tests.backends.models import (
+    MIXTRAL,
+    QWEN3_MOE,
+    QWEN3_MOE_FP8,
     assert_agrees_with_transformers,
     edit_json,
     logits_of,
@@ -41,6 +44,9 @@ VARIANTS = {
         "head_dim": 32,
         "rope_scaling": {"type": "yarn", "factor": 2.0},
     },
+    "mixtral": MIXTRAL,
+    "qwen3 moe": QWEN3_MOE | {"shards": 3},
+    "qwen3 moe in fp8": QWEN3_MOE_FP8,
 }
 TEXTS = [
     "Hello",
@@ -48,14 +54,6 @@ TEXTS = [
     "Grüße aus 東京 🙂, ¿qué tal? 12345.678",
     " ".join(f"Line {n} of a long report says that host {n * 7 % 13} is well." for n in range(40)),
 ]
-
-
-@pytest.fixture(params=["native", "torch"])
-def engine(request, monkeypatch):
-    if request.param == "torch":
-        pytest.importorskip("torch")
-    monkeypatch.setenv(CHOICE, request.param)
-    return request.param
 
 
 @pytest.mark.parametrize("variant", VARIANTS)
@@ -106,7 +104,7 @@ def test_the_native_kernel_gives_the_same_bits_with_other_instructions(
     ):
         pytest.skip("this processor has no AVX2")
     monkeypatch.setenv(CHOICE, "native")
-    folder, prompts = tiny_model(tmp_path, **VARIANTS["mistral"]), [range(100)]
+    folder, prompts = tiny_model(tmp_path, **VARIANTS["mistral"] | QWEN3_MOE_FP8), [range(100)]
     [installed] = logits_of(folder, prompts)
     source, built = Path(llama.__file__).with_name("_kernel.c"), tmp_path / "_kernel.so"
     options = ["-shared", "-fPIC", "-O1", "-ffp-contract=off", "-fopenmp-simd", "-DONE_PROCESSOR"]

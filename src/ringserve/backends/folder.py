@@ -19,6 +19,7 @@ CONFIG = "config.json"
 WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"
 
+_LENGTH_BYTES = 8
 _LFS_POINTER = b"version https://git-lfs"
 _OTHER_WEIGHTS = (".bin", ".gguf", ".pt", ".pth", ".onnx", ".safetensors")
 
@@ -27,6 +28,15 @@ T = TypeVar("T")
 
 class _Index(msgspec.Struct):
     weight_map: dict[str, str]
+
+
+class Stored(msgspec.Struct, frozen=True):
+    """A tensor's entry in the header of a safetensors file."""
+
+    dtype: str
+    shape: tuple[int, ...]
+    data_offsets: tuple[int, int]
+    """Its start and its end, counted from the header's end."""
 
 
 def is_present(path: Path) -> bool:
@@ -129,6 +139,15 @@ def open_tensors(path: Path, framework: str) -> Iterator[Any]:
             yield file
     except (OSError, SafetensorError) as error:
         raise ModelError(f"cannot read {path}: {error}") from error
+
+
+def read_header(path: Path) -> tuple[int, dict[str, Stored]]:
+    """Return a header's size and entries. The library checks them, but tells no offsets."""
+    with open_tensors(path, "numpy"), path.open("rb") as file:
+        length = int.from_bytes(file.read(_LENGTH_BYTES), "little")
+        header = parse_object(path, file.read(length))
+    header.pop("__metadata__", None)
+    return _LENGTH_BYTES + length, convert(header, dict[str, Stored], str(path))
 
 
 def digest(*parts: bytes | memoryview) -> str:

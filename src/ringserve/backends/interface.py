@@ -73,6 +73,10 @@ class Sizes(Struct, frozen=True):
         return sum(self.weight_bytes[part]), sum(self.block_bytes[part])
 
 
+OUTLINE = "none, since only config.json was read"
+"""The arithmetic of a pin from `Backend.outline`. No host has it, so none would serve that pin."""
+
+
 class Pin(Struct, frozen=True):
     """Everything that decides a generation's answers, by content."""
 
@@ -102,6 +106,10 @@ class Pin(Struct, frozen=True):
     def bare(self) -> "Pin":
         """Without the inventory, and so equal for the same weights in any files."""
         return replace(self, inventory=UNSET)
+
+    @property
+    def is_outline(self) -> bool:
+        return self.arithmetic == OUTLINE
 
     sizes: Sizes | UnsetType = UNSET
     """If the plan says how large a device is. See `Backend.sized`."""
@@ -186,7 +194,8 @@ class Slice(Protocol):
     """Contiguous layers with their cache.
 
     It may have `sampling_s`: the time that its last `run`, with the `attach` calls before it, spent
-    on logits and sampling. That time is no evidence of a slow host.
+    on work that varies with what the rows hold: logits, sampling and experts. That time is no
+    evidence of a slow host.
 
     If a row reads more of the cache than its own block and that of its `previous` slot, the slice
     should have `earlier_blocks(table)`, which returns the blocks that those rows have just read.
@@ -230,6 +239,10 @@ class Backend(Protocol):
     def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
         """Digest a whole model folder. Raise `ModelError` if it or a setting is wrong."""
 
+    def outline(self, folder: Path, settings: Mapping[str, Any]) -> Pin | None:
+        """Make a pin from config.json alone, if that is enough for `layout`. See `OUTLINE`."""
+        return None
+
     def sized(self, folder: Path, pin: Pin, device_gb: float | None) -> Pin:
         """For `pin` to call: add the sizes by which generations share a device of this size."""
         if device_gb is None:
@@ -246,8 +259,12 @@ class Backend(Protocol):
         """
         return None
 
+    def check_device_name(self, device: str) -> None:
+        """Raise `ModelError` if no host could use this device. It runs where a plan is read."""
+
     def check_device(self, device: str) -> None:
         """Raise `ModelError` if `open_slice` would refuse this device on this host."""
+        self.check_device_name(device)
 
     def device_memory(self, device: str) -> tuple[int, int] | None:
         """The free and the total bytes of a device that has memory of its own."""

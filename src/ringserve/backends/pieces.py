@@ -1,21 +1,23 @@
 """Takes a model folder's inventory, and compares a folder with one."""
 
 import hashlib
-import json
 import os
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from ringserve.backends.folder import read_header
 from ringserve.backends.interface import Backend, ModelError, Pin
 from ringserve.backends.inventory import MAX_PIECE_BYTES, Inventory, Piece
 
 MANIFEST = "ringserve-manifest.json"
 """The output of `plan manifest`, if that is published beside the model."""
 MAX_PIECES = 150_000
+SEPARATE_TENSORS = 4096
+"""A model with more has neighbours joined into about this many runs. Listed one by one, the 73,000
+tensors of a large mixture of experts would fit in no manifest or message."""
 HASHING_THREADS = 8
 READ_BYTES = 1 << 20
-_LENGTH_BYTES = 8
 
 _Run = tuple[int, int, Sequence[int], str]
 """A start and an end within a file, the layers that need those bytes, and the tensor's name."""
@@ -65,11 +67,12 @@ def _take(
     folder: Path, parts: Mapping[str, Mapping[str, Sequence[int]]] | None, layers: range
 ) -> Inventory:
     files = [(name, (folder / name).stat().st_size) for name in sorted(parts or _walk(folder))]
+    joined = 1 + sum(map(len, (parts or {}).values())) // SEPARATE_TENSORS
     audiences: dict[tuple[int, ...], int] = {}
     cuts: list[tuple[int, int, int, int, str]] = []
     for index, (name, size) in enumerate(files):
         if parts and parts[name]:
-            runs = _tensor_runs(folder / name, parts[name])
+            runs = _tensor_runs(folder / name, parts[name], joined)
         else:
             runs = [(0, size, layers if name.endswith(".safetensors") else (), "")]
         for start, end, readers, tensor in runs:
@@ -101,14 +104,21 @@ def _walk(folder: Path, above: frozenset[Path] = frozenset()) -> Iterator[str]:
             yield name
 
 
-def _tensor_runs(path: Path, tensors: Mapping[str, Sequence[int]]) -> list[_Run]:
-    """The header, and these tensors. The library has accepted the file, but tells no offsets."""
-    with path.open("rb") as file:
-        length = int.from_bytes(file.read(_LENGTH_BYTES), "little")
-        header = json.loads(file.read(length))
-    data = _LENGTH_BYTES + length
+def _tensor_runs(path: Path, tensors: Mapping[str, Sequence[int]], joined: int) -> list[_Run]:
+    """The header, and these tensors. A run has up to `joined` that the same layers need."""
+    data, header = read_header(path)
+    groups: list[list[str]] = []
+    before = None
+    for name in sorted(tensors, key=lambda name: header[name].data_offsets):
+        start, end = header[name].data_offsets
+        if before != (start, tensors[name]) or len(groups[-1]) == joined:
+            groups.append([])
+        groups[-1].append(name)
+        before = end, tensors[name]
     runs: list[_Run] = [(0, data, sorted({at for each in tensors.values() for at in each}), "")]
-    for name, layers in tensors.items():
-        start, end = header[name]["data_offsets"]
-        runs.append((data + start, data + end, layers, name))
+    by_first = {names[0]: names for names in groups}
+    for names in filter(None, map(by_first.get, tensors)):
+        start, end = header[names[0]].data_offsets[0], header[names[-1]].data_offsets[1]
+        more = f" and the next {len(names) - 1}" if names[1:] else ""
+        runs.append((data + start, data + end, tensors[names[0]], names[0] + more))
     return runs

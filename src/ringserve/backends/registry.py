@@ -14,6 +14,7 @@ from ringserve.backends.folder import CONFIG, check_rules, read_config
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Slice, Tokenizer
+from ringserve.backends.llama import families
 from ringserve.backends.remote import Source, is_url
 
 ENTRY_POINTS = "ringserve.backends"
@@ -23,9 +24,7 @@ T = TypeVar("T")
 
 _BUILT_IN = {
     "stand-in": "ringserve.backends.stand_in.backend:StandIn",
-    **dict.fromkeys(
-        ["llama", "mistral", "qwen2", "qwen3"], "ringserve.backends.llama.backend:Llama"
-    ),
+    **dict.fromkeys(families.NAMES, "ringserve.backends.llama.backend:Llama"),
 }
 
 

@@ -9,12 +9,13 @@
 
 #include <sched.h>
 #include <stdatomic.h>
+#include <time.h>
 
 #include "arithmetic.h"
+#include "experts.h"
 #include "links.h"
 
-#define TASK_ROWS 64     /* Of a product. Their inputs stay in the second-level cache. */
-#define SMALL_TASK_ROWS 4 /* Of a norm or a store. */
+#define SMALL_TASK_ROWS 4 /* Of a step that goes row by row. */
 #define NARROW_TILE_ROWS 4 /* With half a panel's width, their sums fit AVX2's 16 registers. */
 #define SPINS 2000       /* About a microsecond of waiting before the core is offered to others. */
 
@@ -42,21 +43,25 @@ static int64_t panels(const Step *step) {
     return step->outputs / (step->operation == GATED_PRODUCT ? LANES : PANEL);
 }
 
+static int goes_by_row(const Step *step) {
+    int64_t operation = step->operation;
+    return operation == NORM || operation == STORE || operation == GATHER || operation == COMBINE;
+}
+
 static int64_t tasks(const Model *model, const Step *step, int64_t rows, int64_t lasts) {
-    if (step->operation == CHECK)
+    if (step->operation == CHECK || step->operation == ROUTE)
         return 1;
-    if (step->operation == NORM || step->operation == STORE)
+    if (goes_by_row(step))
         return DIVIDE_UP(rows, SMALL_TASK_ROWS);
     if (step->operation == ATTEND || step->operation == ATTEND_LAST)
         return (step->operation == ATTEND ? rows - lasts : lasts) * model->key_heads;
-    return panels(step) * DIVIDE_UP(rows, TASK_ROWS);
+    return panels(step) * (step->routed ? most_tiles(model, rows) : DIVIDE_UP(rows, TASK_ROWS));
 }
 
 /* Only the last tile checks the weights, which covers the tiles before it. */
 FOR_EACH_FMA
-static int product(const Step *step, int64_t rows, int64_t task) {
-    int64_t panel = task % panels(step), row = task / panels(step) * TASK_ROWS;
-    int64_t end = MIN(rows, row + TASK_ROWS), most = MANY_REGISTERS ? TILE_ROWS : NARROW_TILE_ROWS;
+static int product(const Step *step, int64_t panel, int64_t row, int64_t end) {
+    int64_t most = MANY_REGISTERS ? TILE_ROWS : NARROW_TILE_ROWS;
     for (; end - row > most; row += most)
         if (MANY_REGISTERS)
             product_tile(step, panel, row, TILE_ROWS, LANES);
@@ -72,6 +77,17 @@ static int product(const Step *step, int64_t rows, int64_t task) {
 #undef CASE
     }
     return 0;
+}
+
+static int product_task(const Model *model, const Step *step, int64_t rows, int64_t task) {
+    int64_t panel = task % panels(step), tile = task / panels(step);
+    if (!step->routed)
+        return product(step, panel, tile * TASK_ROWS, MIN(rows, (tile + 1) * TASK_ROWS));
+    Tile copies = model->tiles[tile];
+    Step own = *step;
+    own.weights = (char *)step->weights + copies.expert * panels(step) * step->panel_bytes;
+    own.sums += copies.expert * panels(step);
+    return copies.first == copies.end || product(&own, panel, copies.first, copies.end);
 }
 
 FOR_EACH_FMA
@@ -104,16 +120,24 @@ static uint32_t sum_of(const void *memory, size_t size) { return checksum(memory
 FOR_EACH_FMA
 static void by_row(const Model *model, const Step *step, int64_t rows, int64_t task) {
     for (int64_t row = task * SMALL_TASK_ROWS; row < MIN(rows, (task + 1) * SMALL_TASK_ROWS); row++)
-        step->operation == NORM ? norm(model, step, row) : store(model, step, row);
+        switch (step->operation) {
+        case NORM: norm(model, step, row); break;
+        case STORE: store(model, step, row); break;
+        case GATHER: gather(model, step, row); break;
+        case COMBINE: combine(model, step, row); break;
+        }
 }
 
 /* Return the damage that it found. */
 static int run_task(const Model *model, const Step *step, int64_t rows, int64_t lasts,
                     int64_t task) {
-    switch (step->operation) {
-    case NORM:
-    case STORE:
+    if (goes_by_row(step)) {
         by_row(model, step, rows, task);
+        return SOUND;
+    }
+    switch (step->operation) {
+    case ROUTE:
+        route(model, step, rows);
         return SOUND;
     case ATTEND:
         return attend(model, step, model->order + lasts, rows - lasts, task) ? SOUND : DAMAGED_CACHE;
@@ -122,13 +146,22 @@ static int run_task(const Model *model, const Step *step, int64_t rows, int64_t 
     case CHECK:
         return sum_of(step->weights, 4 * step->inputs) == *step->sums ? SOUND : DAMAGED_WEIGHTS;
     default:
-        return product(step, rows, task) ? SOUND : DAMAGED_WEIGHTS;
+        return product_task(model, step, rows, task) ? SOUND : DAMAGED_WEIGHTS;
     }
 }
 
-static void run_steps(const Model *model, const Step *step, const Step *last, int64_t rows,
-                      int64_t lasts, Progress *progress) {
+static double now(void) {
+    struct timespec time;
+    clock_gettime(CLOCK_MONOTONIC, &time);
+    return time.tv_sec + time.tv_nsec / 1e9;
+}
+
+/* Return the seconds that this thread spent in the products of experts. */
+static double run_steps(const Model *model, const Step *step, const Step *last, int64_t rows,
+                        int64_t lasts, Progress *progress) {
+    double experts_s = 0;
     for (int64_t first = 0, end; step < last; step++, first = end) {
+        double started = step->routed ? now() : 0;
         end = first + tasks(model, step, rows, lasts);
         for (int64_t task = progress->claimed; task < end;) {
             if (!atomic_compare_exchange_weak(&progress->claimed, &task, task + 1))
@@ -142,7 +175,10 @@ static void run_steps(const Model *model, const Step *step, const Step *last, in
         for (int spins = 0; progress->done < end; spins++)
             if (spins >= SPINS)
                 sched_yield();
+        if (step->routed)
+            experts_s += now() - started;
     }
+    return experts_s;
 }
 
 static PyObject *take(PyObject *module, PyObject *arguments) {
@@ -169,12 +205,13 @@ static PyObject *work(PyObject *module, PyObject *arguments) {
     if (!PyArg_ParseTuple(arguments, "y*y*nnw*", &model, &steps, &rows, &lasts, &progress))
         return NULL;
     const Step *first = steps.buf;
+    double experts_s;
     Py_BEGIN_ALLOW_THREADS
-    run_steps(model.buf, first, first + COUNT(steps, Step), rows, lasts, progress.buf);
+    experts_s = run_steps(model.buf, first, first + COUNT(steps, Step), rows, lasts, progress.buf);
     Py_END_ALLOW_THREADS
     long damage = ((Progress *)progress.buf)->damage;
     RELEASE(&model, &steps, &progress);
-    return PyLong_FromLong(damage);
+    return Py_BuildValue("ld", damage, experts_s);
 }
 
 static PyObject *sum_parts(PyObject *module, PyObject *arguments) {

@@ -12,8 +12,10 @@ DAMAGED_WEIGHTS: int
 def take(model: _Words, table: Table, /) -> int:
     """Check and copy what `work` needs of a table. Return how many sequences it has."""
 
-def work(model: _Words, steps: _Words, rows: int, sequences: int, progress: _Words, /) -> int:
-    """Return the kind of damage that any thread found, or 0."""
+def work(
+    model: _Words, steps: _Words, rows: int, sequences: int, progress: _Words, /
+) -> tuple[int, float]:
+    """Return the kind of damage that any thread found or 0, and the seconds spent in experts."""
 
 def sum_parts(memory: Array, sums: npt.NDArray[np.uint32], /) -> None: ...
 def link_rows(

@@ -18,6 +18,7 @@
 #define VERSION 1 /* Raise it with any change to a result's bits. */
 #define LANES 16  /* Also the rows of a cache block. */
 #define PANEL 32
+#define TASK_ROWS 64 /* Of a product. Their inputs stay in the second-level cache. */
 #define TILE_ROWS 8
 #define TILE_HEADS 4
 #define TILE_VECTORS 4
@@ -29,7 +30,14 @@
 
 /* A sequence's last row reads all the cache that its other rows do. It attends after them, in
  * ATTEND_LAST, so it alone has to check what it reads. */
-enum { NORM, PRODUCT, ADD_PRODUCT, GATED_PRODUCT, STORE, ATTEND, ATTEND_LAST, CHECK };
+enum {
+    NORM, PRODUCT, ADD_PRODUCT, GATED_PRODUCT, STORE, ATTEND, ATTEND_LAST, CHECK,
+    ROUTE, GATHER, COMBINE
+};
+
+typedef struct {
+    uint32_t expert, first, end;
+} Tile;
 
 typedef struct {
     uint32_t *positions, *slots, *order; /* In `order`, the sequences' last rows come first. */
@@ -37,6 +45,10 @@ typedef struct {
     const float *rotary;
     int64_t most_rows, blocks, context, block_sums, heads, key_heads, head_size;
     double epsilon;
+    uint32_t *places; /* This and the rest are for experts.h. */
+    float *shares;
+    Tile *tiles;
+    int64_t experts, per_row, normalised;
 } Model;
 
 typedef struct {
@@ -45,7 +57,9 @@ typedef struct {
     void *weights; /* The layer's cache, for STORE and attention. */
     uint32_t *sums; /* One for each panel of weights, or for each key head and row of a block. */
     const float *bias; /* For STORE, the weights that norm each query and each key, if any. */
-    int64_t inputs, outputs, weight_bytes;
+    int64_t inputs, outputs, weight_bytes, panel_bytes;
+    int64_t group;  /* In FP8, the inputs that share a scale. */
+    int64_t routed; /* The product is of gathered rows, and has each expert's weights in turn. */
 } Step;
 
 typedef union {
@@ -130,14 +144,62 @@ INLINE uint32_t product_lanes(float sums[][PANEL], const float *x, const char *w
     return total_of_terms(terms, width);
 }
 
+/* The FP8 number in this byte of a word, over 2^120: its bits are only moved, and the scale makes up
+ * for the exponent's other bias. The product is thus the true one, rounded once. */
+INLINE float narrow(uint32_t word, int byte) {
+    return from_bits((uint32_t)((int32_t)(word << (24 - 8 * byte)) >> 4) & 0x87f00000);
+}
+
+/* `product_lanes` for FP8, with the same bits as if the scaled weights were stored in float32.
+ * Each group of inputs begins with its scales. A word then has two inputs of each half's lane. */
+INLINE uint32_t scaled_lanes(float sums[][PANEL], const float *x, const char *weights,
+                             int64_t inputs, int64_t group, int start, int width, int rows) {
+    float low[TILE_ROWS][LANES] = {0}, high[TILE_ROWS][LANES] = {0}, scales[2][LANES];
+    uint32_t terms[LANES] = {0}, keys[LANES];
+    const uint32_t *words = (const uint32_t *)weights + start;
+    LANES_BELOW(width) keys[lane] = key_of(start + lane);
+    for (int64_t input = 0; input < inputs;) {
+        UNROLLED (int half = 0; half < 2; half++, words += LANES)
+            LANES_BELOW(width) {
+                scales[half][lane] = from_bits(words[lane]);
+                terms[lane] += term(words[lane], keys[lane]);
+                keys[lane] += LANES * KEY_STEP;
+            }
+        for (int64_t end = input + group; input < end; input += 2, words += LANES) {
+            __builtin_prefetch(words + 1024);
+            LANES_BELOW(width) {
+                UNROLLED (int next = 0; next < 2; next++) {
+                    float first_half = narrow(words[lane], next) * scales[0][lane];
+                    float second_half = narrow(words[lane], 2 + next) * scales[1][lane];
+                    UNROLLED (int row = 0; row < rows; row++) {
+                        float value = x[row * inputs + input + next];
+                        low[row][lane] = fmaf(value, first_half, low[row][lane]);
+                        high[row][lane] = fmaf(value, second_half, high[row][lane]);
+                    }
+                }
+                terms[lane] += term(words[lane], keys[lane]);
+                keys[lane] += LANES * KEY_STEP;
+            }
+        }
+    }
+    UNROLLED (int row = 0; row < rows; row++)
+        LANES_BELOW(width) {
+            sums[row][start + lane] = low[row][lane];
+            sums[row][LANES + start + lane] = high[row][lane];
+        }
+    return total_of_terms(terms, width);
+}
+
 INLINE int product_tile(const Step *step, int64_t panel, int64_t first, int rows, int width) {
     int64_t inputs = step->inputs;
     const float *x = step->source + first * inputs;
-    const char *weights = (char *)step->weights + panel * inputs * PANEL * step->weight_bytes;
+    const char *weights = (char *)step->weights + panel * step->panel_bytes;
     float sums[TILE_ROWS][PANEL];
     uint32_t found = 0;
     for (int start = 0; start < LANES; start += width)
-        if (step->weight_bytes == 2)
+        if (step->weight_bytes == 1)
+            found += scaled_lanes(sums, x, weights, inputs, step->group, start, width, rows);
+        else if (step->weight_bytes == 2)
             found += product_lanes(sums, x, weights, inputs, start, width, rows, 2);
         else
             found += product_lanes(sums, x, weights, inputs, start, width, rows, 4);

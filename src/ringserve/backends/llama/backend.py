@@ -1,6 +1,5 @@
 """Llama-family models behind the back-end interface."""
 
-import math
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -8,10 +7,12 @@ from typing import Annotated, Any
 
 import numpy as np
 from msgspec import UNSET, Meta, Struct
+from msgspec.structs import replace
 
 from ringserve.backends import folder as files
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import (
+    OUTLINE,
     Array,
     Backend,
     Layout,
@@ -20,8 +21,8 @@ from ringserve.backends.interface import (
     Pin,
     Plane,
 )
-from ringserve.backends.llama.checkpoint import FINAL_NORM, Checkpoint
-from ringserve.backends.llama.config import Config
+from ringserve.backends.llama.checkpoint import Checkpoint
+from ringserve.backends.llama.config import Config, check_settings, parse_config
 from ringserve.backends.llama.engine import (
     Head,
     cache_planes,
@@ -30,6 +31,7 @@ from ringserve.backends.llama.engine import (
 )
 from ringserve.backends.llama.fingerprint import arithmetic
 from ringserve.backends.llama.slice import LlamaSlice, part_of
+from ringserve.backends.llama.tensors import FINAL_NORM, loaded_bytes
 from ringserve.backends.memory import DeviceGb
 from ringserve.backends.text.tokenizer import LlamaTokenizer
 from ringserve.backends.text.vocabulary import VOCABULARY_FILES, Vocabulary
@@ -54,33 +56,32 @@ class Llama(Backend):
         tokenizer = LlamaTokenizer(checkpoint)
         tokenizer.prove(folder)
         size = _read_tensors(checkpoint, range(config.num_hidden_layers))
-        pin = Pin(
-            backend=config.model_type,
+        pin = replace(
+            _outline(config, checkpoint.digests),
             arithmetic=arithmetic(config),
-            layers=config.num_hidden_layers,
-            row_bytes=4 * config.hidden_size,
-            digests=checkpoint.digests,
-            context_tokens=config.context_tokens,
             load_s=round(size / LOADED_BYTES_PER_S, 1),
-            cache_rows=DEFAULT_CACHE_BYTES // (config.num_hidden_layers * _cache_bytes(config)),
             date=tokenizer.template.date if tokenizer.template else UNSET,
-            rules=RULES,
         )
         return self.sized(folder, pin, device_gb)
+
+    def outline(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
+        path = folder / files.CONFIG
+        data = files.read_bytes(path)
+        written = files.parse_object(path, data)
+        check_settings(path, written)
+        pin = _outline(parse_config(path, written), {files.CONFIG: files.digest(data)})
+        return self.sized(folder, pin, self._settings(settings).device_gb)
 
     def parts(self, folder: Path, pin: Pin) -> Parts:
         return Checkpoint(folder, pin).parts()
 
     def layout(self, folder: Path, pin: Pin, layers: range) -> Layout:
         checkpoint = Checkpoint(folder, pin)
-        weight_bytes = sum(
-            math.prod(shape) * checkpoint.loaded_bytes(name)
-            for name, shape in checkpoint.shapes(layers).items()
-        )
+        weight_bytes = loaded_bytes(checkpoint.shapes(layers), checkpoint.is_bf16)
         planes = cache_planes(checkpoint.config, len(layers))
         return Layout(planes, weight_bytes, sum(planes))
 
-    def check_device(self, device: str) -> None:
+    def check_device_name(self, device: str) -> None:
         if device not in ("", "cpu"):
             raise ModelError(f"the llama back end runs on the CPU, not on the device {device!r}")
 
@@ -141,6 +142,19 @@ class Llama(Backend):
         return files.convert(settings, Settings, f"the plan's [{self.settings_table}]")
 
 
+def _outline(config: Config, digests: dict[str, str]) -> Pin:
+    return Pin(
+        backend=config.model_type,
+        arithmetic=OUTLINE,
+        layers=config.num_hidden_layers,
+        row_bytes=4 * config.hidden_size,
+        digests=digests,
+        context_tokens=config.context_tokens,
+        cache_rows=DEFAULT_CACHE_BYTES // (config.num_hidden_layers * _cache_bytes(config)),
+        rules=RULES,
+    )
+
+
 def _open(folder: Path, pin: Pin, kept: Mapping[str, Array] = {}) -> Checkpoint:
     checkpoint = Checkpoint(folder, pin, kept)
     # Safeguard: the arithmetic check (backends llama backend)
@@ -150,7 +164,7 @@ def _open(folder: Path, pin: Pin, kept: Mapping[str, Array] = {}) -> Checkpoint:
 
 def _read_tensors(checkpoint: Checkpoint, layers: range) -> int:
     """Read all the tensors that a slice would, keep none of them, and return their size."""
-    return sum(checkpoint.tensor(*item).nbytes for item in checkpoint.shapes(layers).items())
+    return sum(tensor.nbytes for _, tensor in checkpoint.tensors(checkpoint.shapes(layers)))
 
 
 def _cache_bytes(config: Config) -> int:

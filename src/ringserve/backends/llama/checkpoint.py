@@ -7,85 +7,58 @@
 """
 
 import functools
+import itertools
 import os
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
-import ml_dtypes  # noqa: F401  (teaches numpy bfloat16)
+import ml_dtypes
 import numpy as np
-import numpy.typing as npt
-from msgspec import Struct
 
 from ringserve.backends import folder as files
 from ringserve.backends.folder import INDEX, WEIGHTS, is_present
 from ringserve.backends.interface import ModelError, Pin
-from ringserve.backends.llama.config import (
-    GENERATION_SETTINGS,
-    Config,
-    check_settings,
-    parse_config,
+from ringserve.backends.llama.config import GENERATION_SETTINGS, check_settings, parse_config
+from ringserve.backends.llama.fp8 import ACTIVATION_SCALES, E4M3, SCALE, SCALE_LIMIT
+from ringserve.backends.llama.tensors import (
+    EMBEDDING,
+    OUTPUT,
+    Layer,
+    Shapes,
+    Tensor,
+    join_layer,
+    layer_shapes,
+    slice_shapes,
 )
 from ringserve.backends.text.files import GENERATION_CONFIG, TOKENIZER
 
 ADAPTER = "adapter_config.json"
 
-EMBEDDING = "model.embed_tokens.weight"
-FINAL_NORM = "model.norm.weight"
-OUTPUT = "lm_head.weight"
-
-Tensor = npt.NDArray[Any]
-Shapes = dict[str, tuple[int, ...]]
+_FLOATS = {"BF16": ml_dtypes.bfloat16, "F16": np.float16, "F32": np.float32}
+_SCALED = {"F8_E4M3": E4M3}
+_UNREAD = "inv_freq", *ACTIVATION_SCALES
 
 
-def layer_shapes(config: Config) -> Shapes:
-    hidden = config.hidden_size
-    inner = config.intermediate_size
-    shapes: Shapes = {
-        "input_layernorm.weight": (hidden,),
-        "self_attn.o_proj.weight": (hidden, config.query_size),
-        "post_attention_layernorm.weight": (hidden,),
-        "mlp.gate_proj.weight": (inner, hidden),
-        "mlp.up_proj.weight": (inner, hidden),
-        "mlp.down_proj.weight": (hidden, inner),
-    }
-    for part, size in {"q": config.query_size, "k": config.key_size, "v": config.key_size}.items():
-        shapes[f"self_attn.{part}_proj.weight"] = (size, hidden)
-        if config.model_type == "qwen2":
-            shapes[f"self_attn.{part}_proj.bias"] = (size,)
-        if config.model_type == "qwen3" and part != "v":
-            shapes[f"self_attn.{part}_norm.weight"] = (config.head_dim,)
-    return shapes
+class _Place(NamedTuple):
+    """Where a tensor is stored, and as what."""
 
+    path: Path
+    name: str
+    kind: str
+    shape: tuple[int, ...]
+    start: int
+    end: int
 
-def slice_shapes(config: Config, layers: range, embedding: str, output: str) -> Shapes:
-    """The tensors that a slice of these layers needs."""
-    shapes = {
-        f"model.layers.{layer}.{name}": shape
-        for layer in layers
-        for name, shape in layer_shapes(config).items()
-    }
-    if layers.start == 0:
-        shapes[embedding] = (config.vocab_size, config.hidden_size)
-    if layers.stop == config.num_hidden_layers:
-        shapes[FINAL_NORM] = (config.hidden_size,)
-        shapes[output] = (config.vocab_size, config.hidden_size)
-    return shapes
-
-
-class Layer(Struct, frozen=True):
-    """One layer's tensors as they are stored, with queries, keys and values as one product."""
-
-    attention_norm: Tensor
-    qkv: Tensor
-    qkv_bias: Tensor | None
-    head_norms: Tensor | None
-    """The weights that norm each query, and then those that norm each key."""
-    output: Tensor
-    mlp_norm: Tensor
-    gate: Tensor
-    up: Tensor
-    down: Tensor
+    def read(self) -> Tensor:
+        """Return its bytes. The library cannot give FP8 to numpy."""
+        try:
+            data = np.fromfile(self.path, np.uint8, self.end - self.start, offset=self.start)
+        except OSError as error:
+            raise ModelError(f"cannot read {self.path}: {error.strerror}") from error
+        if len(data) < self.end - self.start:
+            raise ModelError(f"{self.path} is cut short or damaged; copy it again")
+        return data
 
 
 class Checkpoint:
@@ -98,6 +71,7 @@ class Checkpoint:
         if pin:
             files.check_rules(pin)
         self._kept = kept
+        self._places = functools.cache(_places)
         self.digests: dict[str, str] = {}
         written = self.object(files.CONFIG)
         if pin is None:
@@ -129,27 +103,27 @@ class Checkpoint:
         return slice_shapes(self.config, layers, self.embedding_name, self.output_name)
 
     def tensor(self, name: str, shape: tuple[int, ...]) -> Tensor:
-        path = self._path_of(name)
-        with files.open_tensors(path, "numpy") as file:
-            stored = _stored_name(file, name)
-            described = file.get_slice(stored)
-            kind = described.get_dtype()
-            found = tuple(described.get_shape())
-            if kind not in ("BF16", "F16", "F32") or found != shape:
-                raise ModelError(
-                    f"tensor {name} in {path} is {kind} of shape {found}, "
-                    f"not BF16, F16 or F32 of shape {shape}"
-                )
-            tensor: Tensor = file.get_tensor(stored)
-        if self.pin is None:
-            _check_sound(path, name, tensor)
-        self._account(path, name, files.digest(kind.encode(), tensor.view(np.uint8).data))
-        return tensor
+        return dict(self.tensors({name: shape}))[name]
 
-    def loaded_bytes(self, name: str) -> int:
-        """The size of one of a tensor's numbers in the native engine, which widens all but BF16."""
-        with files.open_tensors(self._path_of(name), "numpy") as file:
-            return 2 if file.get_slice(_stored_name(file, name)).get_dtype() == "BF16" else 4
+    def tensors(self, shapes: Shapes) -> Iterator[tuple[str, Tensor]]:
+        """Read these tensors. They have all been checked only once the iteration has ended."""
+        for entry, names in itertools.groupby(shapes, _pinned_name):
+            digests, paths = [], set()
+            for name in names:
+                place = self._place(name)
+                tensor = _read(place, name, shapes)
+                if self.pin is None:
+                    _check_sound(place.path, name, tensor)
+                digests.append(files.digest(place.kind.encode(), tensor.view(np.uint8).data))
+                paths.add(place.path)
+                yield name, tensor
+            digest = digests[0] if entry in shapes else files.digest("".join(digests).encode())
+            self._account(Path(os.path.commonpath(list(paths))), entry, digest)
+
+    def is_bf16(self, name: str) -> bool:
+        if not (self.pin and self.pin.is_outline):
+            return self._place(name).kind == "BF16"
+        return self._stated_type == "bfloat16"
 
     def parts(self) -> dict[str, dict[str, list[int]]]:
         assert self.pin
@@ -157,20 +131,18 @@ class Checkpoint:
         small = set(self.pin.digests)
         for layer in range(self.pin.layers):
             for name in self.shapes(range(layer, layer + 1)):
-                small.discard(name)
-                with files.open_tensors(self._path_of(name), "numpy") as file:
-                    stored = _stored_name(file, name)
+                small.discard(_pinned_name(name))
                 shard = parts.setdefault(os.path.normpath(self._shards.get(name, WEIGHTS)), {})
-                shard.setdefault(stored, []).append(layer)
+                shard.setdefault(self._place(name).name, []).append(layer)
         return parts | {name: {} for name in small | ({INDEX} if self._shards else set())}
 
     def layer(self, index: int) -> Layer:
-        return join_layer(
-            {
-                name: self.tensor(f"model.layers.{index}.{name}", shape)
-                for name, shape in layer_shapes(self.config).items()
-            }
-        )
+        return join_layer(self.config, index, dict(self.tensors(layer_shapes(self.config, index))))
+
+    @functools.cached_property
+    def _stated_type(self) -> str:
+        written = self.object(files.CONFIG)
+        return str(written.get("dtype") or written.get("torch_dtype"))
 
     @functools.cached_property
     def _shards(self) -> dict[str, str]:
@@ -181,6 +153,12 @@ class Checkpoint:
 
     def _path_of(self, tensor: str) -> Path:
         return self.folder / self._shards.get(tensor, WEIGHTS)
+
+    def _place(self, tensor: str) -> _Place:
+        path = self._path_of(tensor)
+        if tensor not in self._places(path):
+            raise ModelError(f"{path} lacks the tensor {tensor}")
+        return self._places(path)[tensor]
 
     def _survey(self) -> set[str]:
         """Check what can be checked without reading a weight, and return the tensors' names."""
@@ -199,11 +177,10 @@ class Checkpoint:
         shards = set(self._shards.values()) or {WEIGHTS}
         stored: set[str] = set()
         for shard in sorted(shards):
-            with files.open_tensors(folder / shard, "numpy") as file:
-                for name in map(_whole_name, file.keys()):
-                    if self._path_of(name) != folder / shard:
-                        raise ModelError(f"{folder / shard} holds {name}, against {INDEX}")
-                    stored.add(name)
+            for name in self._places(folder / shard):
+                if self._path_of(name) != folder / shard:
+                    raise ModelError(f"{folder / shard} holds {name}, against {INDEX}")
+                stored.add(name)
         if shards != {WEIGHTS} and is_present(folder / WEIGHTS) and not self._is_copy(stored):
             raise ModelError(
                 f"{folder} has both {WEIGHTS} and the shards that {INDEX} lists, and they differ; "
@@ -211,7 +188,7 @@ class Checkpoint:
             )
         used = slice_shapes(self.config, range(self.config.num_hidden_layers), EMBEDDING, OUTPUT)
         for name in sorted(stored - used.keys()):
-            if name.startswith("model.layers.") and not name.endswith("inv_freq"):
+            if name.startswith("model.layers.") and not name.endswith(_UNREAD):
                 raise ModelError(f"{folder} holds {name}, for which {files.CONFIG} has no place")
         if self.config.tie_word_embeddings and {EMBEDDING, OUTPUT} <= stored:
             embedding = self.tensor(EMBEDDING, used[EMBEDDING])
@@ -222,15 +199,10 @@ class Checkpoint:
 
     def _is_copy(self, names: set[str]) -> bool:
         """Whether the single file holds just what the shards do."""
-
-        def read(path: Path, name: str) -> bytes:
-            with files.open_tensors(path, "numpy") as file:
-                return bytes(file.get_tensor(_stored_name(file, name)).tobytes())
-
-        single = self.folder / WEIGHTS
-        with files.open_tensors(single, "numpy") as file:
-            held = set(map(_whole_name, file.keys()))
-        return held == names and all(read(single, n) == read(self._path_of(n), n) for n in names)
+        held = self._places(self.folder / WEIGHTS)
+        return held.keys() == names and all(
+            np.array_equal(held[name].read(), self._place(name).read()) for name in names
+        )
 
     def _account(self, path: Path, name: str, digest: str) -> None:
         if self.pin:
@@ -239,37 +211,52 @@ class Checkpoint:
         self.digests[name] = digest
 
 
+def _places(path: Path) -> dict[str, _Place]:
+    data, header = files.read_header(path)
+    places: dict[str, _Place] = {}
+    for name, entry in header.items():
+        if f"model.{name}" in header:  # That one counts, as in `transformers`.
+            continue
+        start, end = entry.data_offsets
+        place = _Place(path, name, entry.dtype, entry.shape, data + start, data + end)
+        if (other := places.setdefault(_whole_name(name), place)) is not place:
+            raise ModelError(f"{path} holds both {name} and {other.name}; remove one")
+    return places
+
+
 def _whole_name(stored: str) -> str:
-    """A model that was saved without its output head has no `model.` before its tensors' names."""
-    return f"model.{stored}" if stored.startswith(("embed_tokens.", "layers.", "norm.")) else stored
+    """A model that was saved without its output head has no `model.` before its tensors' names.
+
+    A scale multiplies its weights, whether it is called `weight_scale` or `weight_scale_inv`.
+    """
+    name = stored.replace(".weight_scale_inv", ".weight_scale")
+    return f"model.{name}" if name.startswith(("embed_tokens.", "layers.", "norm.")) else name
 
 
-def _stored_name(file: Any, name: str) -> str:
-    bare = name.removeprefix("model.")
-    stored = file.keys()
-    return bare if bare in stored and name not in stored else name
+def _pinned_name(tensor: str) -> str:
+    """A layer's experts share one digest. With one each, a pin could outgrow a message."""
+    return "".join(tensor.partition(".experts")[:2])
+
+
+def _read(place: _Place, name: str, shapes: Shapes) -> Tensor:
+    shape = shapes[name]
+    kinds: Mapping[str, Any] = _SCALED if name + SCALE in shapes else _FLOATS
+    # Publishers store one scale with the shape (), (1,) or (1, 1).
+    padded = (*place.shape, *[1] * (len(shape) - len(place.shape)))
+    if place.kind not in kinds or padded != shape:
+        raise ModelError(
+            f"tensor {place.name} in {place.path} is {place.kind} of shape {place.shape}, "
+            f"but {files.CONFIG} calls for {' or '.join(kinds)} of shape {shape}"
+        )
+    tensor: Tensor = place.read().view(kinds[place.kind])
+    return tensor.reshape(shape)
 
 
 def _check_sound(path: Path, name: str, tensor: Tensor) -> None:
     if not np.isfinite(tensor).all():
         raise ModelError(f"tensor {name} in {path} holds NaN or infinity")
+    if name.endswith(SCALE) and np.abs(tensor).max() >= SCALE_LIMIT:
+        raise ModelError(f"tensor {name} in {path} holds a scale of {SCALE_LIMIT} or more")
     # Trained models do have projections of zeros. A file with a hole in it zeroes these too.
-    if "_proj." not in name and not tensor.any():
+    if "_proj." not in name and ".experts." not in name and not tensor.any():
         raise ModelError(f"tensor {name} in {path} is all zeros")
-
-
-def join_layer(tensors: dict[str, Tensor]) -> Layer:
-    def joined(pattern: str, parts: str) -> Tensor:
-        return np.concatenate([tensors[f"self_attn.{part}_{pattern}"] for part in parts])
-
-    return Layer(
-        attention_norm=tensors["input_layernorm.weight"],
-        qkv=joined("proj.weight", "qkv"),
-        qkv_bias=joined("proj.bias", "qkv") if "self_attn.q_proj.bias" in tensors else None,
-        head_norms=joined("norm.weight", "qk") if "self_attn.q_norm.weight" in tensors else None,
-        output=tensors["self_attn.o_proj.weight"],
-        mlp_norm=tensors["post_attention_layernorm.weight"],
-        gate=tensors["mlp.gate_proj.weight"],
-        up=tensors["mlp.up_proj.weight"],
-        down=tensors["mlp.down_proj.weight"],
-    )

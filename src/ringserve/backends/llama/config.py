@@ -10,11 +10,15 @@ from typing import Annotated, Any, Literal
 
 import numpy as np
 from msgspec import Meta, Struct
+from msgspec.structs import fields
 
 from ringserve.backends.folder import convert, refuse_unknown
 from ringserve.backends.interface import Array, Floats, ModelError
+from ringserve.backends.llama.families import NAMES, Family, family_named
+from ringserve.backends.llama.fp8 import Fp8, parse_scheme
 
 MAX_CONTEXT_TOKENS = 131_072
+MAX_EXPERTS = 1024
 
 Count = Annotated[int, Meta(ge=1, le=1 << 24)]
 Positive = Annotated[float, Meta(gt=0)]
@@ -39,6 +43,7 @@ _INERT = GENERATION_SETTINGS | frozenset(
     max_sequence_length model_max_length seq_length max_window_layers pretraining_tp pruned_heads
     return_dict tf_legacy_loss tie_encoder_decoder tokenizer_class torchscript use_bfloat16
     transformers.js_config unsloth_fixed unsloth_version use_flash_attn unk_token_id
+    output_router_logits router_aux_loss_coef router_jitter_noise
     """.split()  # noqa: SIM905
 )
 _ONLY = {
@@ -79,7 +84,22 @@ _REQUIRED = {
 }
 
 
-class Config(Struct, frozen=True):
+class Experts(Struct, frozen=True):
+    count: Annotated[int, Meta(ge=1, le=MAX_EXPERTS)]
+    per_row: Count
+    intermediate_size: Annotated[Count, Meta(multiple_of=16)]
+    normalised: bool = True
+    """The shares of a row's chosen experts add up to 1. Otherwise those of all experts do."""
+    layer_step: Count = 1
+    dense_layers: frozenset[int] = frozenset()
+
+    def are_in(self, layer: int) -> bool:
+        return layer not in self.dense_layers and (layer + 1) % self.layer_step == 0
+
+
+class _Settings(Struct, frozen=True):
+    """The settings that every family has, under their names in config.json."""
+
     model_type: str
     num_hidden_layers: Count
     hidden_size: Annotated[Count, Meta(multiple_of=32)]
@@ -95,6 +115,15 @@ class Config(Struct, frozen=True):
     hidden_act: Literal["silu", "swish"] = "silu"
     sliding_window: Count | None = None
     layer_types: tuple[Literal["full_attention", "sliding_attention"], ...] = ()
+
+
+class Config(_Settings, frozen=True):
+    experts: Experts | None = None
+    fp8: Fp8 | None = None
+
+    @property
+    def family(self) -> Family:
+        return family_named(self.model_type)
 
     @property
     def context_tokens(self) -> int:
@@ -115,7 +144,9 @@ class Config(Struct, frozen=True):
 
 
 def check_settings(path: Path, written: dict[str, Any]) -> None:
-    refuse_unknown(path, written, {*Config.__struct_fields__, *_INERT, *_ONLY, *_FOLDED})
+    mixture = _family(path, written).mixture
+    known = *_Settings.__struct_fields__, *_INERT, *_ONLY, *_FOLDED, "quantization_config"
+    refuse_unknown(path, written, {*known, *(mixture.settings if mixture else ())})
     rotary = parse_config(path, written).rope_parameters
     if rotary.attn_factor != 1:
         raise ModelError(
@@ -124,22 +155,31 @@ def check_settings(path: Path, written: dict[str, Any]) -> None:
         )
 
 
+def _family(path: Path, written: dict[str, Any]) -> Family:
+    if written.get("model_type") not in NAMES:
+        raise ModelError(f"{path}: model_type is not one of {', '.join(NAMES)}")
+    return family_named(written["model_type"])
+
+
 def parse_config(path: Path, written: dict[str, Any]) -> Config:
-    values = {key: value for key, value in written.items() if value is not None}
-    family = values.get("model_type")
-    if family == "qwen2":
+    family = _family(path, written)
+    # A null window means that there is none. Any other null means the default.
+    given = {key: v for key, v in written.items() if v is not None or key == "sliding_window"}
+    values = family.defaults | given
+    if family.qkv_bias:
         values.pop("attention_bias", None)  # It has its biases whatever this says.
     for key, supported in _ONLY.items():
         if values.get(key, supported) != supported:
             raise ModelError(f"{path}: {key} = {values[key]} is not supported")
-    if family in ("qwen2", "qwen3") and not values.get("use_sliding_window"):
-        values.pop("sliding_window", None)
-    elif "sliding_window" not in written and family != "llama":
-        values["sliding_window"] = 4096
+    if family.window_is_optional and not values.get("use_sliding_window"):
+        values["sliding_window"] = None
+    values["experts"] = _experts(path, family, given)
+    scheme = values.get("quantization_config")
+    values["fp8"] = None if scheme is None else parse_scheme(path, scheme)
     try:
         heads = values["num_attention_heads"]
         values.setdefault("num_key_value_heads", heads)
-        values.setdefault("head_dim", 128 if family == "qwen3" else values["hidden_size"] // heads)
+        values.setdefault("head_dim", values["hidden_size"] // heads)
         values["rope_parameters"] = _rotary_settings(path, values)
     except (AttributeError, KeyError, TypeError, ZeroDivisionError) as error:
         raise ModelError(f"{path} lacks a setting or has a malformed one: {error}") from error
@@ -151,6 +191,22 @@ def parse_config(path: Path, written: dict[str, Any]) -> Config:
     if config.rope_parameters.low_freq_factor >= config.rope_parameters.high_freq_factor:
         raise ModelError(f"{path}: low_freq_factor is not below high_freq_factor")
     return config
+
+
+def _experts(path: Path, family: Family, given: dict[str, Any]) -> Experts | None:
+    if not family.mixture:
+        return None
+    names, kinds = family.mixture.settings, {each.name: each.type for each in fields(Experts)}
+    found: dict[str, Any] = {}
+    for key in sorted(names.keys() & given.keys()):
+        value = convert(given[key], kinds[names[key]], f"{path}: {key} is not supported")
+        if found.setdefault(names[key], value) != value:
+            raise ModelError(f"{path}: {key} is {value}, but also given as {found[names[key]]}")
+    defaults = {names[key]: family.defaults[key] for key in names.keys() & family.defaults.keys()}
+    experts = convert(defaults | found, Experts, f"{path} is not supported")
+    if experts.per_row > experts.count:
+        raise ModelError(f"{path}: num_experts_per_tok is more than the {experts.count} experts")
+    return experts
 
 
 def _rotary_settings(path: Path, values: dict[str, Any]) -> dict[str, Any]:

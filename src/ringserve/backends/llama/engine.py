@@ -14,8 +14,8 @@ from msgspec import Struct
 
 from ringserve.backends.interface import DAMAGED_CACHE, DamagedError, Floats, ModelError, Plane
 from ringserve.backends.llama import _kernel
-from ringserve.backends.llama.checkpoint import Layer, Tensor
 from ringserve.backends.llama.config import Config
+from ringserve.backends.llama.tensors import Layer, Tensor
 from ringserve.rows import BLOCK_ROWS, Table, TokenIds
 
 CHOICE = "RINGSERVE_LLAMA_ENGINE"
@@ -91,6 +91,8 @@ class Engine(Protocol):
 
     None if the engine checks all that it reads by itself, and raises `DamagedError`.
     """
+    experts_s: float
+    """The time that the last `forward` spent in experts. It varies with how many the rows chose."""
 
     def __init__(
         self,

@@ -11,9 +11,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from ringserve.backends.folder import digest
-from ringserve.backends.llama.checkpoint import Tensor, join_layer, layer_shapes
-from ringserve.backends.llama.config import Config, rotary_table
+from ringserve.backends.llama.config import Config, Experts, rotary_table
 from ringserve.backends.llama.engine import Cache, Head, cache_planes, engine_class
+from ringserve.backends.llama.fp8 import E4M3, SCALE, Fp8
+from ringserve.backends.llama.tensors import Tensor, join_layer, layer_shapes
 from ringserve.backends.memory import empty_cache
 from ringserve.backends.sampling.draw import pick
 from ringserve.rows import BLOCK_ROWS, ENTRY
@@ -23,8 +24,17 @@ _ROWS = 3 * BLOCK_ROWS
 
 def arithmetic(config: Config) -> str:
     tiny = replace(config, hidden_size=256, intermediate_size=512, vocab_size=512)
+    if config.experts:
+        tiny = replace(tiny, experts=Experts(8, 3, 64, config.experts.normalised))
+    if config.fp8:
+        tiny = replace(tiny, fp8=Fp8((1, 16)))
     rotary = rotary_table(config)
-    layer = join_layer({name: _noise(name, shape) for name, shape in layer_shapes(tiny).items()})
+    stored = {
+        name: _noise(name.removeprefix("model.layers.0."), shape)
+        for name, shape in layer_shapes(tiny, 0).items()
+    }
+    narrowed = {name: each.astype(E4M3) for name, each in stored.items() if name + SCALE in stored}
+    layer = join_layer(tiny, 0, stored | narrowed)
     head = Head(_noise("norm", (256,)), _noise("output", (512, 256)))
     cache = Cache(tiny, empty_cache(cache_planes(tiny, 1), _ROWS // BLOCK_ROWS))
     kind = engine_class()

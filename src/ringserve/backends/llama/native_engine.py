@@ -5,7 +5,8 @@ vectors, which are small, are checked at the end of their layer.
 """
 
 import enum
-from collections.abc import Iterable
+import itertools
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -13,9 +14,9 @@ import numpy.typing as npt
 
 from ringserve.backends.interface import DAMAGED_CACHE, DAMAGED_WEIGHTS, DamagedError, Floats
 from ringserve.backends.llama import _kernel
-from ringserve.backends.llama.checkpoint import Layer, Tensor
-from ringserve.backends.llama.config import Config
+from ringserve.backends.llama.config import Config, Experts
 from ringserve.backends.llama.engine import Cache, Head, Weights, sums_of
+from ringserve.backends.llama.tensors import Layer, Mlp, Tensor
 from ringserve.backends.memory import aligned_empty
 from ringserve.rows import MAX_BATCH_ROWS, Table
 
@@ -37,10 +38,14 @@ class Operation(enum.IntEnum):
     ATTEND = 5
     ATTEND_LAST = 6
     CHECK = 7
+    ROUTE = 8
+    GATHER = 9
+    COMBINE = 10
 
 
 class NativeEngine:
     stored: list[Floats] | None = None
+    experts_s = 0.0
 
     def __init__(
         self,
@@ -62,6 +67,12 @@ class NativeEngine:
         self._mixed = _rows(config.query_size)
         self._inner = _rows(config.intermediate_size)
         self._logits = _rows(_padded(config.vocab_size) if head else 0)
+        experts = config.experts or Experts(0, 0, 0)
+        self._scores = _rows(_padded(experts.count))
+        self._gathered = _rows(config.hidden_size, experts.per_row)
+        self._gathered_inner = _rows(experts.intermediate_size, experts.per_row)
+        choices = MAX_BATCH_ROWS * experts.per_row
+        places, shares, tiles = (np.zeros((choices, words), np.uint32) for words in (1, 1, 3))
         positions, slots, order = np.zeros((3, MAX_BATCH_ROWS), np.uint32)
         self._model = np.array(
             [
@@ -74,6 +85,10 @@ class NativeEngine:
                 config.num_key_value_heads,
                 config.head_dim,
                 np.float64(config.rms_norm_eps).view(np.int64),
+                *map(self._address, (places, shares, tiles)),
+                experts.count,
+                experts.per_row,
+                experts.normalised,
             ],
             np.int64,
         )
@@ -100,16 +115,17 @@ class NativeEngine:
 
     @staticmethod
     def arrange_layer(layer: Layer) -> Weights:
-        inputs = layer.gate.shape[1]
-        halves = [half.reshape(-1, PANEL // 2, inputs) for half in (layer.gate, layer.up)]
+        mlps = layer.mlps
         weights = {
             "attention_norm": _floats(layer.attention_norm),
             "qkv": _pack(layer.qkv),
             "output": _pack(layer.output),
             "mlp_norm": _floats(layer.mlp_norm),
-            "gated": _pack(np.concatenate(halves, axis=1).reshape(-1, inputs)),
-            "down": _pack(layer.down),
+            "gated": _end_to_end((_pack(_interleaved(mlp)) for mlp in mlps), len(mlps)),
+            "down": _end_to_end((_pack(mlp.down) for mlp in mlps), len(mlps)),
         }
+        if layer.router is not None:
+            weights["router"] = _pack(layer.router)
         if layer.qkv_bias is not None:
             weights["qkv_bias"] = _floats(_pad(layer.qkv_bias))
         if layer.head_norms is not None:
@@ -134,13 +150,14 @@ class NativeEngine:
         progress = np.zeros(32, np.int64)
         for _ in range(self._helpers):
             self._pool.submit(_kernel.work, self._model, steps, len(x), sequences, progress)
+        damage, self.experts_s = _kernel.work(self._model, steps, len(x), sequences, progress)
         # Safeguard: the kernel checks the weights and the cache that it reads
-        if damage := _kernel.work(self._model, steps, len(x), sequences, progress):
+        if damage:
             in_weights = damage == _kernel.DAMAGED_WEIGHTS
             raise DamagedError(DAMAGED_WEIGHTS if in_weights else DAMAGED_CACHE)
 
     def _layer(self, layer: Weights, cache: Floats, sums: Tensor) -> Steps:
-        x, normed, qkv, mixed, inner = self._x, self._normed, self._qkv, self._mixed, self._inner
+        x, normed, qkv, mixed = self._x, self._normed, self._qkv, self._mixed
         bias = layer.get("qkv_bias")
         return np.array(
             [
@@ -151,11 +168,28 @@ class NativeEngine:
                 self._step(Operation.ATTEND_LAST, qkv, mixed, cache, sums),
                 self._step(Operation.ADD_PRODUCT, mixed, x, *_summed(layer, "output")),
                 self._step(Operation.NORM, x, normed, layer["mlp_norm"]),
-                self._step(Operation.GATED_PRODUCT, normed, inner, *_summed(layer, "gated")),
-                self._step(Operation.ADD_PRODUCT, inner, x, *_summed(layer, "down")),
+                *(self._experts(layer) if "router" in layer else self._mlp(layer)),
                 *self._checks(layer),
             ]
         )
+
+    def _mlp(self, layer: Weights) -> list[Steps]:
+        normed, inner = self._normed, self._inner
+        return [
+            self._step(Operation.GATED_PRODUCT, normed, inner, *_summed(layer, "gated")),
+            self._step(Operation.ADD_PRODUCT, inner, self._x, *_summed(layer, "down")),
+        ]
+
+    def _experts(self, layer: Weights) -> list[Steps]:
+        rows, inner, router = self._gathered, self._gathered_inner, layer["router"]
+        return [
+            self._step(Operation.PRODUCT, self._normed, self._scores, *_summed(layer, "router")),
+            self._step(Operation.ROUTE, self._scores, self._scores, router),
+            self._step(Operation.GATHER, self._normed, rows, router),
+            self._step(Operation.GATED_PRODUCT, rows, inner, *_summed(layer, "gated"), routed=True),
+            self._step(Operation.PRODUCT, inner, rows, *_summed(layer, "down"), routed=True),
+            self._step(Operation.COMBINE, rows, self._x, router),
+        ]
 
     def _checks(self, weights: Weights) -> list[Steps]:
         vectors = [name for name in weights if name + _SUMS in weights and weights[name].ndim == 1]
@@ -170,10 +204,12 @@ class NativeEngine:
         weights: Tensor,
         sums: Tensor | None = None,
         bias: Floats | None = None,
+        routed: bool = False,
     ) -> Steps:
         addresses = map(self._address, (source, target, weights, sums, bias))
-        sizes = source.shape[-1], target.shape[-1], weights.itemsize
-        return np.array([operation, *addresses, *sizes], np.int64)
+        sizes = source.shape[-1], target.shape[-1], weights.itemsize, weights.strides[0]
+        group = weights.shape[-1] // PANEL - 4 if weights.itemsize == 1 else 0
+        return np.array([operation, *addresses, *sizes, group, routed], np.int64)
 
     def _address(self, array: Tensor | None) -> int:
         if array is None:
@@ -190,9 +226,29 @@ def _summed(weights: Weights, name: str) -> tuple[Tensor, Tensor]:
     return weights[name], weights[name + _SUMS]
 
 
+def _interleaved(mlp: Mlp) -> Tensor:
+    """Give each panel half its outputs from the gate, and half from the up projection."""
+    inputs = mlp.gate.shape[1]
+    halves = [half.reshape(-1, PANEL // 2, inputs) for half in (mlp.gate, mlp.up)]
+    return np.concatenate(halves, axis=1).reshape(-1, inputs)
+
+
+def _end_to_end(parts: Iterator[Tensor], count: int) -> Tensor:
+    """Join like arrays as they are made. `np.concatenate` would hold them all twice."""
+    first = next(parts)
+    if count == 1:
+        return first
+    whole = aligned_empty((count, *first.shape), first.dtype)
+    for place, part in zip(whole, itertools.chain([first], parts), strict=True):
+        np.copyto(place, part, casting="no")
+    return whole.reshape(-1, *first.shape[1:])
+
+
 def _pack(matrix: Tensor) -> Tensor:
     """Lay a matrix out by (panel, input, output), in the order that the kernel reads it."""
     panels = _pad(matrix).reshape(-1, PANEL, matrix.shape[1])
+    if matrix.dtype.names:
+        return _pack_scaled(panels)
     source: Tensor
     if matrix.dtype.name == "bfloat16":
         # Outputs j and j + 16 share a 32-bit lane, so that a shift and a mask widen them exactly.
@@ -204,6 +260,17 @@ def _pack(matrix: Tensor) -> Tensor:
         source = panels.transpose(0, 2, 1)
         packed = aligned_empty(source.shape, np.float32)
     packed[:] = source
+    return packed
+
+
+def _pack_scaled(panels: Tensor) -> Tensor:
+    """Lay out FP8 for `scaled_lanes`: by panel and group of inputs, scales and then weights."""
+    count, _, groups = panels.shape
+    packed = aligned_empty((count, groups, PANEL * panels.itemsize), np.uint8)
+    packed[..., : 4 * PANEL].view(np.float32)[:] = np.ldexp(panels["scale"], 120).transpose(0, 2, 1)
+    pairs = panels["values"].view(np.uint16).transpose(0, 2, 3, 1)
+    lanes = packed[..., 4 * PANEL :].view(np.uint16).reshape(count, groups, -1, PANEL // 2, 2)
+    lanes[..., 0], lanes[..., 1] = np.split(pairs, 2, axis=-1)
     return packed
 
 
@@ -220,5 +287,5 @@ def _floats(tensor: Tensor) -> Floats:
     return tensor.astype(np.float32)
 
 
-def _rows(size: int) -> Floats:
-    return aligned_empty((MAX_BATCH_ROWS, size), np.float32)
+def _rows(size: int, copies: int = 1) -> Floats:
+    return aligned_empty((copies * MAX_BATCH_ROWS, size), np.float32)

@@ -63,7 +63,8 @@ class LlamaSlice:
             x[part] = self._engine.forward(table[part], x[part])
             if self._engine.stored:
                 self._stored.append((table[part], self._engine.stored))
-            layers_s += clock.now() - entered
+            # Safeguard: the time of experts is no evidence of a slow host
+            layers_s += clock.now() - entered - self._engine.experts_s
             chosen = part.start + np.flatnonzero(table["flags"][part] & SAMPLE)
             if self._sampler and len(chosen):
                 tokens += self._sampler.sample(table[chosen], self.logits(x[chosen]))
@@ -71,8 +72,8 @@ class LlamaSlice:
             self._cache.check_links(table[part])
         if self._sampler:
             self._sampler.end_step()
-            self.sampling_s = self._attach_s + clock.now() - started - layers_s
-            self._attach_s = 0
+        self.sampling_s = self._attach_s + clock.now() - started - layers_s
+        self._attach_s = 0
         results = []
         for entries, rows in batches:
             rows.view(np.float32)[:] = x[: len(rows)]

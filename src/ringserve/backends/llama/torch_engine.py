@@ -21,11 +21,13 @@ from msgspec.structs import asdict
 from torch.nn import functional
 
 from ringserve.backends.interface import Floats, ModelError
-from ringserve.backends.llama.checkpoint import Layer, Tensor
 from ringserve.backends.llama.config import Config
 from ringserve.backends.llama.engine import CHOICE, Cache, Head, Weights
+from ringserve.backends.llama.fp8 import widened
+from ringserve.backends.llama.tensors import Layer, Mlp, Tensor
 from ringserve.backends.memory import aligned_copy
 from ringserve.rows import BLOCK_ROWS, Table
+from ringserve.system import clock
 
 TILE_ROWS = 16
 
@@ -33,6 +35,8 @@ Tensors = dict[str, torch.Tensor]
 
 
 class TorchEngine:
+    experts_s = 0.0
+
     def __init__(
         self,
         config: Config,
@@ -54,9 +58,9 @@ class TorchEngine:
         self._rotary = torch.from_numpy(rotary)
         self._pool = ThreadPoolExecutor(threads, initializer=torch.set_num_threads, initargs=(1,))
         torch.set_num_threads(1)
-        for weight in [*self._layers[0].values(), *self._head.values()]:
-            if weight.dim() == 2:
-                _check_place_in_tile(weight)
+        weights = [each for part in (*self._layers, self._head) for each in part.values()]
+        for shape, weight in {each.shape[-2:]: each for each in weights if each.dim() > 1}.items():
+            _check_place_in_tile(weight.view(-1, *shape)[0])
 
     @staticmethod
     def describe() -> str:
@@ -71,7 +75,10 @@ class TorchEngine:
 
     @staticmethod
     def arrange_layer(layer: Layer) -> Weights:
-        return _widen(asdict(layer))
+        tensors = asdict(layer)
+        for name, *matrices in zip(Mlp._fields, *tensors.pop("mlps"), strict=True):
+            tensors[name] = matrices[0] if layer.router is None else np.stack(matrices)
+        return _widen(tensors)
 
     @staticmethod
     def arrange_head(head: Head) -> Weights:
@@ -87,6 +94,7 @@ class TorchEngine:
         heads = [self._config.num_attention_heads, *[self._config.num_key_value_heads] * 2]
         tiles = _tiles(torch.tensor(x))
         self.stored = []
+        self.experts_s = 0
         for layer, cache in zip(self._layers, self._cache, strict=True):
             projected = self._pool.map(functools.partial(self._project, layer), tiles, rotations)
             queries, keys, values = torch.split(torch.cat(list(projected))[:count], heads, dim=1)
@@ -97,7 +105,11 @@ class TorchEngine:
             self.stored.append(torch.cat([keys, values], dim=1).flatten(1).numpy())
             attended = self._pool.map(functools.partial(_attend, cache, queries), groups)
             mixed = _tiles(torch.cat(list(attended)))
-            tiles = list(self._pool.map(functools.partial(self._finish, layer), tiles, mixed))
+            tiles = list(self._pool.map(functools.partial(_add_attention, layer), tiles, mixed))
+            started = clock.now()
+            tiles = list(self._pool.map(functools.partial(self._add_mlp, layer), tiles))
+            if "router" in layer:
+                self.experts_s += clock.now() - started
         return torch.cat(tiles)[:count].numpy()
 
     def logits(self, x: Floats) -> Floats:
@@ -137,14 +149,34 @@ class TorchEngine:
         turned[:] = torch.cat([low * cos - high * sin, high * cos + low * sin], -1)
         return heads
 
-    def _finish(self, layer: Tensors, x: torch.Tensor, mixed: torch.Tensor) -> torch.Tensor:
-        x = x + functional.linear(mixed, layer["output"])
+    def _add_mlp(self, layer: Tensors, x: torch.Tensor) -> torch.Tensor:
         normed = self._norm(x, layer["mlp_norm"])
-        gate = functional.silu(functional.linear(normed, layer["gate"]))
-        return x + functional.linear(gate * functional.linear(normed, layer["up"]), layer["down"])
+        matrices, experts = [layer[name] for name in Mlp._fields], self._config.experts
+        if not (experts and "router" in layer):
+            return x + _mlp(normed, *matrices)
+        # The sort is stable so that a tie goes to the lower expert. `topk` promises no order.
+        scores, ranked = functional.linear(normed, layer["router"]).sort(
+            stable=True, descending=True
+        )
+        shares = (scores[:, : experts.per_row] if experts.normalised else scores).softmax(1)
+        chosen, total = ranked[:, : experts.per_row], torch.zeros_like(x)
+        for expert in np.unique(chosen.numpy()).tolist():
+            rows, ranks = torch.where(chosen == expert)
+            output = _mlp(normed, *(each[expert] for each in matrices))
+            total[rows] += output[rows] * shares[rows, ranks, None]
+        return x + total
 
     def _norm(self, x: torch.Tensor, weight: torch.Tensor) -> torch.Tensor:
         return functional.rms_norm(x, weight.shape, weight, self._config.rms_norm_eps)
+
+
+def _add_attention(layer: Tensors, x: torch.Tensor, mixed: torch.Tensor) -> torch.Tensor:
+    return x + functional.linear(mixed, layer["output"])
+
+
+def _mlp(x: torch.Tensor, gate: torch.Tensor, up: torch.Tensor, down: torch.Tensor) -> torch.Tensor:
+    inner = functional.silu(functional.linear(x, gate)) * functional.linear(x, up)
+    return functional.linear(inner, down)
 
 
 def _attend(
@@ -168,7 +200,7 @@ def _tiles(x: torch.Tensor) -> list[torch.Tensor]:
 
 def _widen(tensors: dict[str, Tensor | None]) -> Weights:
     return {
-        name: aligned_copy(tensor, np.float32)
+        name: aligned_copy(widened(tensor), np.float32)
         for name, tensor in tensors.items()
         if tensor is not None
     }

@@ -1,0 +1,5 @@
+"""Qwen2 and Qwen2.5."""
+
+from ringserve.backends.llama.families import Family
+
+FAMILY = Family(defaults={"sliding_window": 4096}, qkv_bias=True, window_is_optional=True)
