@@ -79,3 +79,16 @@ them. For a role without it, the marks show a loss afterwards. `status` now also
 libpq ends a password at the first `@`, and gives it up at a `/`. The rest becomes a host, a port or a database, which its errors
 quote. Hiding the password in messages cannot work, since nobody knows where it ends. So such a URL is refused before it is dialled,
 and an error of parsing is never shown. `up` hands the URL to its loaders in a file.
+
+## A hung server made its member exit
+
+The test that pauses only the primary's server failed now and then with "postgres-db2 has ended". Patroni's loop
+waits for ever on a paused server. After `ttl` its `/liveness` gives 503, and 12 s later the watchdog ended the whole
+member, as it would for a hung Patroni. Holding the pause showed the race: the test's fault ended after 31.2 s, and
+the member after 33.2 s. systemd would have started it again, but `up` does not.
+
+| Option | Why not |
+|---|---|
+| Have the test start the member again | The member was not at fault, so the test is right |
+| Take a 503 for an answer | A server that hangs for good would then never be started again |
+| Kill the server first, and end the member only if Patroni stays silent for 12 s more | Chosen. The server dies as early as before, which is all that safety needs |

@@ -194,6 +194,19 @@ def test_the_primary_is_replaced_when_only_its_patroni_or_only_its_server_fails(
     trial.judge()
 
 
+def test_a_server_that_hangs_for_good_is_started_again_by_its_own_member(trial):
+    @contextmanager
+    def hung():
+        [node] = trial.victims("primary")
+        server = [each for each in node.family()[1:] if "-m patroni" not in title(each)]
+        send_signal(server, signal.SIGSTOP)
+        yield
+        wait_for(lambda: not any(map(alive, server)), "the hung server to be killed")
+
+    trial.survives("hung", hung())
+    trial.judge()
+
+
 def test_a_replica_that_is_too_old_or_half_copied_copies_the_primary(trial):
     trial.copy_disks()
     trial.store.forget_old_log()

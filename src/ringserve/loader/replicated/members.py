@@ -82,8 +82,14 @@ def run_postgres(folder: Path, state_dir: Path) -> int:
     argv = [sys.executable, "-P", "-m", "patroni", str(folder / "patroni.yml")]
     program = _start(argv, settings, state_dir, lock)
 
+    def kill_server() -> None:
+        for process in psutil.Process().children(recursive=True):
+            if process.pid != program.pid:
+                with suppress(psutil.NoSuchProcess):
+                    process.kill()
+
     def end_if_it_hangs() -> None:
-        patroni.watch(asker, host)
+        patroni.watch(asker, host, kill_server)
         print("Patroni does not answer, so this member ends", file=sys.stderr)
         os.kill(program.pid, signal.SIGKILL)
 

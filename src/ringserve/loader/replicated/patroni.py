@@ -1,7 +1,8 @@
 """The two repairs that Patroni leaves to others.
 
 - A primary whose Patroni hangs goes on confirming commits while another is being promoted. Patroni
-  would have a watchdog device reset the machine. Here only the member ends.
+  would have a watchdog device reset the machine. Here only the server is killed. That also frees a
+  Patroni which was waiting for a hung server. If it still hangs, the member ends.
 - A replica never catches up if it has been away for longer than the primary keeps its log, or was
   killed while it copied the primary. So it is told to copy the primary afresh.
 
@@ -10,6 +11,7 @@ Looks are counted, and not seconds, so a pause of the whole machine is no reason
 
 import sys
 import time
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -38,18 +40,21 @@ def stuck_at(cluster: dict[str, Any], host: str) -> str | None:
     return None
 
 
-def watch(asker: Asker, host: str) -> None:
-    """Return once a Patroni that has answered does so no more."""
+def watch(asker: Asker, host: str, kill_server: Callable[[], None]) -> None:
+    """Return once a Patroni that has answered does so no more, even without its server."""
     silent: int | None = None
     stuck: list[str] = []
     next_look = 0.0
-    while silent != SILENT_LOOKS:
+    while silent != 2 * SILENT_LOOKS:
         time.sleep(max(0, next_look - time.monotonic()))
         next_look = time.monotonic() + ANSWER_S
         try:
             asker.ask(host, PATRONI_PORT, "/liveness")
         except NoAnswerError:
             silent = None if silent is None else silent + 1
+            if silent == SILENT_LOOKS:
+                print("Patroni or its server hangs, so the server is killed", file=sys.stderr)
+                kill_server()
             continue
         silent = 0
         with suppress(NoAnswerError):
