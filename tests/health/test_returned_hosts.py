@@ -1,12 +1,14 @@
 """A host that was given up returns while its ring has trouble with another."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.diff import on_running_hosts
-from tests.health.scenes import RING, cut_off, loaded, spares
-from tests.loader.scenes import in_force, lose, roll_back
-from tests.loader.world import PIN, Node, plan, why
+from ringserve.protocol.plan.schema import Limits
+from tests.health.scenes import HOSTS, RING, cut_off, loaded, spares
+from tests.loader.scenes import begin, in_force, lose, moves, pause, roll_back
+from tests.loader.world import PIN, Node, World, plan, why
 
 
 def returned():
@@ -26,10 +28,55 @@ def test_it_mends_a_ring_that_broke_before_it_was_a_spare(host, fault):
         world[host].up = False
     else:
         cut_off(world, host)
-    world.run(20)
-    assert in_force(world) == (1, "h1 h2 h7 h4")
-    world.run(20)
+    world.run(3)
     assert in_force(world) == (2, "h1 h2 h7 h4".replace(host, "h3"))
+    assert world.replayed() == world.core.state
+
+
+def test_it_mends_a_ring_that_was_down_when_it_returned():
+    world = loaded()
+    lose(world, "h3", 20)
+    lose(world, "h2", 20)
+    world["h3"].up = True
+    world.run(2)
+    assert in_force(world) == (2, "h1 h3 h7 h4")
+
+
+def test_it_mends_both_generations_of_a_reload():
+    world = returned()
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", RING, "h7"))
+    assert world.states() == {1: "draining", 2: "serving"}
+    lose(world, "h2", 3)
+    assert in_force(world, 1)[1] == in_force(world, 2)[1] == "h1 h3 h7 h4"
+
+
+def test_a_short_pause_of_another_host_does_not_end_its_wait():
+    world = returned()
+    pause(world, "h2", 1)
+    assert spares(world) == ()
+
+
+def test_it_is_left_alone_if_the_plan_wants_a_person_to_look_first():
+    world = World(f"{HOSTS} h7")
+    world.load(replace(plan("a", RING, "h7"), limits=Limits(spare_after_s=0)))
+    pause(world, "h3", 20)
+    lose(world, "h2", 20)
+    assert in_force(world) == (1, "h1 h2 h7 h4")
+
+
+def test_two_hosts_that_both_keep_hanging_trade_places_ever_more_slowly():
+    world = loaded()
+
+    def hang_in_use():
+        for node in world["h3"], world["h7"]:
+            node.stage_state = "hung" if node.running() else "ready"
+
+    world.observers.append(hang_in_use)
+    world.run(150)
+    before = len(moves(world))
+    world.run(60)
+    assert before > 2 and len(moves(world)) - before <= 2
 
 
 def test_its_links_to_the_sound_hosts_of_a_broken_ring_must_still_work():

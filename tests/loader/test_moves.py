@@ -139,14 +139,16 @@ def test_the_next_standby_takes_over_from_one_that(world, fault):
     assert ("standby_unfit" in world.problems()) == (fault != "is drained")
 
 
-def test_a_standby_that_is_lost_in_its_turn_is_replaced_and_not_used_again(world):
+def test_a_standby_that_is_lost_in_its_turn_is_replaced_and_used_again_only_in_need(world):
     lose(world, "h2")
     lose(world, "h7")
     assert in_force(world) == (2, "h1 h8 h8 h3")
-    world["h7"].up = True
     lose(world, "h3", 30)
     assert in_force(world) == (2, "h1 h8 h8 h3")
     assert world["g1"].recovering == ()
+    world["h7"].up = True
+    world.run(2)
+    assert in_force(world) == (3, "h1 h8 h8 h7")
 
 
 @pytest.mark.parametrize(

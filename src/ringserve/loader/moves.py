@@ -28,6 +28,8 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.health import Neighbour
 from ringserve.protocol.operator import Event
 
+SHAKEN_S = 10.0
+"""The least time that a suspect has to come back, if the ring's other hosts had trouble too."""
 UNLINKED_S = 10.0
 """A standby whose links have not come up after this long gives way to the next."""
 TARGET_LOST_S = 5.0
@@ -46,18 +48,20 @@ def advance(review: Review) -> None:
         state.live.values(), key=lambda live: live.held or not state.is_wanted(live)
     ):
         standbys = Standbys(review, live)
-        for ring in live.within(RingState.WAITING, RingState.DRAINING):
+        rings = live.within(RingState.WAITING, RingState.DRAINING)
+        for ring in rings:
             for host in missed_hosts(review, ring):
                 review.waited("missed", ring.id, host)  # A drain will ask for how long.
             if ring.move and not ring.move.automatic:
                 _follow_operator(review, live, ring, ring.move, standbys)
-            elif ring.move or ring.ring.standby:
+            elif ring.move or standbys.of(ring):
                 _fail_over(review, live, ring, standbys)
             if ring.outgoing and (
                 _moves_on(review, live, ring) or _has_drained(review, ring.outgoing)
             ):
                 review.journal.retire_placements(ring.id, ring.ring.stage_hosts)
-        recovered.advance(review, live, BY_LOADER)
+        stranded = {ring.id for ring in rings if _is_stranded(review, live, ring)}
+        recovered.advance(review, live, stranded)
 
 
 def described(substitutions: dict[str, str]) -> str:
@@ -101,10 +105,24 @@ def drained_target(review: Review, ring: LiveRing, hosts: tuple[str, ...]) -> st
     return f"{listed('host', drained)} must be undrained first, or {ring.id} would take no request"
 
 
+def patience_s(review: Review, live: LiveLoad, ring: LiveRing) -> float:
+    """For how long a host must be suspected before its stages move."""
+    judge = review.judges.get(ring.id.unplaced)
+    # Safeguard: a host has more time while the others are in trouble too
+    return max(live.load.plan.limits.lost_s, SHAKEN_S if judge and judge.shaken else 0)
+
+
+def _is_stranded(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
+    """Whether the ring has lost hosts for which no move has begun."""
+    if ring.move or not missed_hosts(review, ring):
+        return False
+    return review.waited("stranded", ring.id) >= live.load.plan.limits.lost_s
+
+
 def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> None:
     if standby := standbys.first(ring):
         suspects.narrow(review, live, ring, standby)
-    lost_s = live.load.plan.limits.lost_s
+    lost_s = patience_s(review, live, ring)
     missed = missed_hosts(review, ring)
     found = review.suspicions.get(ring.id, ())
     # A standby may be needed for a host that stops rows, so slow ones wait for their turn.
@@ -114,7 +132,7 @@ def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standby
             reasons = reasons | {host: "it came back too late"}
     overdue = [review.waited("suspected", ring.id, host) >= lost_s for host in reasons]
     obstacle = _standby_obstacle(review, live, ring)
-    chosen = standbys.choose(ring, list(reasons))
+    chosen = standbys.choose(ring, [host for host in ring.hosts if host in reasons])
     if chosen == ring.substitutions():
         # Safeguard: a short pause costs no move
         if ring.move and all(overdue) and not obstacle:
@@ -222,7 +240,7 @@ def _follow_operator(
 def _holds_up_a_standby(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> str:
     """Why an operator's move must give way: the ring is down, and a standby would mend it."""
     missed = list(missed_hosts(review, ring)) if ring.state >= RingState.SERVING else []
-    lost_s = live.load.plan.limits.lost_s
+    lost_s = patience_s(review, live, ring)
     overdue = [review.waited("suspected", ring.id, host) >= lost_s for host in missed]
     chosen = standbys.choose(ring, missed)
     # Safeguard: a takeover pre-empts a replace
@@ -261,7 +279,7 @@ def _finish(
 def _moves_on(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
     """Whether the next move needs the last one to end. A passing suspicion does not."""
     if ring.move and ring.move.automatic:
-        return review.waited("moving", ring.id) >= live.load.plan.limits.lost_s
+        return review.waited("moving", ring.id) >= patience_s(review, live, ring)
     return ring.move is not None
 
 

@@ -8,10 +8,11 @@ from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from ringserve.loader import models, moves, records, recovered
+from ringserve.loader import models, moves, records
 from ringserve.loader.intent import Intent
 from ringserve.loader.live import LiveRing
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
+from ringserve.loader.standbys import has_left
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Done, Progress
@@ -59,7 +60,7 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
             for each in namesakes
             if each.id.generation in kept_up
             for host in each.ring.standby
-            if host not in each.hosts and recovered.has_left(each, host, replaced.get(host))
+            if host not in each.hosts and has_left(each, host, replaced.get(host))
         )
         # A plan on today's hosts has the standby in use already, and no word of the host it freed.
         stand_ins = set(placed.hosts).intersection(ring.standby)

@@ -2,12 +2,16 @@
 
 - It must have been in contact for `spare_after_s` without a break, with its old stages gone. That
   time doubles whenever the same host is given up again.
+- A ring that is down for want of a standby does not wait for that. Only a host that keeps failing
+  waits then, for seconds that double, so that two bad hosts do not keep trading places.
 - It must then pass a standby's check of the weights, and carry rows to and from the ring about as
   fast as the ring's own links do. If it fails, its time starts again.
 - A link to a host that is itself suspected says nothing of this one, and is not timed. So a ring
   that has lost another host gets its spare just when it needs one.
 - A host that an operator replaced is left alone, since it may be about to be switched off.
 """
+
+from collections.abc import Collection
 
 from msgspec.structs import replace
 
@@ -17,14 +21,15 @@ from ringserve.loader import preflight, records
 from ringserve.loader.fleet import Node
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review
-from ringserve.loader.standbys import name_standbys
-from ringserve.protocol.control import RingState
+from ringserve.loader.standbys import name_standbys, returning
+from ringserve.protocol.control import BY_LOADER, RingState
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Event
 
 MOST_DOUBLINGS = 6
 
 
-def advance(review: Review, live: LiveLoad, by: str) -> None:
+def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> None:
     state = review.state
     after_s = live.load.plan.limits.spare_after_s
     is_named = any(target.generation == live.generation for target in state.intent(live).targets())
@@ -33,17 +38,20 @@ def advance(review: Review, live: LiveLoad, by: str) -> None:
         rings = [
             ring
             for ring in live.planned()
-            if ring.state == RingState.SERVING
-            and has_left(ring, host, state.replaced.get(host))
-            and host not in ring.hosts + ring.ring.standby
+            if ring.state <= RingState.SERVING
+            and (ring.served or ring.id in stranded)
+            and host in returning(state, ring)
         ]
-        busy = host in state.leftovers or host in state.resting_hosts
-        if not (agent and rings) or busy or agent.problem:
+        if not (agent and rings) or agent.problem:
             continue
         attempt = ("spare", agent.link, agent.failed_proofs)
-        doublings = min(max(review.fleet.times_given_up[host] - 1, 0), MOST_DOUBLINGS)
+        repeats = max(review.fleet.times_given_up[host] - 1, 0)
+        wait_s = after_s * 2 ** min(repeats, MOST_DOUBLINGS)
+        if needy := [ring for ring in rings if ring.id in stranded]:
+            rings = needy
+            wait_s = min(wait_s, 2 ** min(repeats + agent.failed_proofs, MOST_DOUBLINGS) - 1)
         # Safeguard: a host that was given up proves itself first
-        if review.waited(*attempt) < after_s * 2**doublings:
+        if review.waited(*attempt) < wait_s:
             continue
         fault = _fault(review, (*attempt, live.generation), live, rings[0], agent)
         if fault:
@@ -52,14 +60,8 @@ def advance(review: Review, live: LiveLoad, by: str) -> None:
         elif fault is not None:
             name_standbys(review, live, {r.name: (*r.ring.standby, host) for r in rings})
             what = f"host {host} has recovered, and is a standby"
-            event = Event(review.journal.unix_time, "spare", live.generation, what, by, "")
+            event = Event(review.journal.unix_time, "spare", live.generation, what, BY_LOADER, "")
             review.journal.write(records.Noted(event))
-
-
-def has_left(ring: LiveRing, host: str, replacement: str | None) -> bool:
-    """A later plan that gives the replacement stages of its own has no more use for the host."""
-    stands_in = replacement in ring.ring.standby or host in ring.first_hosts
-    return stands_in and replacement in ring.hosts
 
 
 def _fault(

@@ -16,6 +16,7 @@ from ringserve.loader.fleet import Node
 from ringserve.loader.intent import Target
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, StandbyChecks, placement_s
+from ringserve.loader.state import State
 from ringserve.protocol.control import RingState
 
 RETRY_FAILED_S = 60.0
@@ -36,6 +37,23 @@ def name_standbys(review: Review, live: LiveLoad, standbys: dict[str, tuple[str,
     review.journal.intend(live.lineage, intents.edit(review.state.intent(live), named))
 
 
+def has_left(ring: LiveRing, host: str, replacement: str | None) -> bool:
+    """A later plan that gives the replacement stages of its own has no more use for the host."""
+    stands_in = replacement in ring.ring.standby or host in ring.first_hosts
+    return stands_in and replacement in ring.hosts
+
+
+def returning(state: State, ring: LiveRing) -> list[str]:
+    """The hosts that the ring gave up, and that have since come back and stopped their stages."""
+    return [
+        host
+        for host in state.given_up
+        if has_left(ring, host, state.replaced.get(host))
+        and host not in ring.hosts + ring.ring.standby
+        and not (host in state.leftovers or host in state.resting_hosts)
+    ]
+
+
 class Standbys:
     """One generation's standbys, as one review finds them."""
 
@@ -45,7 +63,7 @@ class Standbys:
         self._rings = live.within(RingState.WAITING, RingState.DRAINING)
         self._in_use = {host for ring in self._rings for host in ring.hosts}
         self._in_use |= review.state.hosts_of_others(live.lineage)
-        named = dict.fromkeys(host for ring in self._rings for host in ring.ring.standby)
+        named = dict.fromkeys(host for ring in self._rings for host in self.of(ring))
         self._checks = StandbyChecks(idle=named.keys() - self._in_use)
         review.standby_checks[live.generation] = self._checks
         for host in named:
@@ -54,9 +72,20 @@ class Standbys:
             if host in self._checks.idle and self._is_staging(host):
                 self._checks.staging.append(host)
 
+    def of(self, ring: LiveRing) -> tuple[str, ...]:
+        """A draining ring's list is not kept up, so it learns from others who has recovered."""
+        state = self._review.state
+        return ring.ring.standby + tuple(
+            host
+            for host in (returning(state, ring) if ring.state == RingState.DRAINING else ())
+            if any(
+                host in each.standby for t in state.intent(ring).wanted() for each in t.plan.rings
+            )
+        )
+
     def first(self, ring: LiveRing) -> str | None:
         """The standby that the ring would use next."""
-        idle = (host for host in ring.ring.standby if host in self._checks.idle)
+        idle = (host for host in self.of(ring) if host in self._checks.idle)
         return next(filter(self._is_fit, idle), None)
 
     def choose(self, ring: LiveRing, lost: list[str]) -> dict[str, str]:
@@ -72,9 +101,9 @@ class Standbys:
                 stands_in_for[state.replaced[old]] = old
         chosen: dict[str, str] = {}
         for old in lost:
-            begun = [host for host in ring.ring.standby if stands_in_for.get(host) == old]
+            begun = [host for host in self.of(ring) if stands_in_for.get(host) == old]
             unclaimed = self._checks.idle - stands_in_for.keys()
-            free = [host for host in ring.ring.standby if host in unclaimed]
+            free = [host for host in self.of(ring) if host in unclaimed]
             usable = [host for host in begun + free if self._can_take(ring, old, host)]
             if not usable:
                 return {}

@@ -95,7 +95,9 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
         and (host in review.state.agents or ring.state >= RingState.SERVING)
     ]
     stages = fleet.stages(ring) if ring.state >= RingState.SERVING else []
-    return Evidence(ring.ring, gone if gone and _is_broken(fleet, ring) else (), words, stages)
+    gone = gone if gone and _is_broken(fleet, ring) else []
+    unseen = not any(("agent", host) in fleet.heard for host in ring.hosts)
+    return Evidence(ring.ring, gone, words, stages, unseen)
 
 
 def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:

@@ -1,18 +1,22 @@
-"""Finds the host at which a ring's rows stop, or are held up. One `Judge` follows one ring.
+"""Finds the hosts at which a ring's rows stop, or are held up. One `Judge` follows one ring.
 
-All evidence is about a host or about a link, and one rule reads it: **a host is suspected only if
-the evidence singles it out.** Bad links single out the host that they all have in common. One bad
-link leaves both of its ends suspect. Bad links with no host in common are a fault that the hosts
-share, which no move would mend. There are three kinds of evidence:
+All evidence is about a host or about a link, and one rule reads it: **hosts are suspected only
+beside a sound one.** What afflicts every host is a fault that they share, which no move would mend.
+Bad links point to the hosts that several of them have in common, and a lone one to both of its
+ends. There are three kinds of evidence:
 
 - **Rows stop.** A host is unheard by a neighbour, out of the loader's reach, or has a stuck stage.
   Or its memory keeps damaging the rows that it sends, so that the next host's stage fails.
   A process that has ended gets `RESTART_S` to come back first.
 - **Rows keep stopping**, though never for long enough to count by itself: see `stalls`.
 - **Rows are slow** at a stage or on a link: see `slowness`.
+
+Hosts that are themselves slow or starting are poor witnesses: all may be short of CPU time, or
+booting after a power cut. If most are, the ring is `shaken`, and a suspect gets more time.
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Collection, Hashable, Iterator, Sequence
 from dataclasses import dataclass
 
@@ -65,6 +69,8 @@ class Evidence:
     """What each host that has spoken lately says of its neighbours."""
     stages: Sequence[StageStatus | None]
     """Empty unless the ring has begun to serve. A stage that never starts fails its load."""
+    unseen: bool
+    """This loader has never heard from any of its hosts."""
 
 
 def cannot_start(stage: StageStatus) -> bool:
@@ -75,6 +81,8 @@ class Judge:
     """It follows a ring through its moves, and is asked at every review."""
 
     def __init__(self) -> None:
+        self.shaken = False
+        """Most of the unsuspected hosts are in trouble too."""
         self._ring: Ring | None = None
         self._now = 0.0
         self._since: dict[Hashable, float] = {}
@@ -88,8 +96,8 @@ class Judge:
         self._link_costs = Slowness[Link](SLOW_LINK, 0, keeps_peaks=False)
         self._sampled_at = -math.inf
         self._slow: list[Suspicion] = []
-        self._strained = False
-        """Stages of several hosts have lately been slow, so a slow link singles out nobody."""
+        self._strained: set[str] = set()
+        """The hosts whose stages have lately been slow."""
 
     def suspicions(self, evidence: Evidence, now: float) -> list[Suspicion]:
         self._now = now
@@ -108,7 +116,15 @@ class Judge:
         for other in (*self._stalled(evidence.ring), *self._slow):
             if all(set(each.hosts).isdisjoint(other.hosts) for each in found):
                 found.append(other)
+        self.shaken = self._lacks_witnesses(evidence, found)
         return found
+
+    def _lacks_witnesses(self, evidence: Evidence, found: list[Suspicion]) -> bool:
+        others = evidence.words.keys() - {host for each in found for host in each.hosts}
+        stages = zip(evidence.ring.stage_hosts, evidence.stages, strict=False)
+        # A stage that has started afresh has no cost until rows have gone round the whole ring.
+        starting = {host for host, stage in stages if not (stage and stage.row_s)}
+        return evidence.unseen or 2 * len(others & (starting | self._strained)) > len(others)
 
     def _moved(self, ring: Ring) -> None:
         if self._ring:
@@ -128,11 +144,10 @@ class Judge:
         """Also the places at which rows stand still, unless the fault is a shared one."""
         ring = evidence.ring
         words = evidence.words
-        bad = {link for link in links(ring) if _is_bad(link, words)}
+        bad = {link for link in links(ring) if _unheard_ends(link, words)}
         silent = {host for link in bad for host in link if host not in words}
         reasons = dict.fromkeys(sorted({*evidence.gone, *silent}), "no contact")
         stuck = dict(self._stuck_stages(evidence))
-        reasons |= stuck if len(stuck) == 1 else {}
         damaging = self._damaging(ring, words)
         reasons |= {start: "its memory damages the rows that it sends" for start, _ in damaging}
         before = (None, *ring.stage_hosts)
@@ -144,17 +159,21 @@ class Judge:
         for host, stage in stages:
             if cannot_start(stage):
                 reasons[host] = f"stage {stage.index} cannot start: {stage.error}"
-        unexplained = {link for link in bad if reasons.keys().isdisjoint(link)}
-        ends = _single_out(unexplained)
-        shared = len(stuck) > 1 or (unexplained and not ends)
+        unexplained = {link for link in bad if (reasons | stuck).keys().isdisjoint(link)}
+        unheard = {host for link in unexplained for host in _unheard_ends(link, words)}
+        cuts = _cuts(unexplained, unheard)
+        cut_off = unheard.difference(*(links(ring) - bad))
+        sound = set(ring.hosts) - {*reasons, *stuck, *cut_off}
+        shared = len(stuck) + len(cuts) > 1 and not sound
+        reasons = stuck | reasons
+        extent = len(reasons) + len(cuts)
         # Safeguard: a fault that hosts share blames none of them
-        if self._is_settling(math.inf if shared else len(reasons) + bool(ends)):
+        if self._is_settling(math.inf if shared else extent):
             return [], set()
         found = [Suspicion((host,), reason, stops=True) for host, reason in reasons.items()]
-        if ends:
-            accusers = [host for host in words if _is_unheard_by(host, ends[0], words)]
+        for ends in cuts:
             # A host's word against both its neighbours may only be the first news of their fault.
-            clear = len(ends) == 1 and accusers
+            clear = len(ends) == 1 and ends[0] in unheard
             if self._lasted("links", ends) >= (0 if clear else UNCLEAR_S):
                 where = _between(ends) if len(ends) == 2 else "between it and both its neighbours"
                 found.append(Suspicion(ends, f"full-size probes fail {where}", stops=True))
@@ -211,9 +230,11 @@ class Judge:
                 past = stage.usual_s, stage.usual_age_s
                 samples[stage.index] = Sample(hosts[stage.index], cost_s, stage.busy, *past)
         slow = self._stage_costs.find(samples, self._now)
-        self._strained = len(self._stage_costs.lately_slow(samples, self._now)) > 1
-        if len({hosts[index] for index in slow}) == 1:
-            index = max(slow, key=slow.__getitem__)
+        # A ring that has stopped measures nothing, so its hosts stay as they last were.
+        self._strained &= set(hosts) - {each.host for each in samples.values()}
+        self._strained |= self._stage_costs.lately_slow(samples, self._now)
+        slowest = {hosts[index]: index for index in sorted(slow, key=slow.__getitem__)}
+        for index in sorted(slowest.values()):
             reason = f"stage {index} takes {slow[index]:.1f} times as long as it did"
             yield Suspicion((hosts[index],), reason, stops=slow[index] >= AS_GOOD_AS_STOPPED)
 
@@ -225,7 +246,7 @@ class Judge:
                 past = word.usual_byte_s, word.usual_age_s
                 samples[start, end] = Sample(start, word.byte_s, word.busy, *past)
         slow = self._link_costs.find(samples, self._now)
-        if self._strained:
+        if len(self._strained) > 1:  # Hosts that are short of CPU time send slowly too.
             return
         if ends := _single_out(slow):
             link = max(slow, key=slow.__getitem__)
@@ -234,14 +255,23 @@ class Judge:
             yield Suspicion(ends, reason, stops=slow[link] >= AS_GOOD_AS_STOPPED)
 
 
-def _is_unheard_by(listener: str, host: str, words: Words) -> bool:
-    word = words.get(listener, {}).get(host)
-    return bool(word and word.state == "unheard")
+def _unheard_ends(link: Link, words: Words) -> list[str]:
+    said = (words.get(listener, {}).get(host) for listener, host in (link, link[::-1]))
+    return [word.host for word in said if word and word.state == "unheard"]
 
 
-def _is_bad(link: Link, words: Words) -> bool:
-    start, end = link
-    return _is_unheard_by(start, end, words) or _is_unheard_by(end, start, words)
+def _cuts(bad: Collection[Link], unheard: Collection[str]) -> list[tuple[str, ...]]:
+    """The hosts, and the lone links, that between them account for all these bad links."""
+    cut_from: dict[str, set[str]] = defaultdict(set)
+    for start, end in bad:
+        cut_from[start].add(end)
+        cut_from[end].add(start)
+    hosts = {host for host, others in cut_from.items() if len(others) > 1}
+    for host in sorted(hosts, key=lambda host: (host in unheard, host)):
+        if cut_from[host] <= hosts:  # It only lies between two that are cut off.
+            hosts.remove(host)
+    lone = {frozenset(link): link for link in sorted(bad, reverse=True) if hosts.isdisjoint(link)}
+    return [*((host,) for host in sorted(hosts)), *lone.values()]
 
 
 def _single_out(bad: Collection[Link]) -> tuple[str, ...]:

@@ -4,7 +4,7 @@
 - Each is compared with its own past, since a plan may be uneven on purpose. That ratio is then
   compared with those of the other hosts, since a heavier workload slows them all.
 - Hosts that are all short of something are slow in turn. So a stage is also compared with the worst
-  that any other host's has lately been.
+  that any other host's has lately been, unless that host holds the ring up now too.
 - A stage's past belongs to its place in the ring, so a standby that is no better is found slow too.
   A link's belongs to its two hosts, since a network may have several speeds.
 - Hosts keep the least of their own costs too, so that a new loader or generation does not take a
@@ -116,12 +116,18 @@ class Slowness(Generic[Key]):
             key: max(ratios[key], sample.cost / (sample.usual or sample.cost or 1))
             for key, sample in samples.items()
         }
+        slow_too = {
+            host
+            for key, (host, cost, busy, *_) in samples.items()
+            if self._is_slow(cost, ratios[key]) and self._holds_up(busy, ratios[key])
+        }
         for key, (host, cost, busy, _, age_s) in samples.items():
             past = self._pasts[key]
             ratio = ratios[key]
             if remembered[key] >= self._limit:
                 others = [other for other in samples if samples[other].host != host]
-                peaks = [self._pasts[other].recent_peak(now) for other in others]
+                rest = [other for other in others if samples[other].host not in slow_too]
+                peaks = [self._pasts[other].recent_peak(now) for other in rest or others]
                 usual = median(ratios[other] for other in others) if others else ratio
                 # Safeguard: hosts that are slow in turn share a fault
                 ratio /= max(1, usual, *peaks)
@@ -132,7 +138,7 @@ class Slowness(Generic[Key]):
             since = now if past.slow_since is None else past.slow_since
             established = now - since >= SLOW_FOR_S
             # Safeguard: what is slow but holds nothing up is left alone
-            matters = established or busy * ratio / self._limit >= BUSY
+            matters = established or self._holds_up(busy, ratio)
             is_slow = matters and self._is_slow(cost, ratio)
             past.slow_since = since if is_slow else None
             if is_slow and established:
@@ -142,6 +148,9 @@ class Slowness(Generic[Key]):
     def lately_slow(self, samples: dict[Key, Sample], now: float) -> set[str]:
         peaks = ((self._pasts[key].recent_peak(now), each) for key, each in samples.items())
         return {sample.host for peak, sample in peaks if peak >= self._limit}
+
+    def _holds_up(self, busy: float, ratio: float) -> bool:
+        return busy * ratio / self._limit >= BUSY
 
     def _is_slow(self, cost: float, ratio: float) -> bool:
         return ratio >= self._limit and cost - cost / ratio >= self._excess
