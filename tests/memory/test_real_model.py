@@ -33,7 +33,8 @@ def test_two_full_caches_take_the_memory_of_one_and_every_answer_is_right(cluste
     sizes = backend_named("llama").pin(folders[0], {"device_gb": 1}).sizes
     weights, block = sizes.of(range(3))
     whole = cache_blocks(CACHE_ROWS) * block
-    tables = {"llama": {"device_gb": (weights + whole) / 1e9}, "limits": {"cache_rows": CACHE_ROWS}}
+    limits = {"cache_rows": CACHE_ROWS, "host_cache_rows": 0}
+    tables = {"llama": {"device_gb": (weights + whole) / 1e9}, "limits": limits}
     old, new = (cluster.plan(ring("r", "h1", 3), model=folder, **tables) for folder in folders)
     random = Random(1)
 

@@ -160,7 +160,8 @@ def test_a_wrong_file_is_refused_by_name(folder, content, words):
 
 def test_every_default_is_allowed_when_written_out():
     document = parse_toml(CLEAN) | msgspec.to_builtins({"reload": Reload(), "limits": Limits()})
-    del document["reload"]["drain_s"]  # TOML has no way to write its default, which is none.
+    # TOML has no way to write their default, which is none.
+    del document["reload"]["drain_s"], document["limits"]["host_cache_rows"]
     plan = parse_plan(document)
     assert (plan.reload, plan.limits) == (Reload(), Limits())
 

@@ -22,17 +22,19 @@ from ringserve.host.agent import instructions as do
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.core import TICK_S, AgentCore
 from ringserve.host.agent.link import Transmit
-from ringserve.host.stage.messages import Done, NearlyDone, Ready, Resized
+from ringserve.host.stage.messages import Done, Moved, NearlyDone, Ready, Resized, TierSize
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.health import Pulse
 from ringserve.protocol.plan.schema import Limits, Plan, Ring, Stage
 from ringserve.protocol.ring import LEAD_S, Lane
 from ringserve.protocol.sessions import Ended, Open, Tokens
+from ringserve.protocol.tier import MOVE, Direction
 from ringserve.rows import ENTRY, PROBE, SAMPLE
 
 ROW_BYTES = 16384
 RESIZE_S = 0.001
+MOVE_S = 0.0003
 PIECE_ROWS = 8
 """Of prefill, which a decode batch may find on the wire."""
 
@@ -117,6 +119,7 @@ class ModelRing:
         self._stage_free, self._heard, self._opens = defaultdict(float), defaultdict(float), {0: 0}
         self._prefill, self._prefill_ends = defaultdict(deque), {}
         self._pauses, self._paused = {}, {}
+        self._spilled = defaultdict(lambda: np.zeros(shape.limits.tier_blocks, bool))
         ends = list(itertools.accumulate(shape.layers))
         stages = tuple(
             Stage(f"h{index // shape.stages_per_host}", end - count, end - 1)
@@ -295,16 +298,29 @@ class ModelRing:
                     self._call_at(at, (host, to), to, "from_peer", host, message)
                 case do.StartStage():
                     ring = order.load.ring_id("ring").unplaced
-                    ready = Ready(lacks=order.lacks)
+                    size = 65536 * self.shape.layers[order.index]
+                    places = self.shape.limits.tier_blocks
+                    tier = TierSize(places, size, size * 44250, True, size / 25e9), Moved()
+                    ready = Ready(lacks=order.lacks, tier=tier)
                     self.after(0, self._call, host, "stage_said", ring, order.index, ready)
                 case do.KillStage(ring, index):
                     self._call_at(self.now, (ring, index), host, "stage_exited", ring, index)
+                case do.MoveBlocks(ring, index, move):
+                    done_at = max(self.now, self._stage_free[ring, index]) + MOVE_S
+                    self._stage_free[ring, index] = done_at
+                    moved = self._move(self._spilled[ring, index], move)
+                    self._call_at(done_at, (ring, index), host, "stage_said", ring, index, moved)
                 case do.ResizeCache(ring, index):
                     done_at = max(self.now, self._stage_free[ring, index]) + RESIZE_S
                     self._stage_free[ring, index] = done_at
                     self._call_at(
                         done_at, (ring, index), host, "stage_said", ring, index, Resized()
                     )
+
+    def _move(self, held, order):
+        places = np.frombuffer(order.moves, MOVE)["place"]
+        held[places] = order.direction is not Direction.DROP
+        return Moved(len(places), (), np.count_nonzero(held))
 
     def _run_step(self, host, order):
         shape, index, tokens = self.shape, order.index, []

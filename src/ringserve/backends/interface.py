@@ -206,8 +206,12 @@ class Slice(Protocol):
     that a step has left the earlier rows of its own blocks as they were. If later work of a `run`
     reads what it has stored, `holds_last_run()` should say whether that is still in the cache.
 
-    Those checks read the memory a second time. A slice that sets `checks_memory` needs none of
-    them: its `run` raises `DamagedError` unless all the weights and cache that it read were sound.
+    A slice has a tier in host memory only if it has `relink(blocks, parents)`. That is called when
+    whole blocks have come back under other numbers, with the block before each, or 0 for a
+    sequence's first. It must mend any block numbers that the slice keeps in their bytes.
+
+    The stage's checks read the memory a second time. A slice that sets `checks_memory` needs
+    none: its `run` raises `DamagedError` unless all the weights and cache that it read were sound.
     Likewise `row_sums` saves two passes over the rows. For each batch of the last `run`, it has the
     checksums (see checksum.h) of the rows that were read, if any, and of those that were written.
     """

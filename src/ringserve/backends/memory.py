@@ -61,11 +61,12 @@ class HostCache:
         for size, offset in self._places:
             firsts, ends = -(-runs[:, 0] * size // PAGE_BYTES), runs[:, 1] * size // PAGE_BYTES
             for first, end in np.stack((firsts, ends), 1)[firsts < ends] * PAGE_BYTES + offset:
-                self.discard(self._memory[first:end])
+                discard(self._memory[first:end])
 
-    def discard(self, pages: memoryview) -> None:
-        # Safeguard: released blocks go back to the kernel
-        advise(pages, mmap.MADV_REMOVE)
+
+def discard(pages: memoryview) -> None:
+    # Safeguard: released blocks go back to the kernel
+    advise(pages, mmap.MADV_REMOVE)
 
 
 def aligned_empty(shape: tuple[int, ...], kind: npt.DTypeLike) -> npt.NDArray[Any]:

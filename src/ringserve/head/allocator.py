@@ -20,6 +20,7 @@ from ringserve.head.room import Room
 from ringserve.head.session import Priority, Session
 from ringserve.head.states import STREAMING, State
 from ringserve.head.tenants import Tenants
+from ringserve.head.tier.mover import Mover
 from ringserve.rows import BLOCK_ROWS, MAX_SESSIONS
 
 TURN = 1.5
@@ -46,9 +47,16 @@ class Allocator:
     """Starts, grows and preempts the sessions of one ring."""
 
     def __init__(
-        self, cache: KvCache, room: Room, queues: Queues, tenants: Tenants, capacity: Capacity
+        self,
+        cache: KvCache,
+        tier: Mover,
+        room: Room,
+        queues: Queues,
+        tenants: Tenants,
+        capacity: Capacity,
     ) -> None:
         self._cache = cache
+        self._tier = tier
         self._room = room
         self._queues = queues
         self._tenants = tenants
@@ -87,6 +95,7 @@ class Allocator:
         if not session.started or session.returned != session.sent:
             return
         self._room.forecast.remove(session)
+        self._tier.spill(session)
         self._cache.release(session)
         self.seats.give_back([session.seat])
         session.end_attempt()
@@ -172,9 +181,13 @@ class Allocator:
         return 0
 
     def estimate(self, session: Session) -> list[int]:
-        """Note how much of a session that holds no blocks is cached, and return those blocks."""
+        """Note how much of a session that holds no blocks is cached, in either tier.
+
+        Return the blocks that it has on the device.
+        """
         prefix = self._cache.find(session)
-        session.sent = session.returned = len(prefix) * BLOCK_ROWS
+        cached = max(len(prefix), self._tier.spilled_blocks(session))
+        session.sent = session.returned = cached * BLOCK_ROWS
         session.borrowed_rows = self._cache.in_use(prefix) * BLOCK_ROWS
         return prefix
 
@@ -188,6 +201,7 @@ class Allocator:
             return False
         self._room.forecast.remove(session)
         self._cache.allocate(session, prefix)
+        self._tier.fetch(session)
         if not session.attempt:
             session.cached = session.sent
         elif not session.made:  # While it was preempted, another prompt may have got further.

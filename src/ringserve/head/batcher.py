@@ -93,11 +93,11 @@ class Batcher:
             if self._will_be_late(session, lane, now):
                 # Run now, it would make those behind it late as well.
                 waiting.make_late(session, now + self._capacity.late_s)
-            elif session.started or self._allocator.start(session):
+            elif not (session.started or self._allocator.start(session)):
+                shortage.note(session)
+            elif not session.is_fetching:
                 spans.append(self._take_waiting(session, rows, lane, now))
                 rows -= session.sent - spans[-1][1]
-            else:
-                shortage.note(session)
         return spans
 
     def take_warming(self, rows: int, lane: Lane, now: float) -> list[Span]:
@@ -109,11 +109,11 @@ class Batcher:
         shortage = Shortage(self._room)
         may_go = partial(self._may_go, lane=lane, shortage=shortage)
         while rows > 0 and (session := warming.first(may_go, now)):
-            if session.started or self._allocator.start(session):
+            if not (session.started or self._allocator.start(session)):
+                shortage.note(session)
+            elif not session.is_fetching:
                 spans.append(self._take_waiting(session, rows, lane, now))
                 rows -= session.sent - spans[-1][1]
-            else:
-                shortage.note(session)
         return spans
 
     def _may_go(self, session: Session, lane: Lane, shortage: Shortage) -> bool:

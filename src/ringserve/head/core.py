@@ -11,6 +11,7 @@
 
 import heapq
 import math
+from collections.abc import Callable, Sequence
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -46,6 +47,7 @@ from ringserve.protocol.sessions import (
     Resume,
     RingReport,
 )
+from ringserve.protocol.tier import NO_LABELS, Labels, Transfer
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for, cache_blocks
 
 IDLE_PROBE_S = 3.0
@@ -132,9 +134,13 @@ class Head:
         return epoch is not None and not epoch.is_surveyed and not (epoch.probes or epoch.in_flight)
 
     def heartbeat_returned(
-        self, heartbeat: Heartbeat, now: float, stamps: survey.Stamps = survey.NO_STAMPS
+        self,
+        heartbeat: Heartbeat,
+        now: float,
+        stamps: survey.Stamps = survey.NO_STAMPS,
+        labels: Callable[[], Labels] = lambda: NO_LABELS,
     ) -> None:
-        """`stamps` are the first stage's, if the heartbeat has a survey."""
+        """`stamps` and `labels` are the first stage's, if the heartbeat has a survey."""
         self._answered_at = now
         if heartbeat.copy and self._service:
             self._service.mirror.answered(heartbeat.copy)
@@ -164,6 +170,7 @@ class Head:
             elif heartbeat.survey is not None and heartbeat.taken is not None:
                 self._take_survey(epoch, heartbeat, survey.agreed(heartbeat.survey, stamps), now)
                 epoch.is_surveyed = True
+                epoch.work.tier.surveyed(heartbeat.tier, labels, now)
                 epoch.work.quota.surveyed(heartbeat.size)
                 self._serve(epoch, heartbeat)
 
@@ -194,6 +201,7 @@ class Head:
         if self._handed_over and heartbeat.may_keep is not None:
             service.work.handover.give_way(heartbeat.may_keep)
             service.make_room()
+        service.work.tier.index.quota = heartbeat.tier.quota
         quota = service.work.quota
         if heartbeat.size and not self._handed_over:
             self.wants_heartbeat |= quota.answered(heartbeat.size, serving=bool(epoch.costs))
@@ -247,6 +255,7 @@ class Head:
         if self._handed_over:
             self.close()
         if epoch := self.epoch:
+            epoch.work.tier.end_epoch()
             # Safeguard: sessions whose rows are lost are rewound
             epoch.work.rewind_all(epoch.sessions)
             epoch.work.allocator.make_room()
@@ -290,6 +299,17 @@ class Head:
         )
         return self._service.mirror.order(epoch.work.sessions.values(), room, now)
 
+    def take_transfers(self) -> Sequence[Transfer]:
+        epoch = self.epoch
+        if epoch and epoch.work.tier.is_due and epoch.costs:
+            return epoch.work.tier.take_transfers(self.id, epoch.number)
+        return ()
+
+    def transferred(self, transfer: Transfer) -> None:
+        if self._service and self.epoch and transfer.epoch == self.epoch.number:
+            self._service.work.transferred(transfer)
+            self._service.make_room()
+
     # Draining beside a newer placement
 
     def hand_over(self) -> None:
@@ -297,6 +317,7 @@ class Head:
         self._handed_over = True
         if self._service and self.epoch and self.epoch.costs:
             self._service.work.shares.draining = True
+            self._service.work.tier.is_handed_over = True
             self._service.make_room()
             self.keeps()
         else:

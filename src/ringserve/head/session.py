@@ -117,6 +117,8 @@ class Session:
         self.blocks: list[int] = []
         self.shared_blocks = 0
         """How many of `blocks`, from the first, are in the prefix cache."""
+        self.spilled_blocks = 0
+        """How many of them have been offered to the host tier, or came from it."""
         self.serial = 0
         """Counts the times that the ring has given a session blocks."""
         self.borrowed_rows = 0
@@ -135,8 +137,9 @@ class Session:
         self.sample_flags = SAMPLE | HAS_SAMPLER if request.options.sampler else SAMPLE
         self.attachment = _attachment(self)
         """What must still go to the last stage, with this attempt's first `SAMPLE` row."""
-        self.lane = Lane.DECODE
-        """Where its rows in flight are. Lanes overtake each other, so they are never in both."""
+        self.lane: Lane | None = Lane.DECODE
+        """Where its rows in flight are. Lanes overtake each other, so they are never in both.
+        None stands for a fetch from the host tier."""
 
         # Its place among the sessions that wait for prefill.
         self.priority = Priority.REPLAY if request.generated else Priority.PROMPT
@@ -165,6 +168,10 @@ class Session:
         return self.seat != NO_SEAT
 
     @property
+    def is_fetching(self) -> bool:
+        return self.lane is None
+
+    @property
     def has_begun(self) -> bool:
         """Whether it has had blocks here, or a token anywhere."""
         return bool(self.attempt or self.ending.count)
@@ -177,6 +184,11 @@ class Session:
     @property
     def unsent_rows(self) -> int:
         return len(self.tokens) - self.sent
+
+    @property
+    def reusable_rows(self) -> int:
+        """How many rows may come from the prefix cache. The last must run, to give a token."""
+        return len(self.tokens) - 1
 
     @property
     def made(self) -> int:
@@ -204,6 +216,11 @@ class Session:
             # Safeguard: a block's key has all its tokens
             digests.append(blake2b(digests[-1] + tokens, digest_size=16).digest())
         return digests[index + 1]
+
+    def digests(self, start: int, end: int) -> bytes:
+        """Those of some blocks, joined. Block -1 stands for the tenant and its salt."""
+        self.digest(end - 1)
+        return b"".join(self._digests[start + 1 : end + 1])
 
     def stamp(self, index: int) -> bytes:
         parent = self.blocks[index - 1] if index else 0

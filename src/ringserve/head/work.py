@@ -4,6 +4,7 @@
     allocator        gives sessions seats and blocks, and preempts
     batcher          takes their rows for a step
     shares           divides the ring's time between tenants
+    tier             keeps copies of their blocks in host memory
     handover         divides the cache between two placements
 
 After a loss, a session goes back to the start of its last returned block. Some stages may have run
@@ -25,8 +26,11 @@ from ringserve.head.session import Priority, Session
 from ringserve.head.shares import Shares
 from ringserve.head.states import State
 from ringserve.head.tenants import Tenants
+from ringserve.head.tier.mover import SPILL_BLOCKS, Mover
 from ringserve.protocol.plan.schema import Limits
+from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open
+from ringserve.protocol.tier import Transfer
 from ringserve.rows import BLOCK_ROWS, blocks_for
 
 CATCH_UP_ROWS = 2 * BLOCK_ROWS
@@ -38,6 +42,7 @@ class Work:
 
     def __init__(self, blocks: int) -> None:
         self.cache = cache = KvCache(blocks)
+        self.tier = Mover()
         self.capacity = capacity = Capacity()
         self.sessions: dict[int, Session] = {}
         """Those that are not closed."""
@@ -45,7 +50,7 @@ class Work:
         self.queues = queues = Queues()
         self.waiting = queues.waiting
         self.room = room = Room(cache, tenants, self.sessions.values())
-        self.allocator = Allocator(cache, room, queues, tenants, capacity)
+        self.allocator = Allocator(cache, self.tier, room, queues, tenants, capacity)
         self.shares = Shares(queues, tenants, capacity)
         self.batcher = Batcher(queues, self.allocator, room, self.shares, capacity)
         self.quota = Quota(cache, room, self.sessions.values())
@@ -68,7 +73,7 @@ class Work:
         self.room.add(session)
         self.queues.move(session, State.WAITING)
         is_nearly_whole = session.resumed and session.unsent_rows <= CATCH_UP_ROWS
-        if is_nearly_whole and self.allocator.start(session):
+        if is_nearly_whole and self.allocator.start(session) and not session.is_fetching:
             self.queues.move(session, State.CATCHING_UP)
 
     def close(self, session: Session) -> None:
@@ -96,7 +101,8 @@ class Work:
         """The rows in flight are lost, and perhaps a stage, which keeps only whole blocks."""
         started = (session for session in self.sessions.values() if session.started)
         for session in dict.fromkeys([*in_flight, *started]):
-            self.rewind(session)
+            if not session.is_fetching:  # The next epoch fetches again.
+                self.rewind(session)
 
     def rewind(self, session: Session) -> None:
         # Safeguard: a rewind goes to the start of a block
@@ -120,10 +126,32 @@ class Work:
         session.returned = end
         if end // BLOCK_ROWS > session.shared_blocks:
             self.cache.share(session)
+            if session.shared_blocks >= session.spilled_blocks + SPILL_BLOCKS:
+                self.tier.spill(session)
         # A preempted session first takes its token, if these rows bring one.
         is_preempted = session.state is State.PREEMPTED and end < len(session.tokens)
         if is_preempted or session.state is State.CLOSED:
             self.allocator.release_if_settled(session)
+
+    def transferred(self, transfer: Transfer) -> None:
+        for (session, start, end), sound_end in self.tier.returned(transfer):
+            # Safeguard: no block after a failed one is used
+            if session.returned == start * BLOCK_ROWS:
+                session.returned = sound_end * BLOCK_ROWS
+                self.cache.share(session)
+            if session.sent == end * BLOCK_ROWS:
+                self._end_fetch(session)
+
+    def _end_fetch(self, session: Session) -> None:
+        session.sent, session.lane = session.returned, Lane.DECODE
+        session.spilled_blocks = session.shared_blocks
+        session.cached = min(session.cached, session.returned)
+        if session.state is not State.PREFILL:
+            self.allocator.release_if_settled(session)
+        elif session.ending.count and session.unsent_rows <= CATCH_UP_ROWS:
+            self.queues.move(session, State.CATCHING_UP)
+        else:
+            self.queues.waiting_for(session).recount(session)
 
     @property
     def rows_to_plan(self) -> int:
@@ -147,9 +175,10 @@ class Work:
         streamed_s = 0 if self.shares.is_urgent else passed_s
         self.allocator.give_turns(silences.owed_turns(self.waiting, limits, served_s), streamed_s)
         self.shares.tick(now)
+        self.tier.tick(now)
 
     def check_invariants(self, in_flight: Iterable[Session]) -> None:
-        away = set(in_flight)
+        away = set(in_flight) | self.tier.fetching
         holders = {session for session in self.sessions.values() if session.started} | away
         assert away == {session for session in holders if session.returned < session.sent}
         assert len(self.sessions) == sum(
@@ -159,3 +188,4 @@ class Work:
         self.allocator.check_invariants(holders)
         self.room.check_invariants()
         self.cache.check_invariants(holders)
+        self.tier.index.check_invariants()

@@ -112,6 +112,7 @@ def _check_settings(live: LiveLoad, plan: Plan, pin: Pin) -> None:
         # Safeguard: an amendment keeps the context
         ("context_tokens", plan.limits.context_tokens == old.plan.limits.context_tokens),
         ("cache_rows of running stages", plan.limits.cache_rows == old.plan.limits.cache_rows),
+        ("host_cache_rows", plan.limits.tier_blocks == old.plan.limits.tier_blocks),
     )
     for what, unchanged in kept:
         if not unchanged:

@@ -19,6 +19,7 @@ from ringserve.backends.interface import Token
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.health import Pulse
 from ringserve.protocol.mirror import Copy
+from ringserve.protocol.tier import TierRoom, Transfer
 
 MAX_BATCHES_IN_FLIGHT = 512
 """The head never has more than this in the ring. Each host has room for them all, so a full ring
@@ -188,6 +189,7 @@ class Heartbeat(Struct, frozen=True, tag=True):
     may_keep: int | None = None
     """This placement's part of what a later one `leaves`."""
     size: CacheSize | None = None
+    tier: TierRoom = TierRoom()
 
     def stage_costs(self) -> list[StageCost]:
         """By stage index."""
@@ -207,5 +209,5 @@ class Ask(Struct, frozen=True, tag=True):
     ring: RingId
 
 
-RingMessage = Returned | Heartbeat | Alarm | Ask | Refused
+RingMessage = Returned | Heartbeat | Transfer | Alarm | Ask | Refused
 PeerMessage = RingMessage | Pulse

@@ -12,11 +12,18 @@ import numpy as np
 import numpy.typing as npt
 from msgspec import Struct
 
-from ringserve.backends.interface import DAMAGED_CACHE, DamagedError, Floats, ModelError, Plane
+from ringserve.backends.interface import (
+    DAMAGED_CACHE,
+    DamagedError,
+    Floats,
+    ModelError,
+    Numbers,
+    Plane,
+)
 from ringserve.backends.llama import _kernel
 from ringserve.backends.llama.config import Config
 from ringserve.backends.llama.tensors import Layer, Tensor
-from ringserve.rows import BLOCK_ROWS, Table, TokenIds
+from ringserve.rows import BLOCK_ROWS, ENTRY, Table, TokenIds
 
 CHOICE = "RINGSERVE_LLAMA_ENGINE"
 
@@ -61,6 +68,14 @@ class Cache:
     def link(self, table: Table) -> None:
         """Note these rows' tokens and the blocks that they open, or raise `IndexError`."""
         _kernel.link_rows(table, *self._links)
+
+    def relink(self, blocks: Numbers, parents: Numbers) -> None:
+        """See `Slice`. A block's first row holds its link."""
+        firsts = np.zeros(len(blocks), ENTRY)
+        firsts["slot"], firsts["previous"] = blocks * BLOCK_ROWS, parents * BLOCK_ROWS
+        firsts["position"] = np.where(parents, BLOCK_ROWS, 0)
+        firsts["token"] = self._tokens[firsts["slot"]]
+        self.link(firsts)
 
     def check_links(self, table: Table) -> None:
         """Raise `DamagedError` unless these rows' sequences are as `link` noted them."""

@@ -28,6 +28,7 @@ class LlamaSlice:
         self._attach_s = 0.0
         self._embedding = part_of(weights, "embedding")
         self._cache = Cache(config, cache)
+        self.relink = self._cache.relink
         self._stored: list[tuple[Table, list[Floats]]] = []
         head = part_of(weights, "head")
         self._sampler = Sampler(Vocabulary(checkpoint), self._cache) if head else None

@@ -10,7 +10,17 @@ import numpy as np
 from msgspec import Meta, Struct
 
 from ringserve.backends import folder as files
-from ringserve.backends.interface import Array, Backend, Charges, Layout, Parts, Pin, Plane, Token
+from ringserve.backends.interface import (
+    Array,
+    Backend,
+    Charges,
+    Layout,
+    Numbers,
+    Parts,
+    Pin,
+    Plane,
+    Token,
+)
 from ringserve.backends.memory import DeviceGb
 from ringserve.backends.stand_in.layers import run_layers
 from ringserve.backends.stand_in.tokens import StandInTokenizer, next_tokens
@@ -77,6 +87,9 @@ class StandInSlice:
 
     def attach(self, data: bytes) -> None:
         """The stand-in's tokenizer makes no samplers."""
+
+    def relink(self, blocks: Numbers, parents: Numbers) -> None:
+        """The stand-in's blocks hold no block numbers."""
 
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         tokens, self.row_sums = [], []

@@ -30,8 +30,9 @@ from ringserve.host.agent.supervisor import KILLED
 from ringserve.host.health.links import links, row_links
 from ringserve.host.health.watch import Watch
 from ringserve.host.memory.device import Usable
+from ringserve.host.memory.tiers import HostMemory, held_bytes
 from ringserve.host.mirror.feed import Standby
-from ringserve.host.stage.messages import Done, NearlyDone, NotStarted, Resized, StageMessage
+from ringserve.host.stage.messages import Done, Moved, NearlyDone, NotStarted, Resized, StageMessage
 from ringserve.host.stage.seals import Seals
 from ringserve.protocol import signing
 from ringserve.protocol.control import (
@@ -47,6 +48,7 @@ from ringserve.protocol.health import Intake, Pulse
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, Returned, RingMessage
 from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open, Resume, Wrote
+from ringserve.protocol.tier import Transfer
 
 TICK_S = 0.25
 
@@ -91,6 +93,9 @@ class AgentCore:
     def use_kept(self, usable: Usable) -> None:
         """Learn of the host's kept memory, before the first assignment."""
         self._host.usable = usable
+
+    def use_memory(self, memory: HostMemory) -> None:
+        self._host.memory = memory
 
     # The fence
 
@@ -164,7 +169,7 @@ class AgentCore:
         devices = tuple(slot.device.status(*key) for key, slot in self._host.slots.items())
         fullest = max((each.weight_bytes + each.cache_bytes for each in devices), default=0)
         status = replace(status, neighbours=neighbours, devices=devices, device_bytes=fullest)
-        self.out.append(do.ToLoader(status))
+        self.out.append(do.ToLoader(replace(status, host_bytes=held_bytes(self._host.tiers))))
 
     def _byte_s(self) -> dict[str, float]:
         return {host: cost for host, (_, cost) in self.links.measures.items()}
@@ -289,6 +294,7 @@ class AgentCore:
         period_s = STATUS_S / 2 if any(member.head for member in self.members) else STATUS_S
         urgent = self._watch.has_news or self._watch.complains
         if urgent or now - self._status_at >= period_s - TICK_S / 2:
+            self._host.divide_memory()
             self.send_status(now)
 
     def _tick_watch(self, elapsed_s: float) -> None:
@@ -304,6 +310,9 @@ class AgentCore:
     def wake(self, now: float) -> None:
         for slot in self._host.slots.values():
             slot.wake(now)
+        for pipeline in self.pipelines:
+            pipeline.transfers.wake(now)
+            self._flush(pipeline, now)
 
     # Messages from other agents
 
@@ -332,6 +341,8 @@ class AgentCore:
             case Heartbeat():
                 pipeline.member.receive_heartbeat(message, now)
                 pipeline.dispatch(now)
+            case Transfer():
+                pipeline.receive_transfer(message, now)
             case Alarm():
                 pipeline.member.receive_alarm(message, now)
             case Ask():
@@ -450,7 +461,7 @@ class AgentCore:
         else:
             self.rings[ring].stage_said(index, message, now)
             self._flush_all(now)
-            if not isinstance(message, Resized):
+            if not isinstance(message, Resized | Moved):
                 self.send_status(now)
 
     def stage_exited(self, ring: RingId, index: int, now: float) -> None:
@@ -526,6 +537,8 @@ class AgentCore:
         if head.wants_heartbeat:
             member.send_heartbeat(now)
             pipeline.dispatch(now)
+        for transfer in head.take_transfers():
+            pipeline.take_transfer(transfer, now)
         leased = member.lease.holds(now)
         changed = member.health != (leased, head.serving)
         if changed or report:

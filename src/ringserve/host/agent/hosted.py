@@ -9,6 +9,7 @@
 """
 
 from dataclasses import dataclass, field
+from functools import reduce
 
 from msgspec import UNSET
 from msgspec.structs import replace
@@ -26,12 +27,14 @@ from ringserve.host.agent.slot import DeviceSlot
 from ringserve.host.agent.supervisor import Event, State, Supervisor
 from ringserve.host.health.slowness import Usual
 from ringserve.host.memory.device import Device, Usable
+from ringserve.host.memory.tiers import Holding, HostMemory, grant
 from ringserve.host.mirror.feed import Feed, Standby
-from ringserve.host.stage.messages import Failed, Held, Ready, Resized
+from ringserve.host.stage.messages import Failed, Held, Moved, Ready, Resized
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.ring import CacheSize, Heartbeat, StageCost
+from ringserve.protocol.tier import Labels
 
 
 @dataclass
@@ -48,6 +51,14 @@ class Host:
     pasts: dict[tuple[str, int], tuple[object, Usual]] = field(default_factory=dict)
     """For each device slot that it has had: the work of the last stage, and what that cost."""
     usable: Usable = lambda stage: None
+    memory: HostMemory = field(default_factory=HostMemory)
+
+    @property
+    def tiers(self) -> list[Holding]:
+        return [stage.tier for slot in self.slots.values() for stage in slot.stages]
+
+    def divide_memory(self) -> None:
+        grant(self.tiers, self.memory)
 
     def usual(self, load: Load, ring: Ring, index: int) -> Usual:
         """Other weights of the same shape and settings cost the same, so a past outlasts them."""
@@ -135,15 +146,22 @@ class HostedRing:
             if placement < self._shared.newest_served and not pipeline.member.lease.holds(now):
                 pipeline.lose("its lease lapsed while it drained", now)
 
-    def stage_said(self, index: int, message: Ready | Held | Resized | Failed, now: float) -> None:
+    def stage_said(
+        self, index: int, message: Ready | Held | Resized | Moved | Failed, now: float
+    ) -> None:
         stage = self.stages[index]
         if isinstance(message, Ready):
             stage.has_loaded(message)
+            self._host.divide_memory()
             for pipeline in self._users(index):
                 pipeline.mended(now)
         elif isinstance(message, Resized):
             stage.has_resized()
             self._slot(index).start_stages(now)
+        elif isinstance(message, Moved):
+            stage.has_moved(message)
+            for pipeline in self._users(index):
+                pipeline.transfers.advance(now)
         elif isinstance(message, Held):
             stage.happen(Event.HELD)
         else:
@@ -182,6 +200,9 @@ class HostedRing:
     def stamps(self, index: int) -> survey.Stamps:
         stage = self.stages[index]
         return stage.seals.stamps if stage.loaded else survey.NO_STAMPS
+
+    def labels(self) -> Labels:
+        return self.stages[0].tier.labels()
 
     def status(self, now: float) -> list[StageStatus]:
         statuses = []
@@ -273,6 +294,7 @@ class HostedRing:
             blocks=min(heartbeat.blocks, *(stage.blocks for stage in stages)),
             costs=heartbeat.costs + costs,
             size=self._sized(heartbeat.size, pipeline),
+            tier=reduce(lambda room, each: each.tier.add_to(room), stages, heartbeat.tier),
             # Safeguard: a heartbeat says what an earlier placement keeps
             taken=self._taken(heartbeat),
         )

@@ -11,7 +11,7 @@ from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.link import LinkOrder
 from ringserve.host.keeper.holdings import Copy, StageId, WeightsId
 from ringserve.host.mirror.feed import MirrorOrder
-from ringserve.host.stage.messages import Resize, Run
+from ringserve.host.stage.messages import Move, Resize, Run
 from ringserve.protocol.control import AgentStatus, Assignment, Load
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Ring
@@ -87,6 +87,12 @@ class ResizeCache(Struct):
     ring: RingId
     index: int
     order: Resize
+
+
+class MoveBlocks(Struct):
+    ring: RingId
+    index: int
+    order: Move
 
 
 class KillStage(Struct):
@@ -171,6 +177,7 @@ Instruction = (
     | SetLease
     | StartStage
     | ResizeCache
+    | MoveBlocks
     | KillStage
     | Fill
     | Free

@@ -25,6 +25,7 @@ from ringserve.host.mirror.feed import Standby
 from ringserve.protocol.control import Load
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, HeartbeatId
+from ringserve.protocol.tier import ANY_ROOM, Labels
 
 IDLE_HEARTBEAT_S = 0.4
 
@@ -56,6 +57,7 @@ class Hosted(Protocol):
     def inspect(self, heartbeat: Heartbeat, now: float) -> Heartbeat | None: ...
     def publish_lease(self) -> None: ...
     def stamps(self, index: int) -> survey.Stamps: ...
+    def labels(self) -> Labels: ...
 
 
 class Membership:
@@ -144,7 +146,7 @@ class Membership:
             # Safeguard: the head vouches only for returned heartbeats
             heartbeat = Heartbeat(self.id, self.head.next_heartbeat(), self._returned, keeps=keeps)
             heartbeat = replace(heartbeat, claims=self.head.claims(), leaves=self.head.leaves())
-            heartbeat = replace(heartbeat, size=self.head.cache_size(now))
+            heartbeat = replace(heartbeat, size=self.head.cache_size(now), tier=ANY_ROOM)
             if self._hosted.standby:
                 heartbeat = replace(heartbeat, copy=self.head.copy_order(now))
             if self.head.wants_survey:
@@ -160,7 +162,7 @@ class Membership:
         elif heartbeat.id[0] == self._incarnation and heartbeat.id > (self._returned or (0, 0)):
             self._returned = heartbeat.id
             stamps = self._hosted.stamps(0) if heartbeat.survey else survey.NO_STAMPS
-            self.head.heartbeat_returned(heartbeat, now, stamps)
+            self.head.heartbeat_returned(heartbeat, now, stamps, self._hosted.labels)
             lapsed = not self.lease.holds(now)
             self._extend_lease(heartbeat.id)
             if lapsed and self.lease.holds(now):

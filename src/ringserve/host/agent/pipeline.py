@@ -18,8 +18,10 @@ from ringserve.host.agent.membership import Membership
 from ringserve.host.agent.queue import StageQueue
 from ringserve.host.agent.slot import DeviceSlot
 from ringserve.host.agent.supervisor import Event, Step, Supervisor
+from ringserve.host.agent.transfers import Transfers
 from ringserve.host.stage.messages import Done, NearlyDone, NotStarted
 from ringserve.protocol.ring import Alarm, Batch, Claim, Lane, Returned
+from ringserve.protocol.tier import Transfer
 
 
 @dataclass
@@ -53,6 +55,7 @@ class Pipeline:
         """These two are from the last heartbeat to pass this host."""
         self.may_keep: int | None = None
         """For the next one, from a later placement."""
+        self.transfers = Transfers(out, self._transferred)
         self._shared = shared
         self._buffers = shared.buffers
         self._links = links
@@ -60,7 +63,7 @@ class Pipeline:
 
     # Epochs
 
-    def in_epoch(self, batch: Batch | Returned) -> bool:
+    def in_epoch(self, batch: Batch | Returned | Transfer) -> bool:
         # Safeguard: a batch's epoch
         # Safeguard: a closed epoch runs nothing
         return self.epoch_open and batch.epoch == self.epoch
@@ -83,6 +86,7 @@ class Pipeline:
     def end_epoch(self) -> None:
         self.epoch_open = False
         self._links.drop(self.member.id)
+        self.transfers.end_epoch()
         for queue in self.queues.values():
             self._buffers.release(*queue.waiting)
             queue.handed_back = []
@@ -245,6 +249,26 @@ class Pipeline:
             # Safeguard: the second recorder records
             self._out.append(RecordReturned(member.id.unplaced, member.ring, returned.tables))
             self._out.append(ToPeer(member.ring.head, replace(returned, tables=())))
+
+    # Blocks that move between the stages' devices and the host's memory
+
+    def take_transfer(self, transfer: Transfer, now: float) -> None:
+        # Safeguard: a transfer's epoch
+        if self.in_epoch(transfer):
+            self.transfers.take(transfer, [queue.stage for queue in self.queues.values()], now)
+
+    def receive_transfer(self, transfer: Transfer, now: float) -> None:
+        if head := self.member.head:
+            head.transferred(transfer)
+            self.slots[0].dispatch(now)
+        else:
+            self.take_transfer(transfer, now)
+
+    def _transferred(self, transfer: Transfer, now: float) -> None:
+        if len(self.member.hosts) == 1:
+            self.receive_transfer(transfer, now)
+        else:
+            self._out.append(ToPeer(self.member.next_host, transfer))
 
     def check_invariants(self) -> None:
         for index, queue in self.queues.items():

@@ -27,6 +27,7 @@ from ringserve.host.agent.link import Transmit
 from ringserve.host.agent.stages import Stages
 from ringserve.host.agent.verify import verify
 from ringserve.host.keeper.messages import Parcel
+from ringserve.host.memory.tiers import HostMemory
 from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.host.mirror.shell import Mirrors
 from ringserve.host.stage.flags import ReadyFlags
@@ -49,7 +50,7 @@ from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.state_file import StateFile
 from ringserve.protocol.usage import Delivered
 from ringserve.protocol.weights import Shares
-from ringserve.system import clock
+from ringserve.system import clock, host_memory
 from ringserve.system.linux import memory_file
 from ringserve.usage.reporter import Reporter
 from ringserve.weights.courier import Courier
@@ -153,6 +154,7 @@ class Shell:
             self.data_plane,
         )
         self._mirrors = Mirrors(identity, core, self.stages, children, self.data_plane.door, tasks)
+        core.use_memory(HostMemory(host_memory.available_and_total, self._staged_bytes))
         self._loader: Link | None = None
         self._restarting = False
         self._gateways: dict[int, Link] = {}
@@ -205,9 +207,12 @@ class Shell:
 
     def _with_memory(self, status: AgentStatus) -> AgentStatus:
         shelf = self._keeping.shelf
-        host_bytes = shelf.host_bytes + self._mirrors.images.counted_bytes
+        host_bytes = status.host_bytes + self._staged_bytes()
         status = replace(status, restarting=self._restarting, fetching=self._courier.stock.status)
         return replace(status, staged=shelf.status, host_bytes=host_bytes)
+
+    def _staged_bytes(self) -> int:
+        return self._keeping.shelf.host_bytes + self._mirrors.images.counted_bytes
 
     def stored(self, known: Assignment, problem: str) -> None:
         self._core.stored(known.sequence, problem, clock.now())
@@ -318,8 +323,8 @@ class Shell:
                 self.stages.close_ring(order.ring)
             case do.StartStage():
                 self.stages.start(order)
-            case do.ResizeCache():
-                self.stages.resize(order)
+            case do.ResizeCache() | do.MoveBlocks():
+                self.stages.tell(order)
             case do.KillStage():
                 self.stages.kill(order.ring, order.index)
             case do.Log():

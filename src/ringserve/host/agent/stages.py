@@ -11,14 +11,14 @@ from msgspec.structs import replace
 from ringserve.host.agent.children import Child
 from ringserve.host.agent.core import AgentCore
 from ringserve.host.agent.data_plane import DataPlane
-from ringserve.host.agent.instructions import ResizeCache, RunStep, StartStage
+from ringserve.host.agent.instructions import MoveBlocks, ResizeCache, RunStep, StartStage
 from ringserve.host.agent.keeping import Keeping, Memory
 from ringserve.host.agent.pool import Pool
 from ringserve.host.agent.supervisor import wanted
 from ringserve.host.keeper.holdings import ADOPT_S, Copy, StageId
 from ringserve.host.stage.blocks import Blocks
 from ringserve.host.stage.flags import ReadyFlags
-from ringserve.host.stage.loading import map_blocks, map_read_only
+from ringserve.host.stage.loading import map_blocks, map_read_only, read_labels
 from ringserve.host.stage.messages import Failed, Launch, Ready, Source, StageMessage
 from ringserve.host.stage.seals import Seals, seals_bytes
 from ringserve.protocol.control import Assignment, Staging
@@ -144,7 +144,7 @@ class Stages:
         step = replace(order.for_stage(self._flags.new), sent_at=clock.now())
         self._started[order.ring, order.index].process.send(step)
 
-    def resize(self, order: ResizeCache) -> None:
+    def tell(self, order: ResizeCache | MoveBlocks) -> None:
         self._started[order.ring, order.index].process.send(order.order)
 
     async def _launch(self, order: StartStage, started: _Started) -> None:
@@ -191,6 +191,7 @@ class Stages:
             str(record),
             started.source,
             order.lacks,
+            plan.limits.tier_blocks,
         )
         shared = [self.pools[stage.ring].descriptor, self._flags.descriptor]
         shared += memory.weights.number, memory.cache.number, memory.claim.number
@@ -222,8 +223,11 @@ class Stages:
     def _said(self, started: _Started, message: StageMessage) -> None:
         stage = started.id
         if isinstance(message, Ready) and (layout := message.layout):
+            cache = started.memory.cache.number, layout, stage.blocks
+            tier = self._core.rings[stage.ring].stages[stage.index].tier
             try:
-                started.blocks = map_blocks(started.memory.cache.number, layout, stage.blocks)
+                started.blocks = map_blocks(*cache)
+                tier.labels = read_labels(*cache, message.tier[0].places)
             except OSError as error:
                 message = Failed(f"cannot start the stage: {error}")
             else:

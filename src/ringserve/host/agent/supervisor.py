@@ -12,7 +12,7 @@
 from __future__ import annotations
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from enum import Enum, auto
 from typing import Literal, Protocol
@@ -24,7 +24,8 @@ from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.instructions import Instruction, KillStage, ResizeCache, StartStage
 from ringserve.host.health.slowness import Usual
 from ringserve.host.memory.device import Allocation, Device
-from ringserve.host.stage.messages import Done, NearlyDone, NotStarted, Ready, Resize
+from ringserve.host.memory.tiers import Holding
+from ringserve.host.stage.messages import Done, Moved, NearlyDone, NotStarted, Ready, Resize
 from ringserve.host.stage.seals import Seals, seals_bytes
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
@@ -176,6 +177,9 @@ class Supervisor:
         stage = StartStage(load, ring, index, self.blocks).stage_id
         self.memory = Allocation.of(stage, load.pin.sizes or None)
         self._device = device
+        self.tier = Holding()
+        self.on_moved: Callable[[Moved], None] | None = None
+        """Takes the answer to the `Move` that the stage has, if it has one."""
         self.pid: int | None = None
         self.seals = Seals(bytearray(seals_bytes(0)))
         """Those of its process's cache. They count only while it is `loaded`."""
@@ -269,8 +273,22 @@ class Supervisor:
     def has_loaded(self, ready: Ready) -> None:
         self.happen(Event.LOADED)
         self.memory.ready(ready.layout, ready.lacks)
+        self.tier.size, state = ready.tier
+        self.tier.heard(state)
         self.error = ""
         self._bad_model = False
+
+    def copied_by(self, blocks: int, now: float) -> float:
+        """Book the device's time to copy so many blocks, and return when that is over."""
+        device = self._device
+        device.copies_end_at = max(now, device.copies_end_at) + blocks * self.tier.size.copy_s
+        return device.copies_end_at
+
+    def has_moved(self, answer: Moved) -> None:
+        assert self.on_moved
+        self.on_moved(answer)
+        self.on_moved = None
+        self.tier.heard(answer)
 
     def has_resized(self) -> None:
         self.memory.resized()
@@ -285,6 +303,8 @@ class Supervisor:
     def exited(self, now: float) -> None:
         self.happen(Event.EXIT)
         self._device.ended(self.memory)
+        self.tier.ended(is_kept=self.memory.copy is not None)
+        self.on_moved = None
         if self._age_s > STABLE_S:
             self._backoff_s = 0
         # Wrong weights are not tried again at once, so that a status can show the failure.

@@ -88,6 +88,8 @@ class Device:
     def __init__(self, usable: Usable) -> None:
         self._usable = usable
         self.allocations: list[Allocation] = []
+        self.copies_end_at = 0.0
+        """When a simulated device will have made the copies that its stages have been asked for."""
 
     @property
     def budget_bytes(self) -> int:

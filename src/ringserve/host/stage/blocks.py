@@ -82,7 +82,7 @@ class Blocks:
     ) -> None:
         """Only checksums need the `owner`, which comes from `owner_of`."""
         self.layout = layout
-        self._owner = owner
+        self.owner = owner
         self.seals = Seals(memory[: seals_bytes(blocks)])
         self.memory = make(memory[_seals_end(blocks) :], layout, blocks)
         self.planes = self.memory.planes
@@ -100,7 +100,12 @@ class Blocks:
         if not len(blocks):
             return True
         sums = self.memory.sums(blocks) if with_bytes else None
-        return _blocks.note(blocks, sums, self.seals.records, self._owner, self._latest)
+        return _blocks.note(blocks, sums, self.seals.records, self.owner, self._latest)
+
+    def noted(self, blocks: Listed) -> npt.NDArray[np.uint64]:
+        """The checksums of whole blocks' bytes, as they were when sealed."""
+        sums: npt.NDArray[np.uint64] = self._of_bytes[blocks]
+        return sums
 
     def seal(self, blocks: Listed) -> None:
         """Seal blocks that have become whole, as `note` found them."""

@@ -21,6 +21,7 @@ from itertools import starmap
 from typing import Protocol
 
 import numpy as np
+from msgspec.structs import replace
 
 from ringserve.backends.interface import DAMAGED_CACHE, DamagedError, Slice, Token
 from ringserve.host.stage import sums
@@ -28,7 +29,10 @@ from ringserve.host.stage.blocks import Blocks, Touched
 from ringserve.host.stage.messages import (
     Done,
     Held,
+    Move,
+    Moved,
     NotStarted,
+    Order,
     Ready,
     Resize,
     Resized,
@@ -36,6 +40,7 @@ from ringserve.host.stage.messages import (
     StageMessage,
 )
 from ringserve.host.stage.seals import PROBE_BLOCKS
+from ringserve.host.stage.tier import Tier
 from ringserve.protocol.fence import RingId, admits
 from ringserve.rows import Rows, Table, joined
 from ringserve.system.errors import RingserveError
@@ -65,7 +70,7 @@ class StageIO(Protocol):
 
     def cancel_announcement(self) -> None: ...
 
-    async def next_step(self) -> Run | Resize | None:
+    async def next_step(self) -> Order | None:
         """None once the agent has gone."""
 
     async def hold_blocks(self, count: int) -> None:
@@ -88,6 +93,7 @@ class StageCore:
         check_weights: Callable[[], None],
         blocks: Blocks,
         io: StageIO,
+        tier: Tier | None = None,
     ) -> None:
         self._ring = ring
         self._layers = layers
@@ -99,6 +105,7 @@ class StageCore:
         self._check_weights = check_weights
         self._blocks = blocks
         self._io = io
+        self._tier = tier
         self._epochs: dict[int, int] = {}
         """The newest of each placement."""
         self._free_at = 0.0
@@ -109,13 +116,20 @@ class StageCore:
         """`lacks` is how many blocks have no memory. Only a `Resize` says which those are."""
         if lacks:
             self._blocks.seals.released[PROBE_BLOCKS:] = True
-        self._io.say(Ready(self._blocks.layout, lacks=lacks))
+        ready = Ready(self._blocks.layout, lacks=lacks)
+        if self._tier:
+            ready = replace(ready, tier=(self._tier.size, self._tier.state))
+        self._io.say(ready)
         while step := await self._io.next_step():
-            answer = await self.run(step) if isinstance(step, Run) else await self._resize(step)
+            answer = await self.run(step) if isinstance(step, Run) else await self._arrange(step)
             self._free_at = self._io.now()
             self._io.say(answer)
 
-    async def _resize(self, order: Resize) -> Resized:
+    async def _arrange(self, order: Resize | Move) -> Resized | Moved:
+        if isinstance(order, Move):
+            assert self._tier
+            self._admit(order)
+            return self._tier.move(order)
         await self._io.hold_blocks(self._blocks.resize(order.released))
         return Resized()
 
@@ -161,7 +175,7 @@ class StageCore:
         # The lease is read first, so that a pause between the two readings errs on the safe side.
         return leased(self._io.lease_until(), self._io.now())
 
-    def _admit(self, step: Run) -> None:
+    def _admit(self, step: Run | Move) -> None:
         # Safeguard: equality
         if not admits(self._ring, step.ring.unplaced):
             raise StepError(f"a stage of {self._ring} was handed a batch of {step.ring}")

@@ -21,8 +21,10 @@ from ringserve.backends.registry import backend_named
 from ringserve.host.memory.tally import Claim
 from ringserve.host.stage import weights
 from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
-from ringserve.host.stage.messages import Launch, ReadAhead, Source
+from ringserve.host.stage.messages import Launch, ReadAhead, Source, TierSize
 from ringserve.host.stage.seals import PROBE_BLOCKS
+from ringserve.host.stage.tier import Tier, labels_in, tier_bytes
+from ringserve.protocol.tier import Labels
 from ringserve.system import clock, host_memory
 from ringserve.system.errors import RingserveError
 
@@ -61,6 +63,7 @@ class Loaded(NamedTuple):
     check_weights: Callable[[], None]
     blocks: Blocks
     room: DeviceRoom
+    tier: Tier | None
 
 
 def map_read_only(descriptor: int, size: int = 0) -> memoryview:
@@ -70,6 +73,11 @@ def map_read_only(descriptor: int, size: int = 0) -> memoryview:
 def map_blocks(cache: int, layout: Layout, blocks: int) -> Blocks:
     """Look at the KV cache of a stage that has been ready, from any process."""
     return Blocks(map_read_only(cache), layout, blocks)
+
+
+def read_labels(cache: int, layout: Layout, blocks: int, places: int) -> Callable[[], Labels]:
+    """The same for its tier, which follows the cache in one file."""
+    return partial(labels_in, map_read_only(cache)[cache_bytes(layout, blocks) :], places)
 
 
 def read_ahead(job: ReadAhead, descriptor: int) -> Layout:
@@ -100,8 +108,9 @@ def load(
     room = DeviceRoom(job, layout, weights_file, cache_file, claim)
     size = cache_bytes(layout, job.blocks)
     untouched_memory(size).close()  # The kernel refuses no size of shared memory, so ask this way.
-    os.ftruncate(cache_file, size)
-    cache = memoryview(mmap.mmap(cache_file, size))
+    os.ftruncate(cache_file, size + tier_bytes(layout, job.places))
+    whole = memoryview(mmap.mmap(cache_file, 0))
+    cache, spilled = whole[:size], whole[size:]
     memory = partial(backend.cache_memory, device=job.device)
     blocks = Blocks(cache, layout, job.blocks, owner_of(job.ring, job.index), memory)
     records = 0 if saved is None else os.fstat(saved).st_size // blocks.record.itemsize
@@ -132,7 +141,19 @@ def load(
     checked_bytes = blocks.verify() * layout.block_bytes
     copy_s = 0 if saved is None else charges.copy_s(checked_bytes)
     _sleep_until(in_place_at + copy_s + charges.check_s(checked_bytes))
-    return Loaded(layers, packed, check_weights, blocks, room)
+    return Loaded(layers, packed, check_weights, blocks, room, _tier(job, spilled, blocks, layers))
+
+
+def _tier(job: Launch, memory: memoryview, blocks: Blocks, layers: Slice) -> Tier | None:
+    layout, relink = blocks.layout, getattr(layers, "relink", None)
+    if not (job.places and layout.planes and relink):
+        return None
+    backend = backend_named(job.pin.backend)
+    charges, size = backend.charges(job.settings), layout.block_bytes
+    reserved = layout.weight_bytes + (0 if backend.simulated else job.blocks * size)
+    copy_s = charges.copy_s(size) + charges.check_s(size)
+    sizes = TierSize(job.places, size, reserved, backend.simulated, copy_s)
+    return Tier(memory, sizes, blocks, relink)
 
 
 def check_again(job: Launch, loaded: Loaded) -> None:

@@ -16,6 +16,7 @@ from msgspec import Struct
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Layout, Pin, Token
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.tier import Direction
 
 
 class Source(Enum):
@@ -50,6 +51,8 @@ class Launch(Struct, frozen=True, tag=True):
     source: Source = Source.DISK
     lacks: int = 0
     """For how many of its `blocks` a new cache is to take no memory."""
+    places: int = 0
+    """How many blocks its tier in host memory may come to hold."""
 
 
 class ReadAhead(Struct, frozen=True, tag=True):
@@ -119,12 +122,45 @@ class Resized(Struct, frozen=True, tag=True, array_like=True):
     pass
 
 
+class Move(Struct, frozen=True, tag=2, array_like=True):
+    """Part of a `Transfer`. It is taken in order with steps, and gets `Moved`."""
+
+    ring: RingId
+    epoch: int
+    direction: Direction
+    moves: bytes
+    most_held: int
+    """The blocks that the host grants the stage's tier."""
+
+
+class Moved(Struct, frozen=True, tag=True, array_like=True):
+    count: int = 0
+    """How many of the moves, from the first, the stage has tried."""
+    failed: tuple[int, ...] = ()
+    held: int = 0
+    used: int = 0
+    """See `TierRoom`."""
+
+
+class TierSize(Struct, frozen=True, array_like=True):
+    """What a stage's tier takes of its host."""
+
+    places: int = 0
+    block_bytes: int = 0
+    reserved_bytes: int = 0
+    """What the host needs to have free, to load the stage's successor."""
+    is_counted: bool = False
+    copy_s: float = 0
+    """What a simulated device is charged for each block that moves."""
+
+
 class Ready(Struct, frozen=True, tag=True, array_like=True):
     layout: Layout | None = None
     footprints: tuple[Footprint, ...] = ()
     """In the answer to `Inspect`: one for each slice."""
     lacks: int = 0
     """How many blocks have no memory. If any, only probes may run before the first `Resize`."""
+    tier: tuple[TierSize, Moved] = TierSize(), Moved()
 
 
 class NotStarted(Struct, frozen=True, tag=True, array_like=True):
@@ -155,4 +191,5 @@ class Failed(Struct, frozen=True, tag=True, array_like=True):
     """An `Inspect` has found that fetching would mend it."""
 
 
-StageMessage = Ready | NotStarted | NearlyDone | Held | Done | Resized | Failed
+StageMessage = Ready | NotStarted | NearlyDone | Held | Done | Resized | Moved | Failed
+Order = Run | Resize | Move

@@ -38,10 +38,9 @@ from ringserve.host.stage.messages import (
     Launch,
     MoveWeights,
     NearlyDone,
+    Order,
     ReadAhead,
     Ready,
-    Resize,
-    Run,
     SendBlocks,
     SendRows,
     StageMessage,
@@ -62,7 +61,7 @@ MAX_ERROR_CHARS = 2000
 MAX_DESCRIPTORS = 253
 """The kernel's own limit for one message."""
 _JOB = msgspec.msgpack.Decoder(Job)
-_RUN = msgspec.msgpack.Decoder(Run | Resize)
+_RUN = msgspec.msgpack.Decoder(Order)
 
 
 def main(jobs_descriptor: int, lifeline: int, backend: str = "") -> None:
@@ -164,7 +163,7 @@ def _be_stage(
     else:
         loading.check_again(job, loaded)
     io = _BlockingIO(channel, arena, flags, loaded, record)
-    core = StageCore(job.ring, loaded.layers, loaded.check_weights, loaded.blocks, io)
+    core = StageCore(job.ring, loaded.layers, loaded.check_weights, loaded.blocks, io, loaded.tier)
     with closing(io), suppress(StopIteration, _AgentGoneError):
         # No call of `io` ever suspends, so the loop needs no event loop to drive it.
         core.serve(job.blocks - loaded.room.blocks).send(None)
@@ -234,7 +233,7 @@ class _BlockingIO:
     def cancel_announcement(self) -> None:
         self._announcer.cancel()
 
-    async def next_step(self) -> Run | Resize | None:
+    async def next_step(self) -> Order | None:
         try:
             prefix = self._incoming.read(LENGTH.size)
         except ConnectionError:

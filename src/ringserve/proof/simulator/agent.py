@@ -19,6 +19,7 @@ from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
 from ringserve.host.stage.messages import Ready, Source, StageMessage
 from ringserve.host.stage.seals import PROBE_BLOCKS
+from ringserve.host.stage.tier import labels_in, tier_bytes
 from ringserve.proof.simulator.data_plane import SimDataPlane, SimPool
 from ringserve.proof.simulator.devices import ScribbledCache, held_bytes
 from ringserve.proof.simulator.flags import Flags
@@ -229,7 +230,10 @@ class Agent(Process):
         folder = self._folder(order.load.plan)
         pin = order.load.pin
         layout = backend_named(pin.backend).layout(folder, pin, order.ring.stages[index].layers)
-        source, memory = self.keeper.take(order.stage_id, cache_bytes(layout, order.blocks))
+        size, places = cache_bytes(layout, order.blocks), order.load.plan.limits.tier_blocks
+        source, memory = self.keeper.take(order.stage_id, size + tier_bytes(layout, places))
+        spilled = memoryview(memory.cache)[size:]
+        self.core.rings[ring].stages[index].tier.labels = partial(labels_in, spilled, places)
         employer = Employer(self, order, self._flags, pool, lease, say, hold)
         restored = 0
         if memory.process:
@@ -246,7 +250,7 @@ class Agent(Process):
             if source is not Source.KEPT:
                 most = order.blocks - order.lacks - PROBE_BLOCKS
                 restored = self._mirrors.restore(ring, index, blocks, most)
-            stage = Stage(self._site, employer, folder, memory.weights, blocks)
+            stage = Stage(self._site, employer, folder, memory.weights, blocks, spilled)
         stage.on_disk = partial(self._on_disk, order.stage_id.weights, order.load)
         stage.employ(employer, source)
         if kept := self.keeper.holdings.kept.get(order.stage_id):
@@ -324,7 +328,7 @@ class Agent(Process):
             case do.RunStep():
                 if stage := self.stages.get((order.ring, order.index)):
                     stage.take(order.for_stage(self._flags.new))
-            case do.ResizeCache():
+            case do.ResizeCache() | do.MoveBlocks():
                 if stage := self.stages.get((order.ring, order.index)):
                     stage.take(order.order)
             case Transmit():

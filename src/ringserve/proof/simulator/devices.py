@@ -11,6 +11,7 @@ import numpy.typing as npt
 
 from ringserve.backends.interface import Sizes
 from ringserve.backends.memory import HostCache
+from ringserve.host.memory.tiers import COUNTED_BYTES
 from ringserve.rows import cache_blocks
 
 WIDEST_STAGE = 2
@@ -18,6 +19,8 @@ CACHE_ROWS = 400
 CONTEXT_TOKENS = 96
 LAYER_WEIGHTS = (2, 5, 9)
 """In blocks of the layer's cache. The largest leaves two generations room for one request each."""
+PLACE_BYTES = COUNTED_BYTES // 600
+"""Of one layer's block in host memory, so that two generations' tiers must share their host's."""
 
 
 def sizes(layers: int, weights: int) -> Sizes:
@@ -40,6 +43,10 @@ def held_bytes(device: Iterable[Taken], each: Sizes) -> int:
     taken = [memory for memory in device if memory.blocks]
     copies = {id(memory.weights): each.of(memory.layers)[0] for memory in taken}
     return sum(copies.values()) + sum(m.blocks * each.of(m.layers)[1] for m in taken)
+
+
+def scribble(pages: memoryview) -> None:
+    pages[:] = b"\xa5" * len(pages)
 
 
 class ScribbledCache(HostCache):

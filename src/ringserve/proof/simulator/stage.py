@@ -6,7 +6,7 @@ from collections.abc import Callable, Generator
 from dataclasses import dataclass
 from pathlib import Path
 
-from ringserve.backends.interface import DamagedError, Layout, ModelError, Pin, Slice
+from ringserve.backends.interface import DamagedError, Layout, ModelError, Numbers, Pin, Slice
 from ringserve.backends.registry import backend_named
 from ringserve.host.agent.instructions import SetLease, StartStage
 from ringserve.host.stage import weights
@@ -17,15 +17,18 @@ from ringserve.host.stage.messages import (
     Done,
     Failed,
     Held,
+    Moved,
     NearlyDone,
     NotStarted,
-    Resize,
-    Run,
+    Order,
     Source,
     StageMessage,
+    TierSize,
 )
+from ringserve.host.stage.tier import Tier
 from ringserve.proof.history import StageProcess
 from ringserve.proof.simulator.data_plane import SimPool
+from ringserve.proof.simulator.devices import PLACE_BYTES, scribble
 from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Action, Process
@@ -65,12 +68,19 @@ class Stage(Process):
     """Implements `StageIO`."""
 
     def __init__(
-        self, site: Site, employer: Employer, folder: Path, packed: bytearray, blocks: Blocks
+        self,
+        site: Site,
+        employer: Employer,
+        folder: Path,
+        packed: bytearray,
+        blocks: Blocks,
+        spilled: memoryview,
     ) -> None:
         super().__init__(site.world, employer.agent.machine)
         order = employer.order
         self.after_notice: Action | None = None
         self.blocks = blocks
+        self.spilled = spilled
         self.failed = False
         self.on_disk: Callable[[], bool] = lambda: True
         self.has_job = False
@@ -78,7 +88,7 @@ class Stage(Process):
         self._employer = employer
         self._folder = folder
         self._packed = packed
-        self._steps: deque[Run | Resize] = deque()
+        self._steps: deque[Order] = deque()
         self._unannounced = 0
         self._unreleased: list[tuple[Rows, Rows]] = []
         """Rows reach their buffer only with the release, so whoever looks early is caught."""
@@ -145,9 +155,15 @@ class Stage(Process):
         )
         self.blocks.verify()
         check_weights = weights.checker(memoryview(self._packed))
-        core = StageCore(self._id, self._layers, check_weights, self.blocks, self)
+        places, copy_s = order.load.plan.limits.tier_blocks, self.world.random.choice([0, 0.02])
+        size = TierSize(places, len(self._placed.layers) * PLACE_BYTES, 0, True, copy_s)
+        tier = Tier(self.spilled, size, self.blocks, self._relink, scribble) if places else None
+        core = StageCore(self._id, self._layers, check_weights, self.blocks, self, tier)
         self._loop = core.serve(order.blocks - held).__await__()
         self._wake()
+
+    def _relink(self, blocks: Numbers, parents: Numbers) -> None:
+        self.world.reached["blocks fetched from host memory"] += bool(len(blocks))
 
     def _wake(self) -> None:
         """Every wait checks its own condition again, so a wake-up for no reason is harmless."""
@@ -157,7 +173,7 @@ class Stage(Process):
         except StepError as error:
             self.world.require(False, f"an agent let through what only its stage caught: {error}")
 
-    def take(self, step: Run | Resize) -> None:
+    def take(self, step: Order) -> None:
         self._steps.append(step)
         self.after(0.0001, self._wake)
 
@@ -174,7 +190,7 @@ class Stage(Process):
             await _until_woken()
         over.append(True)
 
-    async def next_step(self) -> Run | Resize:
+    async def next_step(self) -> Order:
         while not self._steps:
             await _until_woken()
         return self._steps.popleft()
@@ -248,6 +264,8 @@ class Stage(Process):
     def say(self, message: StageMessage) -> None:
         if isinstance(message, Done):
             self._release()
+        elif isinstance(message, Moved):
+            self.world.reached["blocks that could not move"] += bool(message.failed)
         elif isinstance(message, Held):
             self.world.reached["output held for want of a lease"] += 1
         elif isinstance(message, NotStarted) and self.lease_until() <= self.clock:

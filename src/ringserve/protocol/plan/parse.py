@@ -7,7 +7,7 @@ from typing import Any, Literal, TypeVar, get_args, get_origin
 
 import msgspec
 
-from ringserve.protocol.plan.schema import Limits, Plan, Reload, Ring, Stage
+from ringserve.protocol.plan.schema import MAX_HOST_CACHE_ROWS, Limits, Plan, Reload, Ring, Stage
 from ringserve.protocol.plan.values import (
     PlanError,
     read_layers,
@@ -34,6 +34,7 @@ BOUNDS: dict[str, tuple[float, float]] = {
     "dead_rings": (0, MAX_STAGES),
     "context_tokens": (2, 1 << 21),
     "cache_rows": (2 * BLOCK_ROWS, 1 << 30),
+    "host_cache_rows": (0, MAX_HOST_CACHE_ROWS),
     "mirror_rows": (0, 1 << 30),
     "sessions": (1, MAX_SESSIONS),
     "spare_after_s": (0, DAY_S),
@@ -123,7 +124,7 @@ def _settings(kind: type[S], value: object, where: str) -> S:
                 )
         else:
             low, high = BOUNDS.get(key, POSITIVE)
-            number = int if fields[key] is int else float
+            number = int if fields[key] in (int, int | None) else float
             settings[key] = read_number(given, f"{where}.{key}", number, low, high)
     return kind(**settings)
 

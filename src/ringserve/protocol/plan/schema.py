@@ -8,6 +8,12 @@ from typing import Any, Literal
 from msgspec import Struct
 from msgspec.structs import replace
 
+from ringserve.rows import BLOCK_ROWS
+
+HOST_CACHES = 4
+"""The default size of the host tier, in times `cache_rows`."""
+MAX_HOST_CACHE_ROWS = 1 << 26
+
 
 class Stage(Struct, frozen=True):
     host: str
@@ -105,6 +111,8 @@ class Limits(Struct, frozen=True):
     """A host that was replaced becomes a standby once it has been sound this long. 0 is never."""
     mirror_rows: int = 590_000
     """The most rows of the ring's cache that its standby holds in host memory. 0 is no mirror."""
+    host_cache_rows: int | None = None
+    """The most rows of which each stage keeps copies in host memory. 0 is no such tier."""
 
     @property
     def token_gap_s(self) -> float:
@@ -119,6 +127,11 @@ class Limits(Struct, frozen=True):
     def silence_s(self) -> float:
         """A running ring gives each session that it has taken a token within this time."""
         return 2 * self.longest_wait_s
+
+    @property
+    def tier_blocks(self) -> int:
+        usual = min(HOST_CACHES * self.cache_rows, MAX_HOST_CACHE_ROWS)
+        return (usual if self.host_cache_rows is None else self.host_cache_rows) // BLOCK_ROWS
 
     @property
     def mirrored_rows(self) -> int:

@@ -1,0 +1,1 @@
+"""The head's side of the host tier: which blocks have copies there, and when they move."""

@@ -1,0 +1,271 @@
+"""Which prefixes have copies in the host tier, and in which places.
+
+The index is a radix tree of runs of blocks, so a long prefix costs the head little more than a
+short one. It holds every prefix from its first block, and evicts only leaves. It may be wrong,
+which costs only time, since stages check each block that they fetch.
+"""
+
+from array import array
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from itertools import pairwise
+from random import Random
+
+import numpy as np
+
+from ringserve.protocol.tier import Labels
+
+DIGEST_BYTES = 16
+MAX_RUNS = 1 << 15
+"""Bounds the head's memory, however short the prompts are."""
+SAMPLED_LEAVES = 32
+"""The run to evict is the worst of so many."""
+KEPT_SHARE = 0.5
+"""Of a tenant's even share of the tier: what no other tenant can push out."""
+
+Digests = Callable[[int], bytes]
+"""Gives the digest of each block of one sequence, by its index."""
+
+
+@dataclass(eq=False, slots=True)
+class Run:
+    """Consecutive blocks of one sequence."""
+
+    parent: "Run | None"
+    start: int
+    """The index of its first block."""
+    digests: bytes
+    places: "array[int]"
+    tenant: int
+    used_at: float
+    children: dict[bytes, "Run"] = field(default_factory=dict)
+    """By their first digests."""
+    rank: int = -1
+    """Where it is in the list of leaves, if it is one."""
+
+    @property
+    def end(self) -> int:
+        return self.start + len(self.places)
+
+    def digest(self, index: int) -> bytes:
+        at = (index - self.start) * DIGEST_BYTES
+        return self.digests[at : at + DIGEST_BYTES]
+
+
+class Index:
+    def __init__(self) -> None:
+        self.quota = 0
+        """How many places may have memory."""
+        self.blocks = 0
+        self.by_tenant: Counter[int] = Counter()
+        self.now = 0.0
+        self._root = Run(None, 0, b"", array("I"), 0, 0)
+        self._runs = 0
+        self._leaves: list[Run] = []
+        self._random = Random(0)
+        self._stale = array("I")
+        """Free places that may still have memory."""
+        self._dropped = array("I")
+        self._never_used = 0
+
+    def length(self, digests: Digests, most: int) -> int:
+        """How many of a sequence's first `most` blocks have copies."""
+        return self._match(digests, most)[1]
+
+    def places(self, digests: Digests, start: int, most: int) -> "array[int]":
+        """The places of those blocks, from `start` on."""
+        run, end = self._match(digests, most)
+        run.used_at = self.now
+        found = array("I")
+        while run.parent and end > start:
+            found[:0] = run.places[max(0, start - run.start) : end - run.start]
+            run, end = run.parent, run.start
+        return found
+
+    def extend(self, digests: Digests, end: int, tenant: int) -> Run | None:
+        """Find places for the first `end` blocks, as far as there is room. Return the new ones."""
+        parent, start = self._match(digests, end)
+        parent = self._split(parent, start)
+        parent.used_at = self.now
+        self._unlist(parent)  # Room must not come from the prefix itself.
+        while self._leaves and (self.blocks + end - start > self.quota or self._runs >= MAX_RUNS):
+            if not self._evict(tenant):
+                break
+        count = min(end - start, self.quota - self.blocks)
+        if count <= 0:
+            self._list(parent)
+            return None
+        joined = b"".join(map(digests, range(start, start + count)))
+        return self._add(Run(parent, start, joined, self._take(count), tenant, self.now))
+
+    def forget(self, digests: Digests, index: int) -> None:
+        """Give up one block's copy, and so all that follow it."""
+        run, end = self._match(digests, index + 1)
+        if end > index:
+            self._split(run, index)
+            self._cut([run])
+
+    def clear(self) -> None:
+        self._cut(list(self._root.children.values()))
+
+    def shrink(self, most: int) -> "array[int]":
+        """Give up at most so many places beyond the quota, and return them."""
+        excess = min(most, self.blocks + len(self._stale) - self.quota)
+        while len(self._stale) < excess:
+            self._evict(None)
+        dropped = _pop(self._stale, excess)
+        self._dropped += dropped
+        return dropped
+
+    def restore(self, labels: Labels, used: int) -> int:
+        """Fill an empty index from one stage's labels. Return their highest serial."""
+        places = np.flatnonzero(labels["checksum"])
+        order = labels["serial"][places].astype(np.uint64) << 32 | labels["index"][places]
+        places = places[np.argsort(order, kind="stable")].astype(np.uint32)
+        digests, parents = labels["digest"][places], labels["parent_digest"][places]
+        serials, indexes = labels["serial"][places], labels["index"][places]
+        begins = np.ones(len(places) + 1, bool)
+        begins[1:-1] = (parents[1:] != digests[:-1, 0]) | (serials[1:] != serials[:-1])
+        begins[1:] |= np.isin(digests[:, 0], parents[begins[:-1]])
+        is_free = np.ones(max(used, len(labels)), bool)
+        newest = int(serials.max(initial=0))
+        by_last: dict[int, Run] = {}
+        bounds = pairwise(np.flatnonzero(begins).tolist())
+        for start, first, end in sorted((int(indexes[a]), a, b) for a, b in bounds):
+            parent = by_last.get(int(parents[first])) if start else self._root
+            if parent and parent.end == start and digests[first].tobytes() not in parent.children:
+                own = digests[first:end].tobytes(), array("I", places[first:end].tobytes())
+                tenant = int(labels["tenant"][places[first]])
+                used_at = self.now - 1 + int(serials[first]) / (newest + 1)
+                by_last[int(digests[end - 1, 0])] = self._add(
+                    Run(parent, start, *own, tenant, used_at)
+                )
+                is_free[places[first:end]] = False
+        self._stale = array("I", np.flatnonzero(is_free).astype(np.uint32).tobytes())
+        self._never_used = len(is_free)
+        return newest
+
+    def _match(self, digests: Digests, most: int) -> tuple[Run, int]:
+        """The last run that has some of the sequence, and the index at which they part."""
+        run = self._root
+        while run.end < most and (child := run.children.get(digests(run.end))):
+            run, end = child, min(child.end, most)
+            # A digest covers all that is before it, so the last one speaks for the run.
+            if run.digest(end - 1) != digests(end - 1):
+                return run, _first_difference(run, digests, end)
+        return run, min(run.end, most)
+
+    def _split(self, run: Run, index: int) -> Run:
+        """Return the run that ends at this index. The blocks after it stay in `run`."""
+        if index == run.end or not run.parent:
+            return run
+        if index == run.start:
+            return run.parent
+        count = index - run.start
+        digests, run.digests = _cut_at(run.digests, count * DIGEST_BYTES)
+        front = Run(run.parent, run.start, digests, run.places[:count], run.tenant, run.used_at)
+        run.parent.children[front.digest(front.start)] = front
+        run.parent, run.start, run.places = front, index, run.places[count:]
+        front.children[run.digest(index)] = run
+        self._runs += 1
+        return front
+
+    def _add(self, run: Run) -> Run:
+        assert run.parent
+        run.parent.children[run.digest(run.start)] = run
+        self._unlist(run.parent)
+        self._list(run)
+        self._count(run, 1)
+        return run
+
+    def _cut(self, runs: list[Run]) -> None:
+        for run in runs:
+            runs += run.children.values()
+        for run in reversed(runs):
+            assert run.parent
+            del run.parent.children[run.digest(run.start)]
+            run.parent.used_at = max(run.parent.used_at, run.used_at)
+            self._unlist(run)
+            self._list(run.parent)
+            self._count(run, -1)
+            self._stale += run.places
+
+    def _count(self, run: Run, sign: int) -> None:
+        self._runs += sign
+        self.blocks += sign * len(run.places)
+        self.by_tenant[run.tenant] += sign * len(run.places)
+        if not self.by_tenant[run.tenant]:
+            del self.by_tenant[run.tenant]
+
+    def _evict(self, taker: int | None) -> bool:
+        """Evict one run for this tenant, if it may, or else for the host."""
+        tenants = len(self.by_tenant) + (taker is not None and taker not in self.by_tenant)
+        kept = KEPT_SHARE * self.quota / tenants
+
+        def may_go(run: Run) -> bool:
+            # Safeguard: a tenant keeps part of the tier
+            return run.tenant == taker or self.by_tenant[run.tenant] > kept
+
+        leaves = self._leaves
+        some = (
+            self._random.choices(leaves, k=SAMPLED_LEAVES)
+            if len(leaves) > SAMPLED_LEAVES
+            else leaves
+        )
+        candidates = list(filter(may_go, some)) or list(filter(may_go, leaves))
+        if not candidates:
+            return False
+        victim = min(candidates, key=lambda run: run.used_at)
+        if victim.tenant != taker:
+            spare = self.by_tenant[victim.tenant] - int(kept)
+            self._split(victim, max(victim.start, victim.end - spare))
+        self._cut([victim])
+        return True
+
+    def _list(self, run: Run) -> None:
+        if run.parent and not run.children and run.rank < 0:
+            run.rank = len(self._leaves)
+            self._leaves.append(run)
+
+    def _unlist(self, run: Run) -> None:
+        if run.rank >= 0:
+            self._leaves[run.rank] = last = self._leaves[-1]
+            last.rank, run.rank = run.rank, -1
+            self._leaves.pop()
+
+    def _take(self, count: int) -> "array[int]":
+        places = _pop(self._stale, count)
+        places += _pop(self._dropped, count - len(places))
+        first, self._never_used = self._never_used, self._never_used + count - len(places)
+        places.extend(range(first, self._never_used))
+        return places
+
+    def check_invariants(self) -> None:
+        runs = list(self._root.children.values())
+        places = self._stale + self._dropped
+        for run in runs:
+            runs += run.children.values()
+            places += run.places
+            assert run.parent and run.parent.end == run.start, "a prefix has a gap"
+            assert len(run.digests) == DIGEST_BYTES * len(run.places) > 0
+        assert sorted(places) == list(range(self._never_used)), "a place is lost or used twice"
+        assert set(self._leaves) == {run for run in runs if not run.children}
+        assert self.blocks == self.by_tenant.total() == sum(len(run.places) for run in runs)
+        assert self._runs == len(runs)
+
+
+def _first_difference(run: Run, digests: Digests, end: int) -> int:
+    return bisect_left(range(end), True, run.start, key=lambda at: run.digest(at) != digests(at))
+
+
+def _cut_at(data: bytes, size: int) -> tuple[bytes, bytes]:
+    return data[:size], data[size:]
+
+
+def _pop(places: "array[int]", most: int) -> "array[int]":
+    first = max(0, len(places) - max(0, most))
+    taken = places[first:]
+    del places[first:]
+    return taken
