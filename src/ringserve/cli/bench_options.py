@@ -299,7 +299,10 @@ def _setup(args: argparse.Namespace) -> Setup:
     shipment = args.layer_mb and Shipment(args.layer_mb, args.source_link[0], args.link)
     if args.workload == "weights-fleet":
         links = Links(FAST, 0, ())
-    return Setup(_shape(args), links, args.gateways, tenants, args.encrypt_rows, spares, shipment)
+    replicated = args.fault in faults.SCENARIOS and faults.SCENARIOS[args.fault].replicated
+    return Setup(
+        _shape(args), links, args.gateways, tenants, args.encrypt_rows, spares, shipment, replicated
+    )
 
 
 def _shape(args: argparse.Namespace) -> Shape:

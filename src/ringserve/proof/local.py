@@ -187,12 +187,13 @@ class LocalCluster:
     ) -> None:
         """Start each node by its own command, and each agent on a machine of its own.
 
-        The loader and the gateways, which get `options`, are on the bridge. Nothing is loaded.
+        The gateways get `options`. They are on the bridge, with a loader if none runs yet.
         """
         self.machines = network
-        loader = f"{BRIDGE_ADDRESS}:7400"
-        self.run("init", "--loaders", loader)
-        self.start("loader", "loader", loader)
+        if not self.role("loader"):
+            loader = f"{BRIDGE_ADDRESS}:7400"
+            self.run("init", "--loaders", loader)
+            self.start("loader", "loader", loader)
         for host in hosts:
             self.start("agent", host, f"{network.add(host)}:7401")
         network.introduce()
@@ -207,11 +208,11 @@ class LocalCluster:
         state_dir = self.folder / f"{role}-{name}"
         argv = [*self.command, role, "--name", name, "--listen", address, *map(str, options)]
         argv += ["--cluster", str(self.folder), "--state-dir", str(state_dir)]
-        node = Node(role, name, address, state_dir, argv, self._run_node(role, name, argv))
+        node = Node(role, name, address, state_dir, argv, self.run_node(role, name, argv))
         self.nodes.append(node)
         return node
 
-    def _run_node(self, role: Role, name: str, argv: Sequence[str]) -> psutil.Process:
+    def run_node(self, role: str, name: str, argv: Sequence[str]) -> psutil.Process:
         machine = self.machines.on(name) if self.machines else nullcontext()
         with machine, (self.root / f"{role}-{name}.log").open("ab") as log:
             return psutil.Process(self.spawn(argv, log).pid)
@@ -221,7 +222,7 @@ class LocalCluster:
             raise RingserveError(f"a node did not start:\n{self.logs(5)}")
         status = json.loads(self.run("status", "--json", check=False).stdout or "{}")
         joined = {node["name"] for node in status.get("nodes", ()) if node["connected"]}
-        return all(node.name in joined for node in self.nodes if node.role != "loader")
+        return all(node.name in joined for node in self.role("agent") + self.role("gateway"))
 
     def load(
         self, plan: PlanFile, *options: object, check: bool = True, within_s: float = HANG_S
@@ -322,7 +323,7 @@ class LocalCluster:
         """Run a node's `argv` again, after killing it if it lives. This does not wait for it."""
         node = self.node(which)
         self.kill(node)
-        node.process = self._run_node(node.role, node.name, node.argv)
+        node.process = self.run_node(node.role, node.name, node.argv)
         self._healed(node)
 
     def copy_disk(self, which: Node | str) -> Path:

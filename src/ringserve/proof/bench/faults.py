@@ -29,7 +29,11 @@ IN_A_RELOAD = ("lose-host-staging", "lose-host-placing", "lose-host-draining")
 """A host is lost in that phase of a reload."""
 LOSSES = ("lose-host", *IN_A_RELOAD)
 OF_GATEWAYS = ("kill-gateway", "lose-gateway")
-SCENARIOS = {"lose-rack": scenarios.RACK, "lose-second-host": scenarios.SECOND_HOST}
+SCENARIOS = {
+    "lose-rack": scenarios.RACK,
+    "lose-second-host": scenarios.SECOND_HOST,
+    "lose-control-plane": scenarios.CONTROL_PLANE,
+}
 KINDS = (
     "reset",
     "replace",

@@ -5,7 +5,8 @@ from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from ringserve.proof.local import LocalCluster
+from ringserve.proof.bench import control_plane
+from ringserve.proof.local import LocalCluster, Node
 
 REBOOT_S = 20
 BACK_FOR_S = 30
@@ -20,15 +21,16 @@ class Scenario:
     victims: tuple[int, ...] = (0,)
     """The usual ones, as distances from the ring's middle host."""
     standbys: int = 1
+    replicated: bool = False
     defaults: Mapping[str, Any] = field(default_factory=dict)
     """For the command's options."""
 
 
-def lose(cluster: LocalCluster, hosts: Sequence[str]) -> None:
+def lose(cluster: LocalCluster, hosts: Sequence[Node | str]) -> None:
     """Cut the hosts' power, so that nobody is told."""
     for host in hosts:
         if cluster.machines:
-            cluster.machines.unplug(host)
+            cluster.machines.unplug(cluster.node(host).name)
     for host in hosts:
         cluster.kill(host, whole_host=True)
 
@@ -48,4 +50,9 @@ SECOND_HOST = Scenario(
     _reboot_the_first,
     victims=(-1, 1),
     defaults={"window": 145},
+)
+CONTROL_PLANE = Scenario(
+    lambda cluster, hosts: lose(cluster, [*control_plane.leaders(cluster), *hosts]),
+    replicated=True,
+    defaults={"window": 120},
 )

@@ -9,7 +9,7 @@ from contextlib import ExitStack, closing, contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from ringserve.proof.bench import hosts
+from ringserve.proof.bench import control_plane, hosts
 from ringserve.proof.bench.shape import MODEL_NAME, Shape
 from ringserve.proof.bench.verify import Weights
 from ringserve.proof.bench.weights import Delivery, Shipment
@@ -34,6 +34,8 @@ class Setup:
     spare_hosts: tuple[str, ...]
     """They get agents, though the plan does not name them."""
     shipment: Shipment | None = None
+    replicated: bool = False
+    """It has three loaders, on the replicated store."""
 
 
 @dataclass
@@ -79,6 +81,8 @@ def throwaway(cluster: LocalCluster, setup: Setup, seed: int) -> Iterator[Target
         began = time.monotonic()
         if links := setup.links:
             network = stack.enter_context(closing(Network()))
+            if setup.replicated:
+                control_plane.deploy(cluster, network)
             cluster.deploy(network, names, setup.gateways, options)
             hosts.shape(network, names, links.speeds)
             for host in names if links.delay_s else ():
@@ -86,6 +90,7 @@ def throwaway(cluster: LocalCluster, setup: Setup, seed: int) -> Iterator[Target
             cluster.load(first, within_s=START_LIMIT_S)
         else:
             options += ["--encrypt-rows"] if setup.encrypt_rows else []
+            options += ["--replicated"] if setup.replicated else []
             options += ["--spare-hosts", ",".join(setup.spare_hosts)]
             cluster.up(first, "--gateways", setup.gateways, *options, within_s=START_LIMIT_S)
         urls = tuple(cluster.gateways)
