@@ -1,7 +1,7 @@
 """The gateway's decisions, with no I/O: events go in, and instructions come out in `out`.
 
-- It holds nothing that cannot be lost. It serves nothing until its first assignment, and from then
-  on needs the loader only to bind idempotency keys.
+- It holds nothing that cannot be lost. It serves nothing until a loader or a memo has given it an
+  assignment, and from then on needs the loader only to bind idempotency keys.
 - A ring is broken when its head says so, when the link to its head closes, or when its head has
   sent no report for a lease. Half a lease with no message at all is enough while streams wait.
   However long the lease is, `SILENT_S` is enough, or a ring's only host would not be replaced.
@@ -45,8 +45,9 @@ from ringserve.protocol.control import (
     Trial,
     Unreachable,
 )
-from ringserve.protocol.fence import Refused
+from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.marks import Mark
+from ringserve.protocol.memo import Memo
 from ringserve.protocol.sessions import (
     Cancel,
     Confirm,
@@ -111,6 +112,10 @@ class Gateway:
     def healthy(self) -> bool:
         """One model's outage must not take every gateway out of the load balancer."""
         return any(map(self.serves, self.rings.names))
+
+    @property
+    def drained(self) -> tuple[RingId, ...]:
+        return tuple(view.id for view in self.rings.views.values() if view.drained)
 
     def serves(self, model: str) -> bool:
         return self.router.is_open(model) and not self.stopping
@@ -214,6 +219,15 @@ class Gateway:
         self._note_drains(now)
 
     # The loader.
+
+    def go_on(self, now: float, memo: Memo) -> None:
+        """Begin where the last process stopped."""
+        if memo.known and memo.loader_clock:
+            self.answers.births.loader_clock = memo.loader_clock
+            self._assign(now, memo.known)
+            for view in self.rings.views.values():
+                # Safeguard: a drained ring stays drained through a restart
+                view.drained |= view.id in memo.drained
 
     def loader_linked(self, now: float, address: str, mark: Mark | None = None) -> None:
         self._address = address
@@ -419,7 +433,7 @@ class Gateway:
         status = GatewayStatus(
             now,
             known.sequence if known else 0,
-            tuple(view.id for view in self.rings.views.values() if view.drained),
+            self.drained,
             self._unready(),
             len(self.answers.requests),
             self._verdicts(),

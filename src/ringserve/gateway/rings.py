@@ -274,6 +274,11 @@ class Rings:
             self._ring_rows_per_s[view.generation.model] = report.rows_per_s
 
     @property
+    def in_force(self) -> Assignment | None:
+        """What is `known`, unless that is only the disk's word."""
+        return self.known if self.assignment else None
+
+    @property
     def tombstones(self) -> Tombstones:
         return self.known.tombstones if self.known else Tombstones()
 

@@ -94,6 +94,12 @@ class Delivered(Struct, frozen=True, tag=True):
     delivery: Delivery
 
 
+class Unjournaled(Struct, frozen=True, tag=True):
+    """A gateway's first word to a head's agent, if it has begun to work with no loader."""
+
+    since: Time
+
+
 class Part(Struct, frozen=True, array_like=True):
     """What one stage has run."""
 
@@ -149,6 +155,8 @@ class Entry(Struct, frozen=True, omit_defaults=True):
     """A gateway's log has, by this entry, all that it ever will of requests born before this."""
     models: tuple[tuple[Number, Name], ...] = ()
     """The name of the model of each generation in `rings`."""
+    gateways: tuple[tuple[Number, Name, Time], ...] = ()
+    """The run, name and start of each `Unjournaled` gateway, before it has a session here."""
 
 
 class Offer(Struct, frozen=True, tag=True):

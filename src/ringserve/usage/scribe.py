@@ -26,7 +26,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Report, Rings, Trouble
 from ringserve.usage import record, returns, streams, witness
-from ringserve.usage.log import Disk, Log
+from ringserve.usage.log import HARMLESS, Disk, Log
 from ringserve.usage.record import Label
 from ringserve.usage.record_reader import Ranges, RecordReader
 from ringserve.usage.spares import Spares
@@ -154,6 +154,22 @@ class Scribe:
             kind: Literal["full", "failing"] = "full" if is_full else "failing"
             return Trouble(kind, error.strerror or str(error))
         return Trouble()
+
+    def begin_unjournaled(self, now: float) -> bool:
+        """Log that this run works from now on, and return whether it may.
+
+        The ledger awaits the run before, and reads this entry ahead of any that closes that one.
+        So no report is complete without this run, though no loader has heard of it.
+        """
+        self._through = now
+        # Safeguard: a run that is not journaled logs its start
+        self._append(Entry(now, through=now))
+        return not self.log.errors.keys() - HARMLESS
+
+    def serves(self, run: int, name: str, since: float) -> None:
+        """Have the ledger await a gateway's run. The one before it may have closed its own log."""
+        # Safeguard: a head logs a gateway that is not journaled
+        self._append(Entry(0, gateways=((run, name, since),)))
 
     def assigned(self, assignment: Assignment) -> None:
         """Describe each placement that may have rows here, for the ledger to name their hosts."""

@@ -28,6 +28,7 @@ from ringserve.system.linux import Descriptor, memory_file
 from ringserve.weights.courier import Courier
 
 _NOTE = msgspec.msgpack.Decoder(StageNote | WeightsNote)
+_MEMO = Hold(b"memo")
 
 
 @dataclass(eq=False)
@@ -60,6 +61,8 @@ class Keeping:
     ) -> None:
         self.holdings: Holdings[Memory] = Holdings(Memory.abandon)
         self.shelf: Shelf[Descriptor] = Shelf()
+        self.memo = Descriptor(memory_file("ringserve-memo"))
+        """See `protocol.memo`. The next agent gets it only together with some stage's memory."""
         self._host = host
         self._children = children
         self._courier = courier
@@ -77,6 +80,9 @@ class Keeping:
         self.deposit()
 
     def _inherit(self, parcel: Parcel) -> None:
+        if parcel.label == _MEMO:
+            (self.memo,) = parcel.descriptors
+            return
         note = _NOTE.decode(parcel.label.note)
         if isinstance(note, WeightsNote):
             self.shelf.inherit(note, parcel.descriptors[0])
@@ -167,6 +173,8 @@ class Keeping:
             memory = kept.memory
             process = memory.process.descriptors if memory.process else ()
             parcels.append(_parcel(kept.note, memory.weights, memory.cache, memory.claim, *process))
+        if self.holdings.kept:
+            parcels.append(Parcel(_MEMO, (self.memo,)))
         self._children.deposit({parcel.label.key: parcel for parcel in parcels})
 
     def _park(self) -> None:
