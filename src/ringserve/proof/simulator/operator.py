@@ -42,6 +42,8 @@ class Operator(Process):
         self.undrained_at: dict[str, float] = {}
         self.generations: dict[int, Plan] = {}
         self.amended: set[int] = set()
+        self.spares: tuple[str, ...] = ()
+        """If there are any, they get no stages, and are every ring's standbys."""
         self._site = site
         self._hosts = hosts
         self._usual_hosts: dict[tuple[str, int], str] = {}
@@ -125,7 +127,7 @@ class Operator(Process):
             cuts = list(range(0, LAYERS + 1, WIDEST_STAGE))
         stages = (Stage(self._host(name, at), a, b - 1) for at, (a, b) in enumerate(pairwise(cuts)))
         standby = random.sample(self._hosts, random.choice([0, 0, 1, min(2, len(self._hosts))]))
-        return Ring(name, tuple(stages), tuple(standby))
+        return Ring(name, tuple(stages), self.spares or tuple(standby))
 
     def _host(self, ring: str, index: int) -> str:
         """Where devices are small, most stages go where an earlier generation's are."""

@@ -5,6 +5,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
+from random import Random
 
 from msgspec.structs import replace
 
@@ -13,8 +14,10 @@ from ringserve.proof.check import check
 from ringserve.proof.history import Event, Exchange, LoadCommand, Settled, UnloadCommand
 from ringserve.proof.mix import Mix
 from ringserve.proof.oracle import Oracle
+from ringserve.proof.simulator.agent import Disk
 from ringserve.proof.simulator.clients import Clients
 from ringserve.proof.simulator.cluster import Cluster
+from ringserve.proof.simulator.correlated import CorrelatedFaults
 from ringserve.proof.simulator.faults import Faults
 from ringserve.proof.simulator.operator import LAYERS
 from ringserve.proof.simulator.recoveries import Recoveries
@@ -26,6 +29,7 @@ SETTLE_S = 150
 """Longer than a placement, a stall, a hang and a back-off in a row."""
 ONLY_RESETS_SHARE = 0.08
 ROLLBACKS_SHARE = 0.8
+CORRELATED_SHARE = 0.15
 MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1)
 
 
@@ -61,6 +65,10 @@ def _play(cluster: Cluster) -> list[Event]:
     world = cluster.world
     random = world.random
     operator = cluster.operator
+    if Random(f"racks {world.seed}").random() < CORRELATED_SHARE:
+        operator.spares = ("s1", "s2")
+        for host in operator.spares:
+            cluster.start_agent(host, host, Disk())
     Recoveries(cluster)
     rules = Rollbacks(cluster)
     for name in cluster.site.first_names:
@@ -71,7 +79,7 @@ def _play(cluster: Cluster) -> list[Event]:
     if only_resets:
         _settle(cluster, rules)
     caches = cluster.caches()
-    faults = Faults(cluster, only_resets=only_resets)
+    faults = (CorrelatedFaults if operator.spares else Faults)(cluster, only_resets=only_resets)
     faults.start(mean_gap_s=random.choice([0.5, 1.5, 4]))
     _endure(cluster, rules, faults, random.choice([0.5, 2]), random.uniform(5, 25))
     if only_resets:

@@ -1,0 +1,82 @@
+"""Faults that strike several nodes together, for the runs whose rings have two spare hosts."""
+
+import itertools
+from collections.abc import Callable
+from functools import partial
+
+from ringserve.loader.records import MoveBegan, Record
+from ringserve.proof.simulator.cluster import Cluster
+from ringserve.proof.simulator.faults import LOST_HOST, Faults, Injected
+
+TAKEOVER_S = 3
+"""About as long as a takeover and its replay take here."""
+
+
+class CorrelatedFaults(Faults):
+    """Each node is struck as in a fault of its own, and so comes back at its own time."""
+
+    def __init__(self, cluster: Cluster, *, only_resets: bool) -> None:
+        super().__init__(cluster, only_resets=only_resets)
+        kinds: dict[str, Callable[[], Injected]] = {
+            "lost rack": self._lose_rack,
+            "hung rack": self._hang_rack,
+            "site's power lost": self._cut_power,
+            "second fault in a takeover": self._ambush_takeover,
+        }
+        if not only_resets:
+            del self._kinds[self._random.randint(0, 8) :]
+            self._kinds += self._random.sample(list(kinds.items()), self._random.randint(1, 3))
+        cluster.store.on_write.append(self._count_moves)
+
+    def _count_moves(self, record: Record) -> None:
+        if isinstance(record, MoveBegan) and record.automatic and ";" in record.reason:
+            self._world.reached["move from several hosts"] += 1
+
+    def _rack(self) -> list[str]:
+        spares = self._cluster.operator.spares
+        return self._random.sample([host for host in self._cluster.agents if host not in spares], 2)
+
+    def _switch_off(self, host: str) -> Injected:
+        agent = self._cluster.agents[host]
+        if not agent.alive:
+            return None
+        agent.kill(silently=True)
+        self._cluster.books.lose_records(agent.machine)
+        return "agent", host, partial(self._start_agent, host, agent.machine, agent.disk)
+
+    def _lose_rack(self) -> None:
+        for host in self._rack():
+            self._strike(LOST_HOST, partial(self._switch_off, host))
+
+    def _hang_rack(self) -> None:
+        for host in self._rack():
+            self._strike("hung host of a rack", partial(self._hang, host))
+
+    def _hang(self, host: str) -> Injected:
+        return "stage", host, self._freeze(list(self._cluster.agents[host].stages.values()))
+
+    def _cut_power(self) -> None:
+        cluster = self._cluster
+        self._world.reached["site without power"] += 1
+        for kill in (
+            *(partial(self._switch_off, name) for name in cluster.agents),
+            *(partial(self._kill_gateway, name) for name in cluster.gateways),
+            *(partial(self._kill_loader, name) for name in cluster.loaders),
+        ):
+            self._strike("node of a site without power", kill)
+
+    def _ambush_takeover(self) -> None:
+        takeovers = itertools.count()
+
+        def strike() -> None:
+            if not self.stopped:
+                self._world.reached["second fault in a takeover"] += 1
+                kind = self._random.choice([LOST_HOST, "kill of a loader", "cut", "pause"])
+                self._strike(kind, self._all_kinds[kind])
+
+        def written(record: Record) -> None:
+            if isinstance(record, MoveBegan) and record.automatic and not next(takeovers):
+                self._world.after(self._random.uniform(0, TAKEOVER_S), strike)
+
+        self._cluster.store.on_write.append(written)
+        self._strike(LOST_HOST, self._lose_host)
