@@ -89,8 +89,8 @@ class Index:
         parent, start = self._match(digests, end)
         parent = self._split(parent, start)
         parent.used_at = self.now
-        self._unlist(parent)  # Room must not come from the prefix itself.
-        while self._leaves and (self.blocks + end - start > self.quota or self._runs >= MAX_RUNS):
+        while start < end and (self.blocks + end - start > self.quota or self._runs >= MAX_RUNS):
+            self._unlist(parent)  # Room must not come from the prefix itself.
             if not self._evict(tenant):
                 break
         count = min(end - start, self.quota - self.blocks)
@@ -200,29 +200,23 @@ class Index:
             del self.by_tenant[run.tenant]
 
     def _evict(self, taker: int | None) -> bool:
-        """Evict one run for this tenant, if it may, or else for the host."""
+        """Evict some blocks for this tenant, or else for the host. Return whether any may go."""
         tenants = len(self.by_tenant) + (taker is not None and taker not in self.by_tenant)
-        kept = KEPT_SHARE * self.quota / tenants
+        # Tenants with one short run each could otherwise keep the index full for ever.
+        kept = int(KEPT_SHARE * (self.blocks if self._runs >= MAX_RUNS else self.quota) / tenants)
 
-        def may_go(run: Run) -> bool:
+        def spare(run: Run) -> int:
             # Safeguard: a tenant keeps part of the tier
-            return run.tenant == taker or self.by_tenant[run.tenant] > kept
+            return self.blocks if run.tenant == taker else max(0, self.by_tenant[run.tenant] - kept)
 
-        leaves = self._leaves
-        some = (
-            self._random.choices(leaves, k=SAMPLED_LEAVES)
-            if len(leaves) > SAMPLED_LEAVES
-            else leaves
-        )
-        candidates = list(filter(may_go, some)) or list(filter(may_go, leaves))
-        if not candidates:
-            return False
-        victim = min(candidates, key=lambda run: run.used_at)
-        if victim.tenant != taker:
-            spare = self.by_tenant[victim.tenant] - int(kept)
-            self._split(victim, max(victim.start, victim.end - spare))
-        self._cut([victim])
-        return True
+        some = leaves = self._leaves
+        if len(leaves) > SAMPLED_LEAVES:
+            some = self._random.choices(leaves, k=SAMPLED_LEAVES)
+        candidates = list(filter(spare, some)) or list(filter(spare, leaves))
+        if victim := min(candidates, key=lambda run: run.used_at, default=None):
+            self._split(victim, max(victim.start, victim.end - spare(victim)))
+            self._cut([victim])
+        return bool(victim)
 
     def _list(self, run: Run) -> None:
         if run.parent and not run.children and run.rank < 0:
