@@ -25,6 +25,12 @@ PROBE = 4
 """Flag: the row is the cluster's own, such as a test of the ring, and counts in no usage."""
 HAS_SAMPLER = 8
 """Flag: the token must be picked by the sampler that came in the session's attachment."""
+SCORE = 16
+"""Flag, with `SAMPLE`: the next token is given, and its log probability wanted. See `score`."""
+MAX_CHOICES = 128
+CHOICE_SHIFT = 24
+"""The flags' high byte is the row's choice. A prompt's rows have that of its first choice. Usage
+numbers a request's rows as `choice << CHOICE_SHIFT | position`."""
 
 STAMP = np.dtype(
     [
@@ -70,6 +76,12 @@ TokenIds = npt.NDArray[np.uint32]
 def joined(tables: Iterable[Table]) -> Table:
     """Like `np.concatenate`, which takes many times as long to go through the fields."""
     return np.frombuffer(b"".join(map(np.ndarray.tobytes, tables)), ENTRY)
+
+
+def score(table: Table, next_tokens: TokenIds, alternatives: int) -> None:
+    """Flag rows `SCORE`. They draw nothing, so `seed` has room for the token and this count."""
+    table["flags"] |= SAMPLE | SCORE
+    table["seed"] = next_tokens + np.uint64(alternatives << 32)
 
 
 def tenant_id(name: str) -> int:

@@ -174,14 +174,14 @@ class Admission:
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant, tenants = session.tenant, self._work.tenants
-        if 0 < tenant.share.sessions <= tenant.sessions:
+        if 0 < tenant.share.sessions < tenant.sessions + session.seats:
             return False
         if 0 < tenant.share.cache_rows <= tenant.tokens:
             return False
-        free = limits.sessions - len(self._work.sessions) + tenants.warming.sessions
+        free = limits.sessions - tenants.sessions + tenants.warming.sessions - (session.seats - 1)
         if free > 0:
             return True
-        if tenant.sessions + 1 > tenants.share_of(tenant) * limits.sessions:
+        if tenant.sessions + session.seats > tenants.share_of(tenant) * limits.sessions:
             return False
         # Of the reserve's second half a tenant leaves as many as it has, so later ones find some.
         reserve = int(RESERVED_SESSIONS * limits.sessions)

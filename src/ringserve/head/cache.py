@@ -78,7 +78,7 @@ class KvCache:
         """The session's cached blocks, short of its last row, which must run to give a token."""
         block = count = 0
         # Safeguard: a prompt's last row always runs
-        while count < (len(session.tokens) - 1) // BLOCK_ROWS:
+        while count < session.reusable_rows // BLOCK_ROWS:
             oldest = self._oldest.get(session.digest(count))
             if oldest is None:
                 break

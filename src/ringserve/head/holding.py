@@ -14,6 +14,7 @@ from collections import deque
 from dataclasses import dataclass
 
 from ringserve.backends.answer import Finish
+from ringserve.head.group import Group
 from ringserve.head.session import Session
 from ringserve.head.states import State
 from ringserve.protocol.sessions import HOLD_S, MAX_TRANSCRIPT_BYTES, Tokens, transcribed
@@ -31,7 +32,7 @@ MAX_RESUMES = 8
 @dataclass(eq=False, slots=True)
 class Stream:
     request: bytes
-    session: Session | None
+    session: Session | Group | None
     """None once the answer has finished."""
     transcript: bytearray
     cached: int
@@ -48,7 +49,7 @@ class Holding:
         """By session."""
         self._finished: deque[Stream] = deque()
         self._by_request: dict[bytes, dict[Stream, None]] = {}
-        self._abandoned: list[Session] = []
+        self._abandoned: list[Session | Group] = []
         """Sessions with no gateway, which can no longer be resumed."""
         self._unconfirmed: dict[int, tuple[float, float]] = {}
         """For each gateway that may not have had an answer's end: `now` then, and its `until`."""
@@ -58,7 +59,7 @@ class Holding:
     def is_needed(self) -> bool:
         return bool(self._running or self._unconfirmed)
 
-    def follow(self, session: Session) -> None:
+    def follow(self, session: Session | Group) -> None:
         asked = session.request
         if asked.transcript is not None:
             stream = Stream(asked.request, session, bytearray(asked.transcript), asked.cached)
@@ -92,7 +93,7 @@ class Holding:
         if gateway in self._unconfirmed and self._unconfirmed[gateway][0] < asked_at:
             del self._unconfirmed[gateway]
 
-    def hold(self, session: Session, served_s: float) -> bool:
+    def hold(self, session: Session | Group, served_s: float) -> bool:
         """Take a session that has lost its gateway, if its client can have an event's id."""
         stream = self._running.get(session.id)
         if stream is None or not stream.transcript:
@@ -113,7 +114,7 @@ class Holding:
             stream.until = math.inf
         return stream
 
-    def expire(self, served_s: float, passed_s: float) -> list[Session]:
+    def expire(self, served_s: float, passed_s: float) -> list[Session | Group]:
         """Forget what has been held for long enough, and return the sessions to close."""
         self._allowance = min(self._allowance + passed_s * SENT_BYTES_PER_S, SENT_BYTES_PER_S)
         while self._finished and self._finished[0].until < served_s:

@@ -4,12 +4,15 @@ The head judges each token before the next row starts, so no row runs past an an
 """
 
 from collections import OrderedDict, defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from ringserve.backends.answer import Finish
+from ringserve.backends.choices import SCORED
 from ringserve.backends.interface import Token
 from ringserve.head.admission import Admission
 from ringserve.head.epoch import Flight
+from ringserve.head.group import Group
 from ringserve.head.holding import Holding
 from ringserve.head.mirroring import Mirror
 from ringserve.head.schedule.costs import RingCosts
@@ -21,7 +24,16 @@ from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Lane
-from ringserve.protocol.sessions import Ended, HeadToGateway, Held, Open, Progress, Resume, Tokens
+from ringserve.protocol.sessions import (
+    Ended,
+    HeadToGateway,
+    Held,
+    Open,
+    Progress,
+    Reason,
+    Resume,
+    Tokens,
+)
 from ringserve.rows import BLOCK_ROWS, blocks_for
 
 PROGRESS_S = 1.0
@@ -75,6 +87,9 @@ class Service:
         self.served_s = 0.0
         """A clock that stops while the ring does, so that a pause makes no prompt overdue."""
         self._admission = Admission(work)
+        self._groups: dict[int, Group] = {}
+        self._for_groups: list[tuple[Session, int, bytes, int]] = []
+        """The tokens and scores of a step that are not for a gateway as they are."""
         self._progress_at = 0.0
         self._progress_rows = totals.rows_done
 
@@ -83,53 +98,78 @@ class Service:
     def open(self, gateway: int, request: Open, now: float) -> None:
         work = self.work
         # Safeguard: a session opens once
-        if request.session in work.sessions:
+        if self._find(request.session):
             return
-        session = work.prepare(gateway, request, self.served_s)
         # Safeguard: a prompt that can never fit is refused
-        if blocks_for(len(session.tokens)) > work.cache.whole_size:
-            self._out.append((gateway, Ended(self._ring, session.id, "too_large")))
-            return
-        if retry_after_s := self._admission.judge(session, self.limits, self.totals.trip_s, now):
-            self._refuse(session, retry_after_s)
-        else:
+        if blocks_for(request.longest) > work.cache.whole_size:
+            self._out.append((gateway, Ended(self._ring, request.session, "too_large")))
+        elif request.choices:
+            self._open_group(Group(gateway, request, request.choices, work), now)
+        elif self._admits(session := work.prepare(gateway, request, self.served_s), now):
             work.add(session)
             self.holding.follow(session)
             if request.purpose != "warm":
                 self._note_conversation(session)
 
+    def _open_group(self, group: Group, now: float) -> None:
+        if group.open(self.served_s, lambda first: self._admits(first, now)):
+            self._groups[group.id] = group
+            self.holding.follow(group)
+            self._pass_on(group, now)  # It may have no row to run.
+
+    def _admits(self, session: Session, now: float) -> bool:
+        retry_after_s = self._admission.judge(session, self.limits, self.totals.trip_s, now)
+        if retry_after_s and not session.is_under_way:
+            self._refuse(session, retry_after_s)
+            return False
+        return True
+
     def _refuse(self, session: Session, retry_after_s: float) -> None:
         if session.request.purpose == "client":
             self.totals.refused += 1
             self.work.refused_rows += session.unsent_rows
-        self._out.append(
-            (session.gateway, Ended(self._ring, session.id, "overloaded", retry_after_s))
-        )
+        self._tell(session.whole, "overloaded", retry_after_s)
+
+    def _tell(self, session: Session | Group, reason: Reason, retry_after_s: float = 0) -> None:
+        self._out.append((session.gateway, Ended(self._ring, session.id, reason, retry_after_s)))
+
+    def _find(self, session_id: int) -> Session | Group | None:
+        return self.work.sessions.get(session_id) or self._groups.get(session_id)
+
+    def _close(self, session: Session | Group) -> None:
+        if session.state is State.CLOSED:
+            return
+        if isinstance(session, Group):
+            self._groups.pop(session.id).close()
+        else:
+            self.work.close(session)
 
     def cancel(self, session_id: int) -> None:
-        if session := self.work.sessions.get(session_id):
-            if session.made:
+        if session := self._find(session_id):
+            if isinstance(session, Session) and session.made:
                 self.work.room.forecast.learn(session, cut_short=False)
-            self.work.close(session)
+            self._close(session)
             self.make_room()
 
     def gateway_left(self, gateway: int) -> None:
-        for session in [each for each in self.work.sessions.values() if each.gateway == gateway]:
-            if not self.holding.hold(session, self.served_s):
-                self.work.close(session)
+        for session in _wholes(self.work.sessions.values()):
+            if session.gateway == gateway and not self.holding.hold(session, self.served_s):
+                self._close(session)
         self.make_room()
 
     def resume(self, gateway: int, request: Resume) -> Held | None:
         """Under its new id, a session is out of reach of whatever its old gateway still says."""
-        sessions = self.work.sessions
-        if request.session in sessions:
+        if self._find(request.session):
             return None
         stream = self.holding.take(request.request, request.session)
         if stream is None:
             return None
         if session := stream.session:
-            self._out.append((session.gateway, Ended(self._ring, session.id, "taken_over")))
-            sessions[request.session] = sessions.pop(session.id)
+            self._tell(session, "taken_over")
+            if isinstance(session, Group):
+                self._groups[request.session] = self._groups.pop(session.id)
+            else:
+                self.work.sessions[request.session] = self.work.sessions.pop(session.id)
             session.id, session.gateway = request.session, gateway
         transcript = bytes(stream.transcript)
         return Held(self._ring, request.session, transcript, stream.finish, stream.cached)
@@ -142,20 +182,17 @@ class Service:
             work.close(session)  # A client has taken its blocks.
             self._refuse(session, 1)
         if work.shares.draining:
-            for session in [each for each in work.waiting if not each.started]:
-                self._send_back(session)
-                work.close(session)
+            for whole in _wholes(each for each in work.waiting if not each.started):
+                self._tell(whole, "lost")
+                self._close(whole)
 
     def end(self) -> None:
         """The cache is lost, so the gateways must replay every session."""
         self.totals.preempted += self.work.allocator.preemptions
         self.work.shares.part()
-        for session in self.work.sessions.values():
-            self._send_back(session)
-
-    def _send_back(self, session: Session) -> None:
-        # Safeguard: a lost cache's sessions are told
-        self._out.append((session.gateway, Ended(self._ring, session.id, "lost")))
+        for session in _wholes(self.work.sessions.values()):
+            # Safeguard: a lost cache's sessions are told
+            self._tell(session, "lost")
 
     def _note_conversation(self, session: Session) -> None:
         key = session.request.conversation
@@ -173,12 +210,15 @@ class Service:
         self._admission.tick(self.limits, served_s, now)
         self.work.tick(self.limits, served_s, self.served_s, now)
         self.make_room()
+        for group in self._groups.values():
+            group.note_start()
         for session in self._admission.overdue(self.limits):
-            self.work.close(session)
-            self._refuse(session, max(1, self.limits.queue_s / 2))
+            if session.state is not State.CLOSED:  # It is if another of its group was overdue.
+                self._close(session.whole)
+                self._refuse(session, max(1, self.limits.queue_s / 2))
         if abandoned := self.holding.expire(self.served_s, served_s):
-            for session in abandoned:
-                self.work.close(session)
+            for whole in abandoned:
+                self._close(whole)
             self.make_room()
         self._report_progress(in_flight=in_flight)
 
@@ -200,9 +240,10 @@ class Service:
         in_line = {each for each in work.waiting if each.has_begun and each.silent_since < long_ago}
         for session in work.sessions.values():
             if session.made == session.progress_mark:
-                silent[session.gateway].append(session.id)
+                whole = session.whole
+                silent[whole.gateway].append(whole.id)
                 if session.read_at >= since or session in in_line:
-                    advancing[session.gateway].append(session.id)
+                    advancing[whole.gateway].append(whole.id)
             session.progress_mark = session.made
         for gateway, ids in silent.items():
             self._out.append((gateway, Progress(self._ring, ids, advancing[gateway])))
@@ -219,8 +260,29 @@ class Service:
         for gateway, message in messages.items():
             self.holding.record(gateway, message, self.served_s, now)
         self._out += messages.items()
+        if self._for_groups:
+            self._merge(now)
+        for session in _wholes(outgrown) if outgrown else ():
+            self._close(session)
+            self._tell(session, "too_large")
         self.make_room()
-        self._out += ((each.gateway, Ended(self._ring, each.id, "too_large")) for each in outgrown)
+
+    def _merge(self, now: float) -> None:
+        groups: dict[Group, None] = {}
+        for session, token, text, finish in self._for_groups:
+            if session.group and session.group.state is not State.CLOSED:
+                groups[session.group] = None
+                session.group.take(session, token, text, finish, self.served_s)
+        self._for_groups.clear()
+        for group in groups:
+            self._pass_on(group, now)
+
+    def _pass_on(self, group: Group, now: float) -> None:
+        for message in group.messages():
+            self.holding.record(group.gateway, message, self.served_s, now)
+            self._out.append((group.gateway, message))
+            if message.tokens[-1][-1]:
+                self._close(group)
 
     def _time_trip(self, flight: Flight, now: float) -> None:
         trip_s = now - flight.sent_at
@@ -243,7 +305,14 @@ class Service:
         outgrown = []
         gap_s = work.capacity.inter_token_s
         earliest, latest = now + gap_s - MOST_LEAD_S, now + gap_s + MOST_LEAD_S
-        for session, _, end in flight.spans:
+        made = len(tokens)
+        for session, start, end in flight.spans:
+            if choice := session.choice:
+                for position in choice.to_score(start, min(end, len(session.tokens) - 1)):
+                    token, text, ends = next(sampled)
+                    self._for_groups.append((session, token, text, ends or SCORED))
+                    choice.unscored = position + 1
+                    made -= 1
             if end < len(session.tokens):
                 session.read_at = self.served_s
                 work.rows_returned(session, end)
@@ -258,12 +327,17 @@ class Service:
             if session.state is State.CLOSED:
                 continue
             session.silent_since = self.served_s
-            message = messages[session.gateway]
             index = session.ending.count
             finish = session.ending.judge(text, ends)
-            message.tokens.append((session.id, index, token, text, finish))
+            if choice:
+                self._for_groups.append((session, token, text, finish))
+            else:
+                message = messages[session.gateway]
+                message.tokens.append((session.id, index, token, text, finish))
+                if index == session.request.generated:
+                    message.cached[session.id] = session.cached
             if session.state is State.PREFILLED or index == session.request.generated:
-                self._begin_stream(session, message, index, finish, now)
+                self._begin_stream(session, index, finish, now)
             session.token_due = min(max(session.token_due + gap_s, earliest), latest)
             # Safeguard: no row runs past the last token
             if finish:
@@ -276,17 +350,14 @@ class Service:
         if flight.spans:
             rows = rows_of(flight.spans)
             self.totals.rows_done += rows
-            self.totals.decode_tokens += len(tokens)
-            self.totals.tokens.add(len(tokens), now)
-            self.totals.prompt_rows.add(rows - len(tokens), now)
+            self.totals.decode_tokens += made
+            self.totals.tokens.add(made, now)
+            self.totals.prompt_rows.add(rows - made, now)
         return outgrown
 
-    def _begin_stream(
-        self, session: Session, message: Tokens, index: int, finish: Finish, now: float
-    ) -> None:
+    def _begin_stream(self, session: Session, index: int, finish: Finish, now: float) -> None:
         """Take the token that follows a prefill, which is not the first after a preemption."""
         if index == session.request.generated:
-            message.cached[session.id] = session.cached
             session.first_token_at = now
             session.first_token_late = now > session.token_due
         session.token_due = now
@@ -301,3 +372,7 @@ class Service:
             self.totals.late += session.first_token_late or slow
             self._note_conversation(session)
         work.close(session)
+
+
+def _wholes(sessions: Iterable[Session]) -> list[Session | Group]:
+    return list({session.whole: None for session in sessions})

@@ -10,6 +10,7 @@ from array import array
 from dataclasses import dataclass, field
 from enum import IntEnum
 from hashlib import blake2b
+from typing import TYPE_CHECKING
 
 import numpy as np
 import numpy.typing as npt
@@ -22,7 +23,10 @@ from ringserve.head.states import State
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
-from ringserve.rows import BLOCK_ROWS, HAS_SAMPLER, PROBE, SAMPLE, tenant_id
+from ringserve.rows import BLOCK_ROWS, HAS_SAMPLER, PROBE, SAMPLE, TokenIds, tenant_id
+
+if TYPE_CHECKING:
+    from ringserve.head.group import Group
 
 _CONSTANT = struct.Struct("<16sQQdQQffI")
 """The leading fields of `rows.ENTRY`, which are the same for all of an attempt's rows."""
@@ -37,7 +41,7 @@ class Priority(IntEnum):
     REPLAY = 0
     """A failure has interrupted its answer."""
     PREEMPTED = 1
-    """It gave up its blocks to a full cache."""
+    """It gave up its blocks to a full cache, or is a later choice of an answer that has begun."""
     PROMPT = 2
     """It can have its first token in time."""
     LATE = 3
@@ -83,6 +87,24 @@ class Tenant:
         return self.streams + len(self.throttled)
 
 
+@dataclass(eq=False, slots=True)
+class Choice:
+    """A session's part in its `Group`."""
+
+    number: int
+    first: int
+    """The first choice of the same prompt, whose rows the prompt's are."""
+    prompt: TokenIds
+    unscored: int
+    """The first position that has yet to give the log probability of the prompt's next token."""
+    alternatives: int
+    is_reading: bool
+    """It reads the prompt for all of that prompt's choices, and has no token yet."""
+
+    def to_score(self, start: int, end: int) -> range:
+        return range(max(start, self.unscored), min(end, len(self.prompt) - 1))
+
+
 class Session:
     """One request on this ring, from its `Open` until its last rows are back."""
 
@@ -104,6 +126,14 @@ class Session:
         self.tokens = array("I", request.tokens)
         """The prompt, and each token as it is generated."""
         self.state = State.NEW
+
+        # Its request's other sessions, if there are any.
+        self.group: Group | None = None
+        self.choice: Choice | None = None
+        self.seats = 1
+        """What it counts as in the limits on sessions: itself, and the choices that await it."""
+        self.is_under_way = False
+        """Another session of its request has begun."""
 
         # Its rows in the KV cache.
         self.cached = 0
@@ -163,6 +193,19 @@ class Session:
         """`made`, when the head last looked for sessions that show no progress."""
 
     @property
+    def whole(self) -> "Session | Group":
+        """What the gateway knows as one session."""
+        return self.group or self
+
+    @property
+    def reusable_rows(self) -> int:
+        """How many rows may come from the prefix cache. One that gives a token or a score runs."""
+        last = len(self.tokens) - 1
+        to_score = self.choice.to_score(0, last) if self.choice else None
+        # Rule: a row that is to be scored always runs
+        return to_score.start if to_score else last
+
+    @property
     def started(self) -> bool:
         """Whether it holds a seat and blocks."""
         return self.seat != NO_SEAT
@@ -174,7 +217,7 @@ class Session:
     @property
     def has_begun(self) -> bool:
         """Whether it has had blocks here, or a token anywhere."""
-        return bool(self.attempt or self.ending.count)
+        return bool(self.attempt or self.ending.count or self.is_under_way)
 
     @property
     def refusable(self) -> bool:
@@ -184,11 +227,6 @@ class Session:
     @property
     def unsent_rows(self) -> int:
         return len(self.tokens) - self.sent
-
-    @property
-    def reusable_rows(self) -> int:
-        """How many rows may come from the prefix cache. The last must run, to give a token."""
-        return len(self.tokens) - 1
 
     @property
     def made(self) -> int:

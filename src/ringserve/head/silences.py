@@ -57,7 +57,7 @@ def owed_turns(waiting: Waiting, limits: Limits, served_s: float) -> Iterator[Se
     """The sessions that must now have room in the cache: answers sooner than preempted prompts."""
     for session in waiting:
         silent_s = served_s - session.silent_since
-        if session.ending.count:
+        if session.ending.count or session.priority <= Priority.PREEMPTED:
             if silent_s > limits.longest_wait_s:
                 yield session
         elif session.attempt and silent_s > USABLE * limits.silence_s:

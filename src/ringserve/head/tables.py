@@ -5,8 +5,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from ringserve.head.session import Session
-from ringserve.rows import BLOCK_ROWS, ENTRY, MAY_END, PROBE, SAMPLE
+from ringserve.head.session import Choice, Session
+from ringserve.rows import BLOCK_ROWS, CHOICE_SHIFT, ENTRY, MAY_END, PROBE, SAMPLE, Table, score
 
 Span = tuple[Session, int, int]
 """A session, and the first and past-the-last positions of its rows in one batch."""
@@ -57,7 +57,7 @@ def table_of(spans: Sequence[Span]) -> bytes:
         index, offset = divmod(start, BLOCK_ROWS)
         slot = session.blocks[index] * BLOCK_ROWS + offset
         previous = slot - 1 if offset else (session.blocks[index - 1] + 1) * BLOCK_ROWS - 1
-        if end - start == 1:
+        if end - start == 1 and not (session.choice and start < len(session.choice.prompt)):
             stamp = b"" if end % BLOCK_ROWS else session.stamp(index)
             varying = pack(start, session.tokens[start], slot, previous, flags, stamp)
             parts += session.entry_prefix, varying
@@ -91,7 +91,18 @@ def _run_of_rows(session: Session, start: int, end: int, previous: int, flags: i
     table["flags"][-1] = flags
     stamps = b"".join(map(session.stamp, range(start // BLOCK_ROWS, end // BLOCK_ROWS)))
     table["stamp"][(-start - 1) % BLOCK_ROWS :: BLOCK_ROWS] = np.frombuffer(stamps, ENTRY["stamp"])
+    if session.choice:
+        _mark_prompt(table, session.choice, start)
     return table.tobytes()
+
+
+def _mark_prompt(table: Table, choice: Choice, start: int) -> None:
+    flags = table["flags"][: max(0, len(choice.prompt) - start)]
+    # Rule: choices share their prompt's rows
+    flags ^= (choice.number ^ choice.first) << CHOICE_SHIFT
+    if scored := choice.to_score(start, start + len(table)):
+        next_tokens = choice.prompt[scored.start + 1 : scored.stop + 1]
+        score(table[scored.start - start : scored.stop - start], next_tokens, choice.alternatives)
 
 
 def probe_table(rows: int) -> bytes:

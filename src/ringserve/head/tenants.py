@@ -52,6 +52,8 @@ class Tenants:
         self.in_cache = Elsewhere()
         self.warming = Tenant("", Share())
         """Owns the sessions that only fill the prefix cache. It has no share, and is not listed."""
+        self.sessions = 0
+        """Of them all, `warming` too. A session counts as its `seats`."""
         self._by_name: dict[str, Tenant] = {}
         self._weights = 0.0
 
@@ -83,13 +85,21 @@ class Tenants:
             self._weights += tenant.share.weight
             for others in (self.on_devices, self.in_cache):
                 others.absent_weight -= others.of(tenant).weight
-        tenant.sessions += 1
+        tenant.sessions += session.seats
+        self.sessions += session.seats
         tenant.tokens += len(session.tokens)
+
+    def give_up_seat(self, session: Session) -> None:
+        """One of the choices that awaited this session has been added."""
+        session.seats -= 1
+        session.tenant.sessions -= 1
+        self.sessions -= 1
 
     def remove(self, session: Session) -> None:
         tenant = session.tenant
         tenant.tokens -= len(session.tokens)
-        tenant.sessions -= 1
+        tenant.sessions -= session.seats
+        self.sessions -= session.seats
         if not tenant.sessions and tenant is not self.warming:
             del self._by_name[tenant.name]
             self._weights = self._weights - tenant.share.weight if self._by_name else 0

@@ -13,6 +13,7 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from ringserve.backends.answer import Options
+from ringserve.backends.choices import Choices, Made
 from ringserve.protocol.fence import Refused, RingId
 
 RETURN_S = 2.0
@@ -81,10 +82,22 @@ class Open(Struct, frozen=True, tag=True):
     """Of the `generated` tokens. None if the head need not hold the session for another gateway."""
     cached: int = 0
     """The cached tokens that the client has been told of, if any tokens are `generated`."""
+    choices: Choices | None = None
+    """With these, `tokens` begins with all the prompts, and what is `generated` are entries."""
+    made: tuple[Made, ...] = ()
+    """By choice."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
             raise ValueError("a session needs one or more whole token ids")
+
+    @property
+    def longest(self) -> int:
+        """The most tokens that any of its sequences has so far."""
+        if not (choices := self.choices):
+            return len(self.tokens) // 4
+        made = self.made or (Made(),) * choices.count
+        return max(choices.lengths[at // choices.n] + each.tokens for at, each in enumerate(made))
 
 
 class Resume(Struct, frozen=True, tag=True):
@@ -149,12 +162,15 @@ class Held(Struct, frozen=True, tag=True):
         return Tokens(self.ring, tokens, {self.session: self.cached})
 
 
+Reason = Literal["overloaded", "lost", "too_large", "not_held", "taken_over"]
+
+
 class Ended(Struct, frozen=True, tag=True):
     """The head has dropped a session before its last token."""
 
     ring: RingId
     session: int
-    reason: Literal["overloaded", "lost", "too_large", "not_held", "taken_over"]
+    reason: Reason
     """`lost`: the ring lost its state or is not up, so replay. `too_large`: it can never fit.
     `not_held`: there is nothing to resume. `taken_over`: a `Resume` has the session now."""
     retry_after_s: float = 0

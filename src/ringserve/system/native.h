@@ -8,6 +8,7 @@
 #include <stdint.h>
 
 #define BLOCK_ROWS 16
+#define CHOICE_SHIFT 24
 
 /* `rows.ENTRY`. Other processes can write a table, so an index from one is read only once, and
  * checked where it is used. */

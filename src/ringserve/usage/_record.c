@@ -21,6 +21,12 @@ typedef struct {
     unsigned int serial;
 } Record;
 
+static uint32_t choice_of(const Entry *row) { return row->flags >> CHOICE_SHIFT << CHOICE_SHIFT; }
+
+/* A later choice runs its prompt's rows and then its own, which are two ranges. So each range is
+ * recorded as a session of its own. */
+static uint64_t session_of(const Entry *row) { return row->session ^ choice_of(row); }
+
 /* Give a session the last of the spare entries. Return 0 if there is none, or on an error. */
 static int take_seat(Record *record, Seat *seat, const Entry *row) {
     Py_ssize_t left = PyList_Size(record->spare);
@@ -34,13 +40,13 @@ static int take_seat(Record *record, Seat *seat, const Entry *row) {
     Kept *entry = (Kept *)record->entries.buf + index;
     entry->request[0] = row->request[0];
     entry->request[1] = row->request[1];
-    entry->session = row->session;
+    entry->session = session_of(row);
     entry->tenant = row->tenant;
     entry->began = row->began;
-    entry->start = row->position;
+    entry->start = choice_of(row) | row->position;
     entry->placement = row->placement;
     record->serial = record->serial % UINT32_MAX + 1;
-    *seat = (Seat){row->session, index, record->serial};
+    *seat = (Seat){entry->session, index, record->serial};
     return !PySequence_DelItem(record->spare, left - 1);
 }
 
@@ -51,10 +57,10 @@ static int mark(Record *record, const Entry *row) {
         return 0;
     }
     Seat *seat = (Seat *)record->seats.buf + number;
-    if (seat->session != row->session && !take_seat(record, seat, row))
+    if (seat->session != session_of(row) && !take_seat(record, seat, row))
         return 0;
     /* Release stores keep the order that the agent relies on: entry, mark, witness. */
-    uint64_t mark = ((uint64_t)seat->serial << 32) + row->position + 1;
+    uint64_t mark = ((uint64_t)seat->serial << 32) + (choice_of(row) | row->position) + 1;
     if (seat->entry < COUNT(record->entries, Kept))
         __atomic_store_n(&((Kept *)record->entries.buf)[seat->entry].mark, mark, __ATOMIC_RELEASE);
     if (seat->entry < COUNT(record->witness, uint64_t))

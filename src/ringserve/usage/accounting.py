@@ -1,10 +1,11 @@
 """Turns dated facts into counts. It is pure: the ledger stores what this decides.
 
-A row is (generation, request, position), and an attempt runs its rows in order, through its ring's
-layers in order. A stage records a row before passing it on. So "layer `l` has run this attempt up
-to position `end`" also holds for every earlier layer, and that counts the rows of a host which lost
-its records. Each position is credited to the attempt that took it through the most layers, and at
-a tie to the one that began first. Every other run of it is a repeat.
+A row is (generation, request, choice, position). Here a position has the choice in its high bits
+(see `rows.CHOICE_SHIFT`), and an attempt has rows of one choice. It runs them in order, through its
+ring's layers in order. A stage records a row before passing it on. So "layer `l` has run this
+attempt up to position `end`" also holds for every earlier layer, and that counts the rows of a host
+which lost its records. Each position is credited to the attempt that took it through the most
+layers, and at a tie to the one that began first. Every other run of it is a repeat.
 
 Of all the sendings of a request, it is billed the most tokens that a client was sent, the least
 cached count and the best result.
@@ -22,6 +23,7 @@ from typing import ClassVar, get_args
 from msgspec import Struct
 
 from ringserve.protocol.usage import Delivery, Result
+from ringserve.rows import CHOICE_SHIFT
 
 ROWS = "rows"
 REPEATED = "repeated_rows"
@@ -50,6 +52,10 @@ class Attempt(Struct, array_like=True, gc=False):
     began: float
     steps: list[tuple[int, int, float]]
     """Layer, end and date, highest layer first. None follows from another."""
+
+    @property
+    def choice(self) -> int:
+        return self.start >> CHOICE_SHIFT
 
     def learn(self, layer: int, end: int, at: float) -> None:
         steps = [(layer, end, at)]
@@ -151,14 +157,14 @@ class Request(Struct, array_like=True, gc=False):
             if at < before:
                 rank = its_rank if its_rank > rank else rank
                 # Safeguard: the sending that got most is billed
-                if its_completion > completion:
+                if its_completion > completion or not prompt:
                     prompt, completion = its_prompt, its_completion
                 # Safeguard: the least cached count is billed
-                if its_completion and not 0 <= cached <= its_cached:
+                if its_prompt and not 0 <= cached <= its_cached:
                     cached = its_cached
         if rank >= 0:
             counts[_RESULTS[rank]] += sign
-        if completion:
+        if prompt:
             counts[_PROMPT] += sign * prompt
             counts[_CACHED] += sign * cached
             counts[_COMPLETION] += sign * completion
@@ -169,15 +175,15 @@ class Request(Struct, array_like=True, gc=False):
         A client may resend one request without end, and that must not make each booking dearer.
         Such an attempt changes no other's count at any time, until there is news of its own.
         """
-        kept: list[Attempt] = []
+        kept: defaultdict[int, list[Attempt]] = defaultdict(list)
         repeats: list[Attempt] = []
         for attempt in sorted(self.attempts, key=_order):
             dated = math.nextafter(min(step[2] for step in attempt.steps), math.inf)
-            known = [(each, each.stretches(dated)) for each in kept]
+            known = [(each, each.stretches(dated)) for each in kept[attempt.choice]]
             credits = _credit([*known, (attempt, attempt.stretches(math.inf))])
             has_credit = any(rows for each, _, rows, _ in credits if each is attempt)
-            (kept if has_credit else repeats).append(attempt)
-        self.attempts = kept
+            (kept[attempt.choice] if has_credit else repeats).append(attempt)
+        self.attempts = [attempt for of_choice in kept.values() for attempt in of_choice]
         self.has_shed |= bool(repeats)
         return repeats
 
@@ -187,8 +193,8 @@ def claim_of(at: float, sent: Delivery) -> Claim:
 
 
 def _implies(one: Claim, other: Claim) -> bool:
-    no_more_cached = one[3] <= other[3] or not other[4]
-    return one[0] <= other[0] and one[1] >= other[1] and one[4] >= other[4] and no_more_cached
+    bills_as_much = not other[2] or (one[2] > 0 and one[3] <= other[3] and one[4] >= other[4])
+    return one[0] <= other[0] and one[1] >= other[1] and bills_as_much
 
 
 def _order(attempt: Attempt) -> tuple[float, int]:
@@ -203,14 +209,15 @@ def _credit(
     # Safeguard: the furthest attempt has the credit
     stretches.sort(key=lambda each: (-each[1], each[0].began, each[0].session))
     credits = []
-    taken: list[tuple[int, int]] = []
+    by_choice: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
     for attempt, layer, start, end in stretches:
+        taken = by_choice[attempt.choice]
         met = [(low, high) for low, high in taken if low <= end and high >= start]
         # Safeguard: another attempt's rows are repeats
         repeated = sum(min(high, end) - max(low, start) for low, high in met)
         credits.append((attempt, layer, end - start - repeated, repeated))
         lows, highs = zip((start, end), *met, strict=True)
-        taken = [span for span in taken if span not in met] + [(min(lows), max(highs))]
+        taken[:] = [span for span in taken if span not in met] + [(min(lows), max(highs))]
     return credits
 
 

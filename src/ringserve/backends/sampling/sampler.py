@@ -27,7 +27,7 @@ from ringserve.backends.sampling import grammar
 from ringserve.backends.sampling.draw import GREEDY_BELOW, exact_log, log_total, pick
 from ringserve.backends.sampling.matcher import GrammarError
 from ringserve.backends.text.vocabulary import Vocabulary
-from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, Table, TokenIds
+from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, SCORE, Table, TokenIds
 
 MARKERS = ("<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]")
 MAX_GRAMMAR_BYTES = 2 << 20
@@ -177,6 +177,9 @@ class Sampler:
         # Safeguard: unsound logits give no token
         if not 0 < spread < math.inf:
             return _failure(f"the model's logits are {'not finite' if spread else 'all equal'}")
+        if row.flags & SCORE:
+            count, token = divmod(row.seed, 1 << 32)
+            return token, msgpack.encode(self._logprobs(logits, token, count, self._texts)), False
         if not row.flags & HAS_SAMPLER:
             token, ends = self._pick(row, logits, None)
             return token, self._texts[token], ends
