@@ -142,6 +142,8 @@ class Tokens(Struct, frozen=True, tag=True):
     """Session, index in the answer from 0, token id, text and `Finish`."""
     cached: dict[int, int]
     """For each session whose first token is here: how many of its `Open.tokens` were cached."""
+    prefill_s: dict[int, float] = {}
+    """And how long ago its first rows left the head."""
 
 
 class Held(Struct, frozen=True, tag=True):
