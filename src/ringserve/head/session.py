@@ -179,6 +179,8 @@ class Session:
         """When it last had a token, or else reached its gateway, by the clock of `opened_at`."""
         self.read_at = -math.inf
         """When some of its prefill last returned, by the same clock."""
+        self.first_sent_at: float | None = None
+        """When its first rows left, which is noted once they are back."""
         self.lacks_room = False
         """At its last try, the cache had no room for it."""
         self.deadline = 0.0
