@@ -1,0 +1,289 @@
+"""A request to `/v1/responses` or `/v1/messages` is the chat that says the same, or is refused."""
+
+import json
+
+import pytest
+
+from ringserve.gateway.api.endpoints import APIS
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.conversation import answer_key, recognise
+
+SCHEMA = {"type": "object", "properties": {"city": {"type": "string"}}}
+FUNCTION = {"name": "f", "description": "Weather", "parameters": SCHEMA, "strict": True}
+TOOL = {"name": "f", "description": "Weather", "input_schema": SCHEMA, "strict": True}
+OSLO = '{"city": "Oslo"}'
+SETTINGS = {"model": "m", "temperature": 0.5, "top_p": 0.9, "top_k": 3, "seed": 7, "stream": True}
+SMALLEST = {
+    "responses": {"input": "Hi"},
+    "messages": {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 9},
+}
+
+
+def text(words, kind="text"):
+    return {"type": kind, "text": words}
+
+
+def said(role, *content):
+    return {"role": role, "content": list(content)}
+
+
+CHAT = {
+    "messages": [
+        said("system", text("Be brief.")),
+        said("user", text("Weather?"), text("In Oslo.")),
+        said("assistant", text("Let me see."))
+        | {
+            "reasoning_content": "Hm.",
+            "tool_calls": [{"id": n, "function": {"name": "f", "arguments": OSLO}} for n in "ab"],
+        },
+        {"role": "tool", "tool_call_id": "a", "content": "Rain"},
+        {"role": "tool", "tool_call_id": "b", "content": "Snow"},
+        said("user", text("Which?")),
+    ],
+    "tools": [{"type": "function", "function": FUNCTION}],
+    "tool_choice": "auto",
+    "parallel_tool_calls": False,
+    "response_format": {"type": "json_schema", "json_schema": {"schema": SCHEMA}},
+    "reasoning_effort": "high",
+    "max_tokens": 9,
+    "stop": ["END"],
+}
+BODIES = {
+    "responses": {
+        "instructions": "Be brief.",
+        "input": [
+            said("user", text("Weather?", "input_text"), text("In Oslo.", "input_text")),
+            {"type": "reasoning", "summary": [], "content": [text("Hm.", "reasoning_text")]},
+            said("assistant", text("Let me see.", "output_text")) | {"type": "message", "id": "1"},
+            *(
+                {"type": "function_call", "call_id": n, "name": "f", "arguments": OSLO}
+                for n in "ab"
+            ),
+            {"type": "function_call_output", "call_id": "a", "output": "Rain"},
+            {
+                "type": "function_call_output",
+                "call_id": "b",
+                "output": [text("Snow", "input_text")],
+            },
+            {"role": "user", "content": "Which?"},
+        ],
+        "tools": [{"type": "function", **FUNCTION}],
+        "parallel_tool_calls": False,
+        "text": {"format": {"type": "json_schema", "name": "place", "schema": SCHEMA}},
+        "reasoning": {"effort": "high", "summary": "auto"},
+        "max_output_tokens": 9,
+        "stop": ["END"],
+    },
+    "messages": {
+        "system": "Be brief.",
+        "messages": [
+            said("user", text("Weather?"), text("In Oslo.")),
+            said(
+                "assistant",
+                {"type": "thinking", "thinking": "Hm.", "signature": "any"},
+                text("Let me see."),
+                *(
+                    {"type": "tool_use", "id": n, "name": "f", "input": {"city": "Oslo"}}
+                    for n in "ab"
+                ),
+            ),
+            said(
+                "user",
+                {"type": "tool_result", "tool_use_id": "a", "content": "Rain"},
+                {"type": "tool_result", "tool_use_id": "b", "content": [text("Snow")]},
+                text("Which?"),
+            ),
+        ],
+        "tools": [TOOL],
+        "tool_choice": {"type": "auto", "disable_parallel_tool_use": True},
+        "output_config": {"effort": "high", "format": {"type": "json_schema", "schema": SCHEMA}},
+        "thinking": {"type": "adaptive"},
+        "max_tokens": 9,
+        "stop_sequences": ["END"],
+    },
+}
+
+
+def read(api, **body):
+    return APIS[api].parse(json.dumps(SMALLEST.get(api, {}) | body).encode())
+
+
+@pytest.mark.parametrize("api", BODIES)
+def test_one_conversation_is_the_same_request_in_each_api(api):
+    chat, other = read("chat", **CHAT, **SETTINGS), read(api, **BODIES[api], **SETTINGS)
+    different = {n for n in chat.__struct_fields__ if getattr(chat, n) != getattr(other, n)}
+    assert different == {"translation", "extras_hash"}
+    assert recognise("t", other) == recognise("t", chat)
+    assert recognise("t", other).last_answer == answer_key("t", (), "", "a")
+
+
+@pytest.mark.parametrize("api", BODIES)
+def test_a_resend_cannot_change_its_api_or_its_labels(api):
+    asks = [read("chat", **CHAT), *(read(api, **BODIES[api], metadata={"a": n}) for n in "12")]
+    assert asks[0].input_hash("t") != asks[1].input_hash("t")
+    assert len({ask.body_hash(ask.input_hash("t")) for ask in asks}) == 3
+    assert read(api, session_id="s").session == read("chat", **CHAT, session_id="s").session
+
+
+ONLY_F = {"type": "function", "name": "f"}
+
+
+@pytest.mark.parametrize(
+    ("api", "choice", "names", "must_call"),
+    [
+        ("responses", "none", "", False),
+        ("responses", "required", "fg", True),
+        ("responses", ONLY_F, "f", True),
+        ("responses", {"type": "allowed_tools", "mode": "auto", "tools": [ONLY_F]}, "f", False),
+        ("messages", {"type": "none"}, "", False),
+        ("messages", {"type": "any"}, "fg", True),
+        ("messages", {"type": "tool", "name": "g"}, "g", True),
+    ],
+)
+def test_each_tool_choice_allows_what_it_names(api, choice, names, must_call):
+    tool = BODIES[api]["tools"][0]
+    allowed = read(api, tools=[tool, tool | {"name": "g"}], tool_choice=choice).extras.constraint
+    assert ("".join(each.name for each in allowed.functions), allowed.must_call) == (
+        names,
+        must_call,
+    )
+
+
+def test_what_codex_sends_by_default_is_taken():
+    agents = {"type": "namespace", "name": "agents", "description": "Helpers.", "tools": [ONLY_F]}
+    ask = read(
+        "responses",
+        input=[
+            said("developer", text("Sandboxed.", "input_text")) | {"type": "message"},
+            {"type": "reasoning", "summary": [], "content": None, "encrypted_content": "x"},
+            said("user", text("Hi", "input_text")),
+        ],
+        tools=[ONLY_F, agents, {"type": "web_search", "external_web_access": False}],
+        reasoning={"summary": "auto"},
+        store=False,
+        include=["reasoning.encrypted_content"],
+        prompt_cache_key="thread",
+        client_metadata={"thread_id": "thread"},
+    )
+    assert ask.messages == (("developer", "Sandboxed."), ("user", "Hi"))
+    assert [each.name for each in ask.extras.constraint.functions] == ["f", "agents.f"]
+    assert "Helpers." in ask.extras.chat.tools[1]["function"]["description"]
+    assert b"web_search" not in ask.translation.repeated
+
+
+def test_what_claude_code_sends_by_default_is_taken_and_its_label_stays_out_of_the_prompt():
+    cached = {"cache_control": {"type": "ephemeral"}}
+    label = "x-anthropic-billing-header: cc_version=2; cch=fa690;"
+    ask = read(
+        "messages",
+        system=[text(label), text("Be brief.") | cached, text(f"{label}\nMore")],
+        messages=[said("user", text("Hi") | cached), said("system", text("A reminder."))],
+        metadata={"user_id": "u"},
+        thinking={"type": "enabled", "budget_tokens": 31_999},
+        context_management={"edits": [{"type": "clear_thinking_20251015", "keep": "all"}]},
+        speed="standard",
+    )
+    assert [words for _, words in ask.messages] == [f"Be brief.{label}\nMore", "Hi", "A reminder."]
+
+
+@pytest.mark.parametrize(
+    ("body", "may_think", "shown"),
+    [
+        ({}, False, "apart"),
+        ({"thinking": {"type": "disabled"}}, False, "apart"),
+        ({"thinking": {"type": "enabled", "budget_tokens": 1024}}, True, "apart"),
+        ({"thinking": {"type": "adaptive", "display": "omitted"}}, True, "hidden"),
+        ({"chat_template_kwargs": {"enable_thinking": True}}, True, "apart"),
+    ],
+)
+def test_a_message_has_thinking_only_if_it_asks(body, may_think, shown):
+    extras = read("messages", **body).extras
+    assert (extras.chat.may_think, extras.thinking) == (may_think, shown)
+
+
+def test_the_model_is_told_that_a_tool_failed():
+    failed = {"type": "tool_result", "tool_use_id": "a", "content": "No city", "is_error": True}
+    [message] = read("messages", messages=[said("user", failed)]).extras.chat.messages
+    assert message["content"] == "Error:\nNo city"
+
+
+IMAGE = {"type": "image", "source": {"type": "url", "url": "x"}}
+SHOWN = {"type": "tool_result", "tool_use_id": "a", "content": [IMAGE]}
+FOUND = {"type": "web_search_tool_result", "content": {"error_code": "unavailable"}}
+REFUSED = {
+    "responses": [
+        ({"previous_response_id": "resp_1"}, "previous_response_id", "stored state"),
+        ({"conversation": {"id": "c"}}, "conversation", "stored state"),
+        ({"prompt": {"id": "p"}}, "prompt", "stored state"),
+        ({"background": True}, "background", "stored state"),
+        ({"input": [{"id": "msg_1"}]}, "input[0]", "stored state"),
+        ({"input": [said("user", {"type": "input_image"})]}, "input[0].content[0]", "input_image"),
+        ({"input": [{"type": "computer_call_output", "output": IMAGE}]}, "input[0]", "computer"),
+        ({"input": None}, "input", "missing"),
+        ({"input": []}, "input", "`input` needs"),
+        ({"tools": [ONLY_F, {"type": "web_search"}]}, "tools[1]", "web_search"),
+        ({"tools": [{"type": "custom", "name": "c"}]}, "tools[0]", "custom"),
+        ({"tools": [ONLY_F | {"name": f"f{n}"} for n in range(129)]}, "tools", "128"),
+        ({"tool_choice": {"type": "file_search"}}, "tool_choice", "file_search"),
+        ({"truncation": "auto"}, "truncation", "disabled"),
+        ({"top_logprobs": 2}, "top_logprobs", "not supported"),
+        ({"include": ["message.output_text.logprobs"]}, "include", "log probabilities"),
+        ({"max_output_tokens": 0}, "max_output_tokens", "`max_output_tokens` must"),
+        ({"max_tokens": 5}, "max_tokens", "not supported"),
+        ({"n": 2}, "n", "not supported"),
+        ({"instruction": "x"}, "instruction", "did you mean `instructions`"),
+        ({"reasoning": {"effort": "vast"}}, "reasoning.effort", "`reasoning.effort` must"),
+        ({"text": {"format": {"type": "json_schema"}}}, "text.format", "schema"),
+    ],
+    "messages": [
+        ({"max_tokens": None}, "max_tokens", "missing"),
+        ({"messages": []}, "messages", "at least one"),
+        ({"messages": [said("user", IMAGE)]}, "messages[0].content[0]", "image"),
+        ({"messages": [said("user", SHOWN)]}, "messages[0].content[0].content[0]", "image"),
+        ({"messages": [said("assistant", FOUND)]}, "messages[0].content[0]", "web_search"),
+        ({"messages": [said("user", {"type": "tool_use"})]}, "messages[0].content[0]", "user"),
+        ({"messages": [said("user")] * 8193}, "messages", "8192"),
+        ({"tools": [{"type": "web_search_20250305", "name": "s"}]}, "tools[0]", "web_search"),
+        ({"tools": [TOOL, TOOL]}, "tools[1].name", "unique"),
+        ({"container": "c"}, "container", "stored state"),
+        ({"mcp_servers": [{"url": "x"}]}, "mcp_servers", "not supported"),
+        ({"context_management": {"edits": [{"type": "compact"}]}}, "context_management", "compact"),
+        ({"stop_sequences": ["x" * 300]}, "stop_sequences", "`stop_sequences` has"),
+        ({"response_format": {"type": "json_object"}}, "response_format", "not supported"),
+    ],
+}
+
+
+@pytest.mark.parametrize(
+    ("api", "body", "param", "words"), [(api, *case) for api in REFUSED for case in REFUSED[api]]
+)
+def test_what_cannot_be_done_is_refused_by_its_own_api_s_name(api, body, param, words):
+    with pytest.raises(ApiError) as refusal:
+        read(api, **body)
+    error = json.loads(APIS[api].error_body(refusal.value))["error"]
+    assert (refusal.value.status, error["type"]) == (400, "invalid_request_error")
+    assert error["param"] == param and words in error["message"]
+
+
+def places(value):
+    keys = value if isinstance(value, dict) else range(len(value)) if type(value) is list else ()
+    for key in keys:
+        yield value, key
+        yield from places(value[key])
+
+
+@pytest.mark.parametrize("api", BODIES)
+def test_a_wrong_value_in_any_place_is_taken_or_gets_a_400(api):
+    body = json.loads(json.dumps(BODIES[api]))
+    wrong = [None, "", "assistant", "text", 1.5, True, [], {}, [{}], [""], {"type": "text"}]
+    statuses = set()
+    for holder, key in list(places(body)):
+        right = holder[key]
+        for holder[key] in wrong:
+            try:
+                read(api, **body)
+            except ApiError as error:
+                assert json.loads(APIS[api].error_data(error))["error"]["param"]
+                statuses.add(error.status)
+        holder[key] = right
+    assert statuses == {400}
