@@ -16,6 +16,7 @@ from ringserve.gateway import answers
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import prepare
+from ringserve.gateway.api.request import PLAIN
 from ringserve.gateway.api.tool_calls import Calling
 from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.instructions import Begin, Text
@@ -28,7 +29,10 @@ BODIES = {
     "responses": {"model": "m", "input": "Hi", "max_output_tokens": 5000},
     "messages": {"model": "m", "messages": [{"role": "user", "content": "Hi"}], "max_tokens": 5000},
 }
-STOPS = {"responses": {"stop": ["STOP"]}, "messages": {"stop_sequences": ["STOP", "other"]}}
+OPTIONS = {
+    "responses": {"stop": ["STOP"]},
+    "messages": {"stop_sequences": ["STOP", "other"], "thinking": {"type": "adaptive"}},
+}
 OPENING, CLOSING = b'<tool_call>{"name": "f", "arguments": {"a": "', b'"}}</tool_call>'
 THINKS = [b"<think>", b"\nHm", b".</thi", b"nk>\n\n"]
 PHRASES = [[b"100%b"], [b'"\n\n'], [b"\xc3", b"\xa9"], [b"ST"], [b"OP"], [OPENING, b"%d", CLOSING]]
@@ -37,8 +41,8 @@ each_api = pytest.mark.parametrize("api", BODIES)
 
 @pytest.fixture(autouse=True)
 def calls_are_read(monkeypatch):
-    def calling(*work):
-        prompt = prepare(*work)
+    def calling(ask, *work):
+        prompt = prepare(replace(ask, extras=PLAIN), *work)
         return replace(prompt, style=replace(prompt.style, calling=Calling("hermes", frozenset())))
 
     monkeypatch.setattr(answers, "prepare", calling)
@@ -50,7 +54,7 @@ class Exchange(Rig):
     def __init__(self, api, tokens, after=None, ends=True, **changes):
         super().__init__(load(1, a=SERVING), seed=bool(after))
         self.pieces = []
-        ask = APIS[api].parse(json.dumps(BODIES[api] | STOPS[api] | changes).encode())
+        ask = APIS[api].parse(json.dumps(BODIES[api] | OPTIONS[api] | changes).encode())
         arrival = Arrival(1, "t", ask, 5.0)
         arrival = resuming(arrival, after) if after else arrival
         connection = Mock(stream=self._write, end_stream=self._write)

@@ -180,9 +180,12 @@ def test_each_client_gets_its_own_errors(served):
         theirs.messages.create(**ask | {"model": "thinker"}, system="word " * 2000)
     with pytest.raises(openai.BadRequestError, match="stored state"):
         ours.responses.retrieve("resp_1")
+    with pytest.raises(openai.BadRequestError, match=r"`text\.format` is not supported by this"):
+        ours.responses.parse(model="m", input="Hi", text_format=Place)
     assert [model.id for model in theirs.models.list()] == ["m", "thinker"]
 
 
+@pytest.mark.filterwarnings("ignore:deprecated")
 @pytest.mark.parametrize("signal", ["kill", "terminate"])
 def test_a_cut_stream_raises_on_each_endpoint_in_each_way_to_stream(doomed, signal):
     process, url = doomed

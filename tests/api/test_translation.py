@@ -4,9 +4,13 @@ import json
 
 import pytest
 
+from ringserve.cli.reference import answer
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.prompt import tokenize
 from ringserve.gateway.conversation import answer_key, recognise
+from tests.api.turns import scripted
+from tests.backends.models import CALLING_TEMPLATES
 
 SCHEMA = {"type": "object", "properties": {"city": {"type": "string"}}}
 FUNCTION = {"name": "f", "description": "Weather", "parameters": SCHEMA, "strict": True}
@@ -186,19 +190,24 @@ def test_what_claude_code_sends_by_default_is_taken_and_its_label_stays_out_of_t
     assert [words for _, words in ask.messages] == [f"Be brief.{label}\nMore", "Hi", "A reminder."]
 
 
-@pytest.mark.parametrize(
-    ("body", "may_think", "shown"),
-    [
-        ({}, False, "apart"),
-        ({"thinking": {"type": "disabled"}}, False, "apart"),
-        ({"thinking": {"type": "enabled", "budget_tokens": 1024}}, True, "apart"),
-        ({"thinking": {"type": "adaptive", "display": "omitted"}}, True, "hidden"),
-        ({"chat_template_kwargs": {"enable_thinking": True}}, True, "apart"),
-    ],
-)
-def test_a_message_has_thinking_only_if_it_asks(body, may_think, shown):
-    extras = read("messages", **body).extras
-    assert (extras.chat.may_think, extras.thinking) == (may_think, shown)
+def test_a_message_has_thinking_only_if_it_asks_and_its_prompt_is_the_template_s(tmp_path):
+    def send(model, **body):
+        data = json.dumps(SMALLEST["messages"] | {"temperature": 0} | body).encode()
+        kinds = [
+            block["type"]
+            for block in json.loads(answer(model, data, 99, "m", "messages"))["content"]
+        ]
+        ids = tokenize(APIS["messages"].parse(data), model.tokenizer)
+        return model.tokenizer.decode(ids).rpartition("<:>")[2], kinds
+
+    script = ["<:>", "<think>", "Hm.", "</think>", "12"]
+    always = scripted(tmp_path / "always", script)
+    assert send(always, thinking={"type": "adaptive"}) == ("", ["thinking", "text"])
+    assert send(always, thinking={"type": "adaptive", "display": "omitted"}) == ("", ["text"])
+    assert send(always) == ("", ["text"])
+    assert send(always, thinking={"type": "disabled"}) == ("<think>\n\n</think>\n\n", ["text"])
+    template = CALLING_TEMPLATES["hermes"] + "{{ '/off' if enable_thinking is false }}"
+    assert send(scripted(tmp_path / "switch", script, template=template)) == ("/off", ["text"])
 
 
 def test_the_model_is_told_that_a_tool_failed():

@@ -140,6 +140,7 @@ def test_thinking_that_a_template_always_opens_is_closed_where_none_is_wanted(tm
 def test_a_model_that_never_thinks_may_be_told_not_to(tmp_path):
     model = scripted(tmp_path, ["<:>"])
     assert {prompt(model, **body) for body in OFF} == {prompt(model)}
+    assert prompt(model, reasoning_effort="high") == prompt(model)
     with pytest.raises(ApiError, match="does not take `enable_thinking`"):
         prompt(model, **ON)
 
@@ -155,6 +156,14 @@ def test_a_template_with_a_switch_decides_itself_how_thinking_is_off(tmp_path):
     template = CALLING_TEMPLATES["hermes"] + "{{ '/off' if enable_thinking is false }}"
     model = scripted(tmp_path, ["<think>"], template=template)
     assert {prompt(model, **body) for body in OFF} == {prompt(model) + "/off"}
+
+
+def test_an_effort_turns_thinking_on_and_reaches_a_template_that_reads_it(tmp_path):
+    ending = "{{ '/on' if enable_thinking }}/{{ reasoning_effort | default('usual') }}"
+    model = scripted(tmp_path, ["<think>"], template=CALLING_TEMPLATES["hermes"] + ending)
+    endings = {None: "/usual", "none": "/usual", "default": "/on/usual", "low": "/on/low"}
+    for effort, expected in endings.items():
+        assert prompt(model, reasoning_effort=effort).endswith("<:>" + expected)
 
 
 @pytest.mark.parametrize("given", ["reasoning_content", "thinking", "reasoning"])

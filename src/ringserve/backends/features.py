@@ -17,6 +17,8 @@ any change to `api` or `backends.llama` that changes an answer: see `registry.re
 THINK, THOUGHT = "<think>", "</think>"
 """What opens and closes most models' thinking."""
 ThinkTags = tuple[str, str]
+UNASKED = "unasked"
+"""An effort that turns off a template's switch for thinking, but adds nothing to its prompt."""
 RESULT_TAGS = ("<tool_response>", "</tool_response>")
 """What some clients put around a tool's result themselves."""
 

@@ -28,7 +28,7 @@ from jinja2.utils import Namespace
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from ringserve.backends.features import CallFormat, Chat
+from ringserve.backends.features import UNASKED, CallFormat, Chat
 from ringserve.backends.folder import digest
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.text.files import TextFiles
@@ -264,10 +264,10 @@ def load_template(checkpoint: TextFiles, vocabulary: Vocabulary) -> ChatTemplate
 
 
 def _thinking_variables(chat: Chat) -> dict[str, Any]:
-    if chat.may_think and not chat.effort:
-        return {}
-    degree = {} if chat.effort in ("", "default") else {"reasoning_effort": chat.effort}
-    return dict.fromkeys(_THINKING_SWITCHES, chat.may_think) | degree
+    if chat.effort == UNASKED or not chat.may_think:
+        return dict.fromkeys(_THINKING_SWITCHES, False)
+    degree = {} if chat.effort == "default" else {"reasoning_effort": chat.effort}
+    return dict.fromkeys(_THINKING_SWITCHES, True) | degree if chat.effort else {}
 
 
 def _literals(tree: nodes.Template) -> list[str]:

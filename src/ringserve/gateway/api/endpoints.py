@@ -45,8 +45,7 @@ APIS: dict[Endpoint, Api] = {
         b"/v1/responses",
         responses_request.parse,
         responses.ResponsesEncoder,
-        responses.error_body,
-        responses.error_data,
+        error_data=responses.error_data,
         numbered=True,
     ),
     "messages": Api(

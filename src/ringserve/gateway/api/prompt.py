@@ -138,6 +138,13 @@ def _ids(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
 
 def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
     """Tokenize a request and settle its options, or raise `ApiError`."""
+    try:
+        return _prepare(ask, tokenizer, context_tokens, request)
+    except ApiError as error:
+        raise (ask.translation.renamed(error) if ask.translation else error) from None
+
+
+def _prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
     check_size(ask, context_tokens)
     check_count(ask, tokenizer, context_tokens)
     tokens = tokenize(ask, tokenizer)

@@ -13,7 +13,7 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta, Raw, Struct
 
-from ringserve.backends.features import RESULT_TAGS, THINK, THOUGHT, Chat, Sampling
+from ringserve.backends.features import RESULT_TAGS, THINK, THOUGHT, UNASKED, Chat, Sampling
 from ringserve.gateway.api.constraints import (
     MAX_TOOLS,
     Constraint,
@@ -92,10 +92,20 @@ class Translation(Struct, frozen=True):
     """What is left of another API's request once it has been read as a chat."""
 
     endpoint: Endpoint
+    names: dict[str, str]
+    """That API's name for each field of a chat, by a pattern."""
     repeated: bytes = b""
     """The fields that its answer repeats, as JSON with no braces."""
     namespaces: dict[str, str] = {}
     """By the name that a function has in the chat."""
+
+    def renamed(self, error: ApiError) -> ApiError:
+        for pattern, name in self.names.items():
+            if match := re.fullmatch(pattern, error.param or ""):
+                param = match.expand(name)
+                message = str(error).replace(f"`{error.param}`", f"`{param}`")
+                return ApiError(error.code, message, param=param)
+        return error
 
 
 class Ask(Struct, frozen=True):
@@ -252,7 +262,7 @@ def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
         body.parallel_tool_calls is not False,
         body.response_format,
     )
-    if body.reasoning_effort not in (None, *EFFORTS):
+    if body.reasoning_effort not in (None, UNASKED, *EFFORTS):
         raise invalid("reasoning_effort", f"must be one of {', '.join(EFFORTS)}")
     for name in ("min_tokens", "ignore_eos"):
         if getattr(body, name) and constraint.has_grammar:

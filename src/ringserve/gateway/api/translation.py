@@ -3,7 +3,6 @@
 One conversation then has one prompt, one cache and one answer, whichever API it comes by.
 """
 
-import re
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -110,33 +109,26 @@ def function_tool(
 
 
 def chat_of(body: Settings, turns: Turns, tools: list[dict[str, Any]]) -> ChatBody:
-    if len(tools) > MAX_TOOLS:
-        raise invalid("tools", f"has over {MAX_TOOLS} functions")
-    if len(turns.messages) > MAX_MESSAGES:
-        raise invalid("messages", f"has over {MAX_MESSAGES} messages and results")
     chat = ChatBody(*astuple(body)[:_SETTINGS])
     chat.messages, chat.tools = turns.messages, tools
     return chat
 
 
 def translated(chat: ChatBody, labels: dict[str, Raw], translation: Translation) -> Ask:
-    ask = ask_of(chat, True, labels_hash(labels, frozenset()))
+    try:
+        if len(chat.tools or ()) > MAX_TOOLS:
+            raise invalid("tools", f"has over {MAX_TOOLS} functions")
+        if len(chat.messages or ()) > MAX_MESSAGES:
+            raise invalid("messages", f"has over {MAX_MESSAGES} messages and results")
+        ask = ask_of(chat, True, labels_hash(labels, frozenset()))
+    except ApiError as error:
+        raise translation.renamed(error) from None
     return replace(
         ask,
         session=label_hash(labels, "session_id"),
         translation=translation,
         extras_hash=ask.extras_hash + translation.endpoint.encode(),
     )
-
-
-def renamed(error: ApiError, names: Mapping[str, str]) -> ApiError:
-    """Return an error about the chat in the words of its API. The keys of `names` are patterns."""
-    for pattern, name in names.items():
-        if match := re.fullmatch(pattern, error.param or ""):
-            param = match.expand(name)
-            message = str(error).replace(f"`{error.param}`", f"`{param}`")
-            return ApiError(error.code, message, param=param)
-    return error
 
 
 def only_text(param: str, kind: str) -> ApiError:

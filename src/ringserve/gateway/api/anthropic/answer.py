@@ -9,15 +9,7 @@ from ringserve.gateway.api.events import Call, Content, End, Reasoning
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.response import Heading
 from ringserve.gateway.api.tool_calls import read_arguments
-from ringserve.gateway.api.translation import renamed
 
-_NAMES = {
-    r"messages\[\d+\](\.tool_calls)?|continue_final_message": "messages",
-    r"stop": "stop_sequences",
-    r"reasoning_effort": "output_config.effort",
-    r"response_format.*": "output_config.format",
-    r"(tools\[\d+\])\.function(\.name)?.*": r"\1\2",
-}
 _ERROR_TYPES = {
     401: "authentication_error",
     403: "permission_error",
@@ -112,7 +104,6 @@ def _block_opening(opener: Opener) -> bytes:
 
 
 def error_body(error: ApiError) -> bytes:
-    error = renamed(error, _NAMES)
     # Claude Code knows by these words that it must shorten a conversation.
     lead = "prompt is too long: " if error.code == "context_length_exceeded" else ""
     kind = _ERROR_TYPES.get(error.status, "invalid_request_error")

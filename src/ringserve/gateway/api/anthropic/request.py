@@ -6,6 +6,7 @@ from typing import Annotated, Any, Literal
 from msgspec import Meta, Struct
 from msgspec.json import Decoder, encode
 
+from ringserve.backends.features import UNASKED
 from ringserve.gateway.api.constraints import Function, ResponseFormat, ToolChoice
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.fields import invalid, unsupported
@@ -106,12 +107,19 @@ class _Body(Settings):
     """A hint, which must not be taken for a misspelled `seed`."""
 
 
+_NAMES = {
+    r"messages.*|continue_final_message": "messages",
+    r"stop": "stop_sequences",
+    r"reasoning_effort": "output_config.effort",
+    r"response_format.*": "output_config.format",
+    r"(tools\[\d+\])\.function(\.name)?.*": r"\1\2",
+}
 _FIELDS = Fields(
     read=_Body.__struct_fields__,
     stored=("container", "thread", "resumption"),
     neutral={"mcp_servers": ([],), "compaction": ()},
 )
-_TRANSLATION = Translation("messages")
+_TRANSLATION = Translation("messages", _NAMES)
 _decode = Decoder(_Body).decode
 
 
@@ -234,5 +242,6 @@ def _set_thinking(chat: ChatBody, body: _Body) -> None:
         effort = body.output_config.effort if body.output_config else None
         chat.reasoning_effort = effort or "default"
         chat.include_reasoning = body.thinking.display != "omitted"
-    elif body.thinking or not body.chat_template_kwargs:
-        chat.reasoning_effort = "none"
+    else:
+        chat.reasoning_effort = "none" if body.thinking else UNASKED
+        chat.include_reasoning = False

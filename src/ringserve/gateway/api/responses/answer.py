@@ -8,15 +8,6 @@ from ringserve.gateway.api.events import Call, Content, End, Reasoning
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.response import Heading
 from ringserve.gateway.api.tool_calls import read_arguments
-from ringserve.gateway.api.translation import renamed
-
-_NAMES = {
-    r"messages.*": "input",
-    r"max_tokens": "max_output_tokens",
-    r"reasoning_effort": "reasoning.effort",
-    r"response_format.*": "text.format",
-    r"tools\[\d+\]\.function.*": "tools",
-}
 
 
 class _Kind:
@@ -147,12 +138,7 @@ class ResponsesEncoder(BlockEncoder):
         return b'%b%b,"status":"%b"}' % (text, self._kind.after, status)
 
 
-def error_body(error: ApiError) -> bytes:
-    return renamed(error, _NAMES).body()
-
-
 def error_data(error: ApiError) -> bytes:
     """The API has these fields at the top, but OpenAI's clients raise only if there is `error`."""
-    error = renamed(error, _NAMES)
     fields = {"type": "error", "code": error.code, "message": str(error), "param": error.param}
     return encode(fields | decode(error.body()))

@@ -105,6 +105,13 @@ class _Body(Settings):
     metadata: dict[str, Any] | None = None
 
 
+_NAMES = {
+    r"messages.*": "input",
+    r"max_tokens": "max_output_tokens",
+    r"reasoning_effort": "reasoning.effort",
+    r"response_format.*": "text.format",
+    r"tools\[\d+\]\.function.*": "tools",
+}
 _FIELDS = Fields(
     read=set(_Body.__struct_fields__) - {"metadata"},
     stored=("previous_response_id", "conversation", "prompt", "background"),
@@ -129,7 +136,9 @@ def parse(data: bytes | bytearray) -> Ask:
             chat.reasoning_effort = body.reasoning.effort
         if body.text and (form := body.text.format):
             chat.response_format = ResponseFormat(form.type, body=form.schema)
-        return translated(chat, labels, Translation("responses", _repeated(body), namespaces))
+        return translated(
+            chat, labels, Translation("responses", _NAMES, _repeated(body), namespaces)
+        )
 
 
 def _check_options(body: _Body) -> None:
