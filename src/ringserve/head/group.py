@@ -47,6 +47,7 @@ class Group:
         ]
         """By prompt."""
         self._cached = 0
+        self._first_sent_at: float | None = None
         self._failure: Entry | None = None
 
     def open(self, served_s: float, admits: Callable[[Session], bool]) -> bool:
@@ -94,6 +95,7 @@ class Group:
         assert session.choice
         choices, number = self._choices, session.choice.number
         prompt = number // choices.n
+        self._first_sent_at = self._first_sent_at or session.first_sent_at
         if finish == Finish.FAILED:
             self._failure = token, text, finish
             return
@@ -116,14 +118,15 @@ class Group:
             if session.state is not State.CLOSED:
                 self._work.tenants.give_up_seat(session)
 
-    def messages(self) -> Iterator[Tokens]:
+    def messages(self, now: float) -> Iterator[Tokens]:
         """The entries whose turn has come."""
         numbered = enumerate([self._failure] if self._failure else self._merger.take(), self._given)
         entries = [(self.id, index, *entry) for index, entry in numbered]
         self._given += len(entries)
+        prefill_s = {self.id: now - (self._first_sent_at or now)}
         for at in range(0, len(entries), MESSAGE_ENTRIES):
             some = entries[at : at + MESSAGE_ENTRIES]
-            yield Tokens(self.request.ring, some, {self.id: self._cached})
+            yield Tokens(self.request.ring, some, {self.id: self._cached}, prefill_s)
 
     def note_start(self) -> None:
         """Once one prompt has started, the others are not refused for waiting behind it."""

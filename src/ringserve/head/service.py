@@ -278,7 +278,7 @@ class Service:
             self._pass_on(group, now)
 
     def _pass_on(self, group: Group, now: float) -> None:
-        for message in group.messages():
+        for message in group.messages(now):
             self.holding.record(group.gateway, message, self.served_s, now)
             self._out.append((group.gateway, message))
             if message.tokens[-1][-1]:
@@ -307,6 +307,8 @@ class Service:
         earliest, latest = now + gap_s - MOST_LEAD_S, now + gap_s + MOST_LEAD_S
         made = len(tokens)
         for session, start, end in flight.spans:
+            if session.first_sent_at is None:
+                session.first_sent_at = flight.sent_at
             if choice := session.choice:
                 for position in choice.to_score(start, min(end, len(session.tokens) - 1)):
                     token, text, ends = next(sampled)
@@ -336,6 +338,7 @@ class Service:
                 message.tokens.append((session.id, index, token, text, finish))
                 if index == session.request.generated:
                     message.cached[session.id] = session.cached
+                    message.prefill_s[session.id] = now - session.first_sent_at
             if session.state is State.PREFILLED or index == session.request.generated:
                 self._begin_stream(session, index, finish, now)
             session.token_due = min(max(session.token_due + gap_s, earliest), latest)
