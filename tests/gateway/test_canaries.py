@@ -284,7 +284,7 @@ def test_a_conversation_keeps_its_side_when_its_client_edits_the_history(asked, 
     reply = Reply(Mock(), arrival, Mock(), lambda _: True)
     reply.begin(client.heading)
     reply.add(Text(client.number, answer, 1, Finish.LENGTH))
-    rig.call("answered", 2, reply.answer)
+    rig.call("answered", 2, *reply.answers)
     rig.ask(messages=chat(*sent_back, "u more"))
     assert [each.ring.generation for each in rig.opens] == [2, 2]
 

@@ -103,7 +103,7 @@ def test_the_pages(served, client):
 
 
 def test_the_reference_command_answers_as_a_gateway_does(served):
-    bodies = [HELLO, {"prompt": "one two", "seed": -7, "stop": "e "}, {**HELLO, "n": 2}]
+    bodies = [HELLO, {"prompt": "one two", "seed": -7, "stop": "e "}, {**HELLO, "n": 0}]
     lines = "\ufeff" + "\r\n\r\n".join(map(json.dumps, bodies))
     done = command(served, "reference", served.model(), text=lines)
     *answers, refusal = map(json.loads, done.stdout.splitlines())

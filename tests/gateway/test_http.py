@@ -25,7 +25,7 @@ def url(served):
 
 def test_one_connection_serves_requests_in_order(url):
     with connect(url) as sock:
-        sock.sendall(post({**HELLO, "stream": True}) + post({"n": 2}) + post())
+        sock.sendall(post({**HELLO, "stream": True}) + post({"n": 0}) + post())
         sock.sendall(b"HEAD /live HTTP/1.1\r\nHost: x\r\n\r\n")
         assert streamed(receive(sock).read()) == ANSWER
         assert json.loads(receive(sock).read())["error"]["param"] == "n"

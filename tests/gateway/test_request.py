@@ -170,7 +170,7 @@ def test_the_hash_stays_as_released():
 @pytest.mark.parametrize(
     ("body", "param"),
     [
-        ({"n": 2}, "n"),
+        ({"n": 129}, "n"),
         ({"tools": TOOLS}, "tools"),
         ({"tools": [{"type": "function"}]}, "tools[0]"),
         ({"tools": [{"type": "custom", "custom": {}}]}, "tools[0].type"),
@@ -250,7 +250,7 @@ def test_the_hash_stays_as_released():
             {"messages": [{"role": "user", "content": [{"type": "image_url", "image_url": {}}]}]},
             "messages[0].content[0]",
         ),
-        ({"prompt": ["one", "two"]}, "prompt"),
+        ({"prompt": ["one", 2]}, "prompt"),
         ({"prompt": [-1]}, "prompt"),
         ({"prompt": ""}, "prompt"),
         ({"prompt": "x" * 10_000}, "prompt"),

@@ -42,6 +42,7 @@ class Chat(Struct, frozen=True, omit_defaults=True):
     """A grammar leaves no room for thinking, so the prompt must not open any."""
     inline_thinking: bool = False
     """The client keeps thinking in `content`, with no opening tag if the prompt had that."""
+    continue_final_message: bool = False
 
     @staticmethod
     def of(messages: Sequence[tuple[str, str]]) -> "Chat":
@@ -76,6 +77,8 @@ class Features(Protocol):
     """Both have their text in every answer, even if they are special tokens."""
     silent_tokens: tuple[int, ...] | None = None
     """The special tokens that have no text unless a request asks for it. None refuses that."""
+    can_continue: bool = False
+    """Whether `conversation` honours `Chat.continue_final_message`."""
 
     def conversation(self, chat: Chat) -> TokenIds: ...
 

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.answer import Ending, Finish, Options
 from ringserve.backends.attachments import attachment
+from ringserve.backends.choices import SCORED, Choices, Entry, Merger
 from ringserve.backends.interface import ModelError, Pin, PromptError, Token
 from ringserve.backends.registry import backend_for
 from ringserve.rows import (
@@ -23,6 +24,7 @@ from ringserve.rows import (
     Table,
     TokenIds,
     blocks_for,
+    score,
 )
 
 CACHE_ROWS = 1 << 22
@@ -86,6 +88,37 @@ class Reference:
             with self._lock:
                 earlier = self._swap_kept(prompt, blocks[:whole])
                 self._free += reversed(earlier + blocks[whole:])
+
+    def entries(self, tokens: TokenIds, choices: Choices) -> Iterator[Entry]:
+        """Like `generate`, for several choices. Each is made from nothing, as if it were alone."""
+        merger, prompts = Merger(choices), choices.prompts(tokens)
+        for choice in range(choices.count):
+            prompt = prompts[choice // choices.n]
+            if choices.scored is not None and not choice % choices.n:
+                for token, text in self._scores(prompt, choices.scored):
+                    merger.add(choice, token, text, SCORED)
+            if choices.only_reads:
+                merger.add(choice, 0, b"", Finish.LENGTH)
+                continue
+            for made in self.generate(prompt, choices.options_of(choice)):
+                merger.add(choice, *made)
+        return merger.take()
+
+    def _scores(self, prompt: TokenIds, alternatives: int) -> Iterator[tuple[int, bytes]]:
+        blocks: list[int] = []
+        try:
+            self._take(blocks, blocks_for(len(prompt)))
+            table = sequence_table(prompt, Options(0), blocks)[:-1]
+            table["session"], table["seat"] = next(self._sessions), blocks[0]
+            score(table, prompt[1:], alternatives)
+            for at in range(0, len(table), len(self._rows)):
+                for token, text, has_failed in self._run(table[at : at + len(self._rows)]):
+                    if has_failed:
+                        raise ModelError(text.decode())
+                    yield token, text
+        finally:
+            with self._lock:
+                self._free += reversed(blocks)
 
     def _swap_kept(self, prompt: TokenIds, blocks: list[int]) -> list[int]:
         """Keep these first blocks of a prompt. Return those kept so far with which it begins."""

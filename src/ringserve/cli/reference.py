@@ -13,10 +13,10 @@ from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.ids import ID_BYTES, CompletionId, Endpoint
 from ringserve.gateway.api.prompt import prepare
-from ringserve.gateway.api.reading import Reader
 from ringserve.gateway.api.request import parse
-from ringserve.gateway.api.response import Heading
+from ringserve.gateway.instructions import Text
 from ringserve.gateway.tenants import ANYONE
+from ringserve.gateway.writers import writer_for
 from ringserve.protocol.plan.schema import Limits
 from ringserve.system.errors import RingserveError
 
@@ -71,14 +71,13 @@ def answer(
     name = CompletionId(ask.endpoint, 0, bytes(ID_BYTES), ask.input_hash(ANYONE))
     prompt = prepare(ask, reference.tokenizer, context_tokens, name.request)
     try:
-        tokens = list(reference.generate(prompt.tokens, prompt.options))
+        if prompt.several:
+            tokens = list(reference.entries(prompt.tokens, prompt.several.choices))
+        else:
+            tokens = list(reference.generate(prompt.tokens, prompt.options))
     except ModelError as error:
         raise ApiError("model_error", str(error)) from None
     text = prompt.answer_text()
     pieces = [text.add(piece, finish) for _, piece, finish in tokens]
-    heading = Heading(
-        name, ask.model or model, len(prompt.tokens), 0, prompt.drawn_seed, prompt.style
-    )
-    events = Reader(prompt.style).read("".join(pieces), tokens[-1][2])
-    encoder = APIS[ask.endpoint].encoder(heading, int(time.time()), ask)
-    return bytes(encoder.whole(events, len(tokens), text.take_notes()))
+    writer = writer_for(prompt.heading(name, ask.model or model, 0), int(time.time()), ask)
+    return writer.whole(Text(0, "".join(pieces), len(tokens), tokens[-1][2], text.take_notes()))[0]

@@ -19,7 +19,6 @@ from random import Random
 from ringserve.backends.answer import Finish
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, check_size, prepare
-from ringserve.gateway.api.response import Heading
 from ringserve.gateway.api.streams import bad_id
 from ringserve.gateway.arrivals import key_reused, make_request
 from ringserve.gateway.backlog import Backlog
@@ -141,9 +140,9 @@ class Answers:
             if not index:
                 request.note_first_token(now, draft, message.cached.get(session, 0))
                 self._tally.first_token(now, request, draft)
-            elif not is_known:
+            elif not is_known and not draft.prompt.several:
                 tally.token_gap_s.observe(now - request.token_at)
-            tally.generation_tokens += not is_known
+            tally.generation_tokens += not is_known and index >= draft.uncounted
             draft.tokens.append(token)
             if draft.transcript is not None:
                 draft.transcript += transcribed(token, text)
@@ -154,6 +153,8 @@ class Answers:
                     notes = draft.text.take_notes()
                     self._out.append(Text(request.arrival.client, released, index + 1, 0, notes))
                 continue
+            if index < draft.scores:
+                continue  # An echo leaves with its choice's first token.
             draft.unsent.append(released)
             if finish:
                 draft.finish = finish
@@ -442,7 +443,9 @@ class Answers:
             request.progress_at = now
             work = arrival.ask, tokenizer, generation.context_tokens, request.id
             check_size(arrival.ask, generation.context_tokens)
-            size = arrival.ask.size + MESSAGE_SIZE * len(arrival.ask.messages)
+            request.check_choices(generation)
+            parts = len(arrival.ask.messages or arrival.ask.extras.more_prompts)
+            size = arrival.ask.size + MESSAGE_SIZE * parts
             if size <= min(INLINE_SIZE, self._inline_left) and not arrival.ask.has_grammar:
                 self._inline_left -= size
                 request.prompts[load_id] = prepare(*work)
@@ -495,9 +498,7 @@ class Answers:
 
     def _note_resend(self, request: Request, draft: Draft) -> None:
         """Before any row runs, since nobody else could tell the ledger if this gateway died."""
-        delivery = request.delivery(draft, "unknown")
-        word = Passed(request.arrival.client, delivery, False, draft.last_ring.head)
-        if word.is_early:
+        if (word := _word(request, draft, "unknown", is_last=False)).is_early:
             draft.listed = True
             self._out.append(word)
 
@@ -531,8 +532,7 @@ class Answers:
         """End the request's draft and its session. The head's host keeps a copy of its usage."""
         draft = request.draft
         if draft and (request.attempts or draft.listed):
-            delivery = request.delivery(draft, result)
-            self._out.append(Passed(request.arrival.client, delivery, True, draft.last_ring.head))
+            self._out.append(_word(request, draft, result, is_last=True))
             if result != "completed":
                 ring = draft.last_ring
                 # Safeguard: a client that hangs up is cancelled
@@ -555,23 +555,14 @@ class Answers:
             return
         client = request.arrival.client
         load = draft.generation.load
-        prompt = draft.prompt
         if not draft.flowing:
             draft.flowing = True
-            draft.completion_id = str(request.completion_id(load))
+            draft.completion_id = str(name := request.completion_id(load))
             # Safeguard: the first token fixes the generation
             request.fixed = load.generation
-            heading = Heading(
-                request.completion_id(load),
-                load.plan.name,
-                len(prompt.tokens),
-                draft.cached_tokens,
-                prompt.drawn_seed,
-                prompt.style,
-            )
+            heading = draft.prompt.heading(name, load.plan.name, draft.cached_tokens)
             if not draft.finish:
-                delivery = request.delivery(draft, "unknown")
-                self._out.append(Passed(client, delivery, False, draft.last_ring.head))
+                self._out.append(_word(request, draft, "unknown", is_last=False))
             self._out.append(Begin(client, heading, draft.known))
         made = len(draft.tokens)
         notes = draft.text.take_notes()
@@ -589,3 +580,8 @@ class Answers:
         if self.waiting.pop(client, None) and request.wanted is not None:
             self.emptied = True
         self.questions.end(request.question)
+
+
+def _word(request: Request, draft: Draft, result: Result, *, is_last: bool) -> Passed:
+    delivery = request.delivery(draft, result)
+    return Passed(request.arrival.client, delivery, is_last, draft.last_ring.head, draft.uncounted)

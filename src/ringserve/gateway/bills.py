@@ -47,11 +47,11 @@ class Bills:
             self._begin(client, tokens, connection)
             self._note(self._made[client], "unknown")
         self._written[client] = tokens
-        self._count(client, tokens)
+        self._count(client, self._billed(client, tokens))
 
     def finishing(self, client: int, connection: Connection) -> None:
         word = self._made[client]
-        self._begin(client, word.delivery.completion_tokens, connection)
+        self._begin(client, word.uncounted + word.delivery.completion_tokens, connection)
         self._end(word, "completed")
 
     def cut(self, client: int, result: Result) -> None:
@@ -71,7 +71,7 @@ class Bills:
         client = self._clients.get(connection)
         if client is not None and (sent := connection.discard_unsent()) is not None:
             self._written[client] = sent
-            self._count(client, sent)
+            self._count(client, self._billed(client, sent))
             if (word := self._made[client]).delivery.result == "completed":
                 self._made[client] = _ending(word, "cancelled")
         self.sent(connection)
@@ -89,6 +89,9 @@ class Bills:
             self._so_far(client, each, self._sure_result(client, each), sent.get(client))
             for client, each in unfinished.items()
         ]
+
+    def _billed(self, client: int, tokens: int) -> int:
+        return max(0, tokens - self._made[client].uncounted)
 
     def _sure_result(self, client: int, last: Delivery) -> Result:
         return last.result if client in self._over and last.result != "completed" else "unknown"
@@ -119,7 +122,7 @@ class Bills:
         self, client: int, delivery: Delivery, result: Result, sent: int | None = None
     ) -> Delivery:
         if tokens := self._written.get(client) if sent is None else sent:
-            return replace(delivery, result=result, completion_tokens=tokens)
+            return replace(delivery, result=result, completion_tokens=self._billed(client, tokens))
         return replace(
             delivery, result=result, prompt_tokens=0, cached_tokens=0, completion_tokens=0
         )

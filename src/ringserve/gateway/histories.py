@@ -53,7 +53,8 @@ class Histories:
             return
         if earlier := self._kept.get(conversation.key):
             self.drop(earlier)
-        tokens = np.concatenate([draft.prompt.tokens, draft.tokens[:-1]])
+        answer = draft.tokens[: 0 if draft.prompt.several else -1]  # Any choice may come back.
+        tokens = np.concatenate([draft.prompt.tokens, answer])
         owner = arrival.tenant, arrival.ask.cache_salt
         history = History(conversation, draft.generation.load, *owner, tokens, now)
         self._kept[conversation.key] = history

@@ -107,6 +107,8 @@ class Passed(Struct, frozen=True):
     is_last: bool
     head: str
     """The host that keeps a copy of the last word, and of a resend's first."""
+    uncounted: int = 0
+    """So many of a `Text`'s tokens are entries that are no completion tokens: see `Choices`."""
 
     @property
     def is_early(self) -> bool:

@@ -10,17 +10,15 @@ from dataclasses import dataclass
 
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.api.events import Call, Content, Event
 from ringserve.gateway.api.ids import CompletionId
-from ringserve.gateway.api.reading import Reader
-from ringserve.gateway.api.response import Encoder, Heading
+from ringserve.gateway.api.response import Heading
 from ringserve.gateway.api.streams import EventIds
 from ringserve.gateway.bills import Bills
-from ringserve.gateway.conversation import TAIL_SIZE, answer_key
-from ringserve.gateway.cut_bodies import tokens_held
+from ringserve.gateway.conversation import answer_key
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.web.connection import Connection
+from ringserve.gateway.writers import BODY_PIECE_BYTES, ChoicesWriter, Writer, writer_for
 
 JSON = b"Content-Type: application/json\r\n"
 EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
@@ -31,8 +29,6 @@ BEHIND_BYTES = 256 << 10
 SEPARATE_PIECES = 512
 """So many wait as events of their own, and are billed one by one. Any more are joined."""
 JOINED_BYTES = 64
-BODY_PIECE_BYTES = 512
-"""Pieces are small, since one is billed whole once it has begun to leave."""
 _HEADER = struct.Struct("=IIIB")
 
 
@@ -101,22 +97,18 @@ class Reply:
         """The connection has its last piece."""
         self._bills = bills
         self._hold = hold
-        self._reader: Reader
-        self._encoder: Encoder
+        self._writer: Writer | ChoicesWriter
         self._api = APIS[arrival.ask.endpoint]
         self._ids = EventIds(arrival.position, self._api.numbered)
         self._ring = 0
         self._waiting = _Queue()
-        self._tail = self._call_id = ""
-        """The end of the content so far, and the first call's id."""
 
     @property
-    def answer(self) -> int | None:
-        """The key of what the client has been given, if a later turn could bring that back."""
+    def answers(self) -> set[int]:
+        """The keys of what the client has been given, if a later turn could bring that back."""
         ask = self.arrival.ask
-        if not ask.chat:
-            return None
-        return answer_key(self.arrival.tenant, ask.messages, self._tail, self._call_id)
+        endings = self._writer.endings if ask.chat else ()
+        return {answer_key(self.arrival.tenant, ask.messages, *ending) for ending in endings}
 
     def announce(self, name: CompletionId | None) -> None:
         if not self.streaming:
@@ -134,15 +126,14 @@ class Reply:
     def begin(self, heading: Heading, known: str = "") -> None:
         self.heading = heading
         ask = self.arrival.ask
-        self._reader = Reader(heading.style)
         created = heading.id.born // 1000 or int(self.arrival.unix_time)
-        self._encoder = self._api.encoder(heading, created, ask)
+        self._writer = writer_for(heading, created, ask)
         if not ask.stream:
             return
         self.placed(self._ring)
         self.announce(heading.id)
         if (position := self.arrival.position) and position.start:
-            self._encoder.chunk(self._read(known, 0), position.start, b"")
+            self._writer.chunk(known, position.start, 0, b"")
 
     def fail(self, error: ApiError) -> None:
         self.connection.end_stream(self._ids.label_error(self._api.error_event(error)))
@@ -181,30 +172,18 @@ class Reply:
 
     def _add_body(self, text: Text) -> None:
         assert self.heading
-        events = self._read(text.text, text.finish)
-        parts = self._encoder.whole(events, text.tokens, text.notes)
-        body = bytes(parts)
+        body, held = self._writer.whole(text)
         self.connection.begin_response(JSON + _names(self.heading.id), len(body))
         ends = range(BODY_PIECE_BYTES, len(body), BODY_PIECE_BYTES)
-        held = tokens_held(parts, events, text.by_token, self._reader.hidden, ends)
         for end, tokens in zip(ends, held, strict=False):
             self._waiting.add(_Piece(body[end - BODY_PIECE_BYTES : end], tokens))
         self._waiting.add(_Piece(body[len(ends) * BODY_PIECE_BYTES :], text.tokens, text.finish))
 
     def _write_chunk(self, text: str, tokens: int, finish: int, notes: bytes) -> None:
-        data = self._encoder.chunk(self._read(text, finish), tokens, notes)
+        data = self._writer.chunk(text, tokens, finish, notes)
         if self.arrival.ask.event_ids:
             data = self._ids.label(data, tokens, finish != 0)
         self._write(data, tokens, finish)
-
-    def _read(self, text: str, finish: int) -> list[Event]:
-        events = self._reader.read(text, finish)
-        for event in events:
-            if type(event) is Content:
-                self._tail = (self._tail + event.text)[-TAIL_SIZE:]
-            elif type(event) is Call and not event.index:
-                self._call_id = event.id
-        return events
 
     def _write(self, data: bytes, tokens: int, finish: int) -> None:
         if finish:

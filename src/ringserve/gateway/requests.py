@@ -6,6 +6,8 @@ from enum import Enum, auto
 
 from msgspec import Struct
 
+from ringserve.gateway.api.choices import ChoicesText
+from ringserve.gateway.api.fields import invalid
 from ringserve.gateway.api.ids import NO_LOAD, CompletionId, request_id
 from ringserve.gateway.api.prompt import Prompt
 from ringserve.gateway.api.request import Ask
@@ -98,6 +100,23 @@ class Draft:
     """The client has had its first token, and gets each later one at once."""
     listed: bool = False
     """The usage log may have it as running, and so must hear of its end."""
+    uncounted: int = 0
+    """With `Choices`, `tokens` are entries, and so many of the first are no completion tokens."""
+    scores: int = 0
+
+    def __post_init__(self) -> None:
+        if several := self.prompt.several:
+            self.uncounted, self.scores = several.choices.uncounted, several.choices.scores
+
+    @property
+    def completion_tokens(self) -> int:
+        return max(0, len(self.tokens) - self.uncounted)
+
+    @property
+    def mean_length(self) -> int:
+        """Of its choices."""
+        several = self.prompt.several
+        return self.completion_tokens // (several.choices.count if several else 1)
 
 
 @dataclass(eq=False, slots=True)
@@ -190,6 +209,14 @@ class Request:
         hashes = self.nonce, self.input_hash
         return CompletionId(endpoint, load.generation, *hashes, load_id, self.born or 0)
 
+    def check_choices(self, generation: Generation) -> None:
+        """Each choice is a session, and no ring would ever admit more than its limit at once."""
+        extras, most = self.arrival.ask.extras, generation.limits.sessions
+        most = min(most, self.arrival.share.sessions or most)
+        if extras.choices > most:
+            problem = f"asks for {extras.choices} choices, and a ring runs {most} of yours at once"
+            raise invalid("n" if extras.n > 1 else "prompt", problem)
+
     def note_first_token(self, now: float, draft: Draft, cached: int) -> None:
         draft.first_token_at = now
         draft.cached_tokens = min(cached, len(draft.prompt.tokens))
@@ -204,7 +231,7 @@ class Request:
         born = self.born_at(load)
         if not draft.flowing:
             return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), born=born)
-        tokens = len(draft.prompt.tokens), draft.cached_tokens, len(draft.tokens)
+        tokens = len(draft.prompt.tokens), draft.cached_tokens, draft.completion_tokens
         return Delivery(*known, *tokens, draft.completion_id, born=born)
 
     @property
@@ -227,7 +254,7 @@ class Request:
     @property
     def rows(self) -> int:
         """What a replay would have to compute."""
-        return len(self.draft.prompt.tokens) + len(self.draft.tokens) if self.draft else 0
+        return len(self.draft.prompt.tokens) + self.draft.completion_tokens if self.draft else 0
 
     @property
     def begun(self) -> bool:
@@ -279,4 +306,6 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         in_service_at=in_service_at,
         transcript=transcript if request.arrival.ask.event_ids and is_whole else None,
         cached=draft.cached_tokens,
+        choices=prompt.several.choices if prompt.several else None,
+        made=tuple(draft.text.made) if isinstance(draft.text, ChoicesText) else (),
     )

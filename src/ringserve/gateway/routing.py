@@ -74,7 +74,7 @@ class Router:
         self.homes.note(request.conversation.key, draft.last_ring.id, request.rows - 1)
         own = draft.generation
         if request.conversation.earlier_rows:
-            own.answer_lengths.note(len(draft.tokens), request.arrival.ask.max_tokens)
+            own.answer_lengths.note(draft.mean_length, request.arrival.ask.max_tokens)
         if any(each.number > own.number and each.is_default for each in self._rings.of(own.model)):
             self.histories.keep(now, request, draft)
 

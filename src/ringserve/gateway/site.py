@@ -62,7 +62,7 @@ FREE_HEAD_BYTES = 1024
 """A small request for a page costs no budget, so probes are answered under any load."""
 LOGPROB_BYTES = 80
 USUAL_TOKENS = 4096
-MOST_TOKENS = 32_768
+MOST_LOGPROBS = 700_000
 """Log probabilities are charged for `max_tokens` up to this, or for `USUAL_TOKENS` with none."""
 ERROR_LOG_S = 1.0
 """Each error code is logged at most this often, so that a flood cannot fill the disk."""
@@ -294,8 +294,9 @@ class Site:
         self.connections[client.connection] = None
         del self._clients[client.arrival.client]
         self.parse_pool.drop(client.arrival.tenant, client)
-        if client.heading and (answer := client.answer):
-            self._core.answered(clock.now(), client.heading.id.generation, answer)
+        if client.heading and (answers := client.answers):
+            for answer in answers:
+                self._core.answered(clock.now(), client.heading.id.generation, answer)
             self._act()
 
     def _refuse(
@@ -491,7 +492,8 @@ def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
     body = exchange.body
     exchange.body = bytearray()
     ask = api_at(exchange.target).parse(body)
-    ids = len(ask.prompt) if isinstance(ask.prompt, tuple) else 0
+    prompts = ask.prompt, *ask.extras.more_prompts
+    ids = sum(len(each) for each in prompts if isinstance(each, tuple))
     exchange.decoded_bytes = VALUE_BYTES * (_values(body) - ids) + ID_BYTES * ids
     if ask.translation:
         exchange.decoded_bytes += REPEATS * len(ask.translation.repeated)
@@ -520,11 +522,15 @@ def _values(json: bytearray) -> int:
 
 
 def _logprob_bytes(ask: Ask) -> int:
-    """What an unstreamed answer's log probabilities will hold until it is complete."""
+    """What the log probabilities of an echo or an unstreamed answer will hold until they leave."""
     alternatives = ask.extras.sampling.logprobs
-    if ask.stream or alternatives is None:
+    if alternatives is None:
         return 0
-    return LOGPROB_BYTES * (1 + alternatives) * min(ask.max_tokens or USUAL_TOKENS, MOST_TOKENS)
+    each = USUAL_TOKENS if ask.max_tokens is None else ask.max_tokens
+    tokens = (
+        not ask.stream
+    ) * ask.extras.choices * each + ask.extras.echo * ask.extras.n * ask.size
+    return LOGPROB_BYTES * min((1 + alternatives) * tokens, MOST_LOGPROBS)
 
 
 def _idempotency_key(header: bytes) -> str | None:

@@ -92,7 +92,7 @@ class Tally:
         model.cached_tokens += draft.cached_tokens
 
     def completed(self, now: float, request: Request, draft: Draft) -> None:
-        made = len(draft.tokens)
+        made = draft.mean_length
         prompt_tokens = len(draft.prompt.tokens)
         first_token_s = draft.first_token_at - request.arrived_at
         mean_gap_s = (now - draft.first_token_at) / (made - 1) if made > 1 else 0

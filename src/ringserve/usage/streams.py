@@ -114,7 +114,8 @@ def left_in(path: Path) -> Iterator[Delivery]:
         if size := int.from_bytes(data[at : at + 2]):
             left = msgspec.msgpack.decode(data[at + 2 : at + 2 + size], type=Delivery)
             tokens = max(left.completion_tokens, counts[slot])
-            result = "failed" if tokens and left.result == "unknown" else left.result
+            has_begun = tokens or left.prompt_tokens
+            result = "failed" if has_begun and left.result == "unknown" else left.result
             yield replace(left, completion_tokens=tokens, result=result)
 
 

@@ -63,6 +63,7 @@ _CALLING = Chat(
     add_generation_prompt=False,
 )
 _RESULT = {"role": "tool", "content": "4", "tool_call_id": "123456789"}
+_CONTINUE = "CONTINUE_FINAL_MESSAGE_TAG"
 _THINKING_SWITCHES = ("enable_thinking", "thinking")
 
 
@@ -128,7 +129,7 @@ class ChatTemplate:
     def render(self, chat: Chat) -> str:
         if any(chat.variables.get(name) is False for name in _THINKING_SWITCHES):
             chat = replace(chat, may_think=False)
-        text = self._render_whole(chat)
+        text = self._render_open(chat) if chat.continue_final_message else self._render_whole(chat)
         think, thought = self._think_tags
         thinks = chat.add_generation_prompt and text.rstrip().endswith(think)
         for name, value in chat.variables.items():
@@ -142,6 +143,23 @@ class ChatTemplate:
         elif self._thinks_unasked and chat.add_generation_prompt and not chat.may_think:
             text += "" if text.rstrip().endswith(thought) else f"{think}\n\n{thought}\n\n"
         return text
+
+    def _render_open(self, chat: Chat) -> str:
+        """End the prompt where the last message's text ends, which a tag marks."""
+        *earlier, last = chat.messages
+        if "tool_calls" in last:
+            raise PromptError("a message with calls cannot be continued", "continue_final_message")
+        tagged = last | {"content": f"{last['content']}{_CONTINUE} "}
+        text, tag, rest = self._render_whole(replace(chat, messages=[*earlier, tagged])).rpartition(
+            _CONTINUE
+        )
+        if not tag:
+            message = (
+                "the model's chat template changes the last message, so it cannot be continued"
+            )
+            raise PromptError(message, "continue_final_message", unsupported=True)
+        # A template that trims the space after the tag would have trimmed the message's end too.
+        return text if rest.startswith(" ") else text.rstrip()
 
     def _render_whole(self, chat: Chat) -> str:
         """A chat that the template takes whole as it is stays so, as `transformers` renders it."""

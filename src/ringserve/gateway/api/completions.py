@@ -14,8 +14,8 @@ from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.response import Body, Encoder, Heading
 
 
-class _ChoiceEncoder(Encoder):
-    """The envelope of OpenAI's two completion APIs, which differ only within their one choice."""
+class ChoiceEncoder(Encoder):
+    """The envelope of OpenAI's two completion APIs, which differ only within a choice."""
 
     CHUNK: ClassVar[str]
     WHOLE: ClassVar[str]
@@ -40,27 +40,37 @@ class _ChoiceEncoder(Encoder):
     def chunk(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
         if self._begun and not (events or notes):
             return b""
-        ask, opening, end = self._ask, self._chunk_opening, _end(events)
+        ask, end = self._ask, _end(events)
         usage = b"," + self._usage(tokens) if ask.continuous_usage else self._no_usage
-        data = b'%b"choices":[{"index":0,%b%b%b}\n\n' % (
-            opening,
+        data = b'%b"choices":[{"index":%d,%b%b]%b}\n\n' % (
+            self._chunk_opening,
+            self._heading.choice,
             self._delta(events),
             self._closing(end, notes),
             usage,
         )
         self._begun = True
-        if not end:
-            return data
-        if ask.include_usage:
-            data += b'%b"choices":[],%b}\n\n' % (opening, self._usage(tokens))
-        return data + b"data: [DONE]\n\n"
+        return data + self.ending(tokens) if end and not self._heading.several else data
+
+    def ending(self, tokens: int) -> bytes:
+        """What ends a stream, once all its choices have ended."""
+        usage = b'%b"choices":[],%b}\n\n' % (self._chunk_opening, self._usage(tokens))
+        return usage * self._ask.include_usage + b"data: [DONE]\n\n"
 
     def whole(self, events: list[Event], tokens: int, notes: bytes) -> Body:
-        message = self._message(events)
+        """With several choices, the answer is all their bodies joined."""
+        message, choice, several = (
+            self._message(events),
+            self._heading.choice,
+            self._heading.several,
+        )
+        before = b"," if choice else b'%b"choices":[' % self._opening(self.WHOLE)
+        is_last = not several or choice == several.choices.count - 1
+        after = b"],%b}" % self._usage(tokens) if is_last else b""
         return Body(
-            b'%b"choices":[{"index":0,%b' % (self._opening(self.WHOLE), message.before),
+            b'%b{"index":%d,%b' % (before, choice, message.before),
             message.said,
-            b"%b%b,%b}" % (message.after, self._closing(_end(events), notes), self._usage(tokens)),
+            message.after + self._closing(_end(events), notes) + after,
         )
 
     def _opening(self, kind: str) -> bytes:
@@ -80,7 +90,7 @@ class _ChoiceEncoder(Encoder):
     def _closing(self, end: End | None, notes: bytes) -> bytes:
         logprobs = self.NOTES.splice(notes) if self._heading.style.logprobs else b"null"
         reason = encode(end.reason) if end else b"null"
-        return b',"logprobs":%b,"finish_reason":%b}]' % (logprobs, reason)
+        return b',"logprobs":%b,"finish_reason":%b}' % (logprobs, reason)
 
     def _usage(self, tokens: int) -> bytes:
         prompt, cached = self._heading.prompt_tokens, self._heading.cached_tokens
@@ -90,7 +100,7 @@ class _ChoiceEncoder(Encoder):
         ) % (prompt, tokens, prompt + tokens, cached)
 
 
-class CompletionEncoder(_ChoiceEncoder):
+class CompletionEncoder(ChoiceEncoder):
     NOTES = CompletionNotes
     CHUNK = WHOLE = "text_completion"
 
@@ -101,7 +111,7 @@ class CompletionEncoder(_ChoiceEncoder):
         return Body(b'"text":', {Content: encode(_text(events, Content))}, b"")
 
 
-class ChatEncoder(_ChoiceEncoder):
+class ChatEncoder(ChoiceEncoder):
     """Thinking goes out twice: vLLM's clients read `reasoning`, and others `reasoning_content`."""
 
     NOTES = ChatNotes

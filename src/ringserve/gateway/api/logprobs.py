@@ -5,6 +5,7 @@ note of finished JSON, notes that are joined are notes too, and a response only 
 """
 
 from abc import ABC, abstractmethod
+from functools import cached_property
 from typing import Any
 
 from msgspec import msgpack
@@ -15,12 +16,15 @@ from ringserve.backends.features import Logprob
 _COLUMNS = (b"tokens", b"token_logprobs", b"top_logprobs", b"text_offset")
 """A plain completion's note has a line for each of these. JSON holds no line break of its own."""
 _unpack = msgpack.Decoder(tuple[bytes, list[Logprob]]).decode
+_unpack_score = msgpack.Decoder(list[Logprob]).decode
 
 
 class Notes(ABC):
     """The notes of one answer that have not been sent yet."""
 
-    def __init__(self) -> None:
+    def __init__(self, offset: int = 0) -> None:
+        self._offset = offset
+        """How many characters of text come before the next token."""
         self._written: list[bytes] = []
 
     def add(self, packed: bytes) -> bytes:
@@ -53,14 +57,17 @@ class ChatNotes(Notes):
 
 
 class CompletionNotes(Notes):
-    _offset = 0
-    """How many characters the tokens so far add up to."""
-
     def _note(self, chosen: Logprob, likeliest: list[Logprob]) -> bytes:
         top = {_spelling(each): each[1] for each in (*reversed(likeliest), chosen)}
-        cells = _spelling(chosen), chosen[1], top, self._offset
-        self._offset += sum(byte & 0xC0 != 0x80 for byte in chosen[0])
+        return self._cells(chosen, chosen[1], top)
+
+    def _cells(self, token: Logprob, logprob: float | None, top: dict[str, float] | None) -> bytes:
+        cells = _spelling(token), logprob, top, self._offset
+        self._offset += self._width(token)
         return b"".join(encode(cell) + b"\n" for cell in cells)
+
+    def _width(self, token: Logprob) -> int:
+        return sum(byte & 0xC0 != 0x80 for byte in token[0])
 
     @staticmethod
     def splice(notes: bytes) -> bytes:
@@ -69,6 +76,31 @@ class CompletionNotes(Notes):
             b'"%b":[%b]' % (name, b",".join(cells[index :: len(_COLUMNS)]))
             for index, name in enumerate(_COLUMNS)
         )
+
+
+class EchoNotes(CompletionNotes):
+    """The notes of a prompt, whose first token has no log probability."""
+
+    def __init__(self, text: str, first_token: str) -> None:
+        super().__init__()
+        self._text = text
+        self._written.append(self._cells((b"", 0, first_token), None, None))
+
+    def add(self, packed: bytes) -> bytes:
+        chosen, *likeliest = _unpack_score(packed)
+        self._written.append(self._note(chosen, likeliest))
+        return b""
+
+    @cached_property
+    def whole(self) -> bytes:
+        return self.take()
+
+    def _width(self, token: Logprob) -> int:
+        """A tokenizer adds special tokens and leading spaces, which the prompt's text lacks."""
+        if name := token[2]:
+            return len(name) * self._text.startswith(name.rstrip("\ufffd"), self._offset)
+        is_added = token[0].startswith(b" ") and not self._text.startswith(" ", self._offset)
+        return super()._width(token) - is_added
 
 
 def _spelling(logprob: Logprob) -> str:

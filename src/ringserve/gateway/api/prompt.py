@@ -13,16 +13,19 @@ from msgspec.json import encode
 from msgspec.structs import asdict, replace
 
 from ringserve.backends.answer import Options
+from ringserve.backends.choices import Choices
 from ringserve.backends.features import Chat, Features
 from ringserve.backends.interface import PromptError, Tokenizer
 from ringserve.gateway.api.blocks import BlockEncoder, SummarizedText
+from ringserve.gateway.api.choices import ChoicesText, Echo, Several
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.fields import invalid, unsupported
 from ringserve.gateway.api.grammar.answers import grammar
-from ringserve.gateway.api.ids import Endpoint, digest
+from ringserve.gateway.api.ids import CompletionId, Endpoint, digest
 from ringserve.gateway.api.reading import Style
 from ringserve.gateway.api.request import PLAIN, Ask, Extras
+from ringserve.gateway.api.response import Heading
 from ringserve.gateway.api.text import AnswerText
 from ringserve.gateway.api.thinking import Thinking, thinking_after
 from ringserve.gateway.api.tool_calls import Calling
@@ -36,6 +39,13 @@ LONG_TEXT = 4 * PIECE
 MOST_TOKENS = 1 << 19
 """Tokenizing takes over 200 bytes a token. So a long text is first counted in pieces, and refused
 if it has more than this, and more than twice the context."""
+MAX_REQUEST_TOKENS = 1 << 21
+"""Of all a request's prompts and choices, as in the longest context. A replay is one message."""
+MAX_SAMPLERS_BYTES = 2 << 20
+MAX_SCORES = 1 << 20
+"""The most log probabilities of prompts in one answer, alternatives included."""
+MAX_ECHO = 16 << 20
+"""In characters, for all choices together."""
 
 
 class Prompt(Struct, frozen=True):
@@ -45,17 +55,27 @@ class Prompt(Struct, frozen=True):
     """The seed, if the request left the choice to us. The response reports it."""
     style: Style = Style()
     endpoint: Endpoint = "completions"
+    several: Several | None = None
+    """With these, `tokens` has all the prompts, and the other fields are the first one's."""
+
+    def heading(self, name: CompletionId, model: str, cached: int) -> Heading:
+        counts = len(self.tokens), cached
+        return Heading(name, model, *counts, self.drawn_seed, self.style, self.several)
 
     def answer_text(self) -> AnswerText:
         encoder = APIS[self.endpoint].encoder
         if issubclass(encoder, BlockEncoder):
             return SummarizedText(self.options.stop, self.style.thinking)
+        if self.several:
+            return ChoicesText(self.several, encoder.NOTES if self.options.logprobs else None)
         notes = encoder.NOTES() if self.options.logprobs else None
         return AnswerText(self.options.stop, notes)
 
 
 def check_size(ask: Ask, context_tokens: int) -> None:
     """Refuse what cannot fit, as far as that shows without tokenizing."""
+    if ask.extras.more_prompts:
+        return  # `prepare` judges them one by one.
     if isinstance(ask.prompt, tuple):
         if ask.size > context_tokens:
             raise _too_long(ask, context_tokens, str(ask.size))
@@ -120,6 +140,11 @@ def tokenize(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
 def _ids(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
     extras = ask.extras
     features = tokenizer.features
+    if extras.more_prompts:
+        raise unsupported("prompt", "holds several prompts; send one in each request")
+    continues = extras.chat and extras.chat.continue_final_message
+    if continues and not getattr(features, "can_continue", False):  # A plug-in need not say.
+        raise unsupported("continue_final_message", "is not supported by this model")
     if features is None and extras is not PLAIN and (param := _beyond_plain(extras)):
         raise unsupported(param, "is not supported by this model")
     with blaming(_field(ask)):
@@ -138,20 +163,78 @@ def _ids(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
 
 def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
     """Tokenize a request and settle its options, or raise `ApiError`."""
+    make = _prepare_several if ask.extras.choices > 1 or ask.extras.echo else _prepare_one
     try:
-        return _prepare(ask, tokenizer, context_tokens, request)
+        return make(ask, tokenizer, context_tokens, request)
     except ApiError as error:
         raise (ask.translation.renamed(error) if ask.translation else error) from None
 
 
-def _prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
+def _prepare_several(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
+    extras = ask.extras
+    alone = replace(extras, more_prompts=())
+    asks = [replace(ask, prompt=each, extras=alone) for each in (ask.prompt, *extras.more_prompts)]
+    prompts = [_prepare_one(each, tokenizer, context_tokens, request) for each in asks]
+    choices = Choices(
+        tuple(len(each.tokens) for each in prompts),
+        tuple(each.options for each in prompts),
+        extras.n,
+        extras.sampling.logprobs if extras.echo else None,
+    )
+    echoes = tuple(
+        _echo(a, p.tokens, tokenizer.features) for a, p in zip(asks, prompts, strict=True)
+    )
+    _check_choices(choices, echoes)
+    styles = (
+        _style(prompts[choice // extras.n], choices.options_of(choice).seed)
+        for choice in range(choices.count)
+    )
+    tokens = np.concatenate([each.tokens for each in prompts])
+    return replace(prompts[0], tokens=tokens, several=Several(choices, tuple(styles), echoes))
+
+
+def _check_choices(choices: Choices, echoes: tuple[Echo, ...]) -> None:
+    tokens = sum(choices.lengths) + choices.n * sum(each.max_tokens for each in choices.options)
+    if tokens > MAX_REQUEST_TOKENS:
+        problem = f"lets the prompts and choices take {tokens} tokens, of {MAX_REQUEST_TOKENS}"
+        raise invalid("max_tokens", f"{problem} at most")
+    if choices.n * choices.scores * (1 + (choices.scored or 0)) > MAX_SCORES:
+        raise invalid("echo", f"asks for over {MAX_SCORES} log probabilities")
+    if choices.n * sum(len(echo.text) for echo in echoes) > MAX_ECHO:
+        raise invalid("echo", f"asks for over {MAX_ECHO} characters")
+    if sum(len(each.sampler) for each in choices.options) > MAX_SAMPLERS_BYTES:
+        raise invalid("prompt", "holds too many prompts for so large a schema")
+
+
+def _echo(ask: Ask, tokens: TokenIds, features: Features | None) -> Echo:
+    if not ask.extras.echo:
+        return Echo()
+    if features is None:
+        if not isinstance(ask.prompt, str):
+            raise unsupported("echo", "needs a model that can turn ids back into text")
+        return Echo(ask.prompt)
+    with blaming("prompt"):
+        text = ask.prompt if isinstance(ask.prompt, str) else features.decode(ask.prompt)
+        return Echo(text, features.decode(tokens[:1].tolist()))
+
+
+def _style(prompt: Prompt, seed: int) -> Style:
+    """A call's id follows from the prompt and the seed."""
+    calling = prompt.style.calling
+    if calling is None:
+        return prompt.style
+    salt = digest(prompt.tokens.tobytes() + seed.to_bytes(8))
+    return replace(prompt.style, calling=replace(calling, salt=salt))
+
+
+def _prepare_one(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
     check_size(ask, context_tokens)
     check_count(ask, tokenizer, context_tokens)
     tokens = tokenize(ask, tokenizer)
     if not len(tokens):
         raise invalid(_field(ask), "has no tokens")
     room = max(1, ask.min_tokens, context_tokens - len(tokens))
-    max_tokens = ask.max_tokens or room
+    max_tokens = room if ask.max_tokens is None else ask.max_tokens
     if ask.translation:  # Clients of these APIs send one large limit, however long the prompt.
         max_tokens = min(max_tokens, room)
     if len(tokens) + max_tokens > context_tokens:
@@ -199,9 +282,8 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
         if features.call_format is None:
             raise unsupported("tools", "needs a model that writes its calls in a known format")
         names = frozenset(function.name for function in constraint.functions)
-        salt = digest(prompt.tokens.tobytes() + prompt.options.seed.to_bytes(8))
         or_json = constraint.schema is not None
-        calling = Calling(features.call_format, names, constraint.one_call, salt, or_json)
+        calling = Calling(features.call_format, names, constraint.one_call, b"", or_json)
     thinking = prompt.style.thinking
     block = thinking or Thinking()
     with blaming("tools" if constraint.schema is None else "response_format"):
@@ -214,7 +296,8 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
         sampler = features.sampler(sampling, len(prompt.tokens), ask.min_tokens)
     logprobs = sampling.logprobs is not None
     options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
-    return replace(prompt, options=options, style=Style(thinking, calling, logprobs))
+    prompt = replace(prompt, options=options, style=Style(thinking, calling, logprobs))
+    return replace(prompt, style=_style(prompt, options.seed))
 
 
 def _spelled_tokens(ask: Ask, features: Features) -> tuple[int, ...]:

@@ -32,6 +32,7 @@ from ringserve.gateway.api.fields import (
 from ringserve.gateway.api.ids import Endpoint, digest
 from ringserve.gateway.api.messages import Message, read_message
 from ringserve.gateway.api.thinking import Shown
+from ringserve.rows import MAX_CHOICES
 
 MAX_BODY_BYTES = 4 << 20
 MAX_MESSAGES = 8192
@@ -77,6 +78,14 @@ class Extras(Struct, frozen=True, omit_defaults=True):
     constraint: Constraint = Constraint()
     thinking: Shown = "apart"
     skip_special_tokens: bool = True
+    n: int = 1
+    echo: bool = False
+    more_prompts: tuple[str | tuple[int, ...], ...] = ()
+    """Those after the first, of a list."""
+
+    @property
+    def choices(self) -> int:
+        return self.n * (1 + len(self.more_prompts))
 
 
 PLAIN = Extras()
@@ -156,7 +165,7 @@ class Ask(Struct, frozen=True):
     def size(self) -> int:
         """The prompt's length in characters or ids, which bounds the cost of tokenizing it."""
         plain = len(self.prompt) + sum(len(content) + 1 for _, content in self.messages)
-        return max(plain, self.chat_size)
+        return max(plain, self.chat_size) + sum(map(len, self.extras.more_prompts))
 
     def input_hash(self, tenant: str) -> bytes:
         """A hash of all that shapes the answer. Stored keys hold it, so it must not change."""
@@ -211,6 +220,9 @@ class ChatBody(Settings):
     tool_choice: Literal["none", "auto", "required"] | ToolChoice | None = None
     parallel_tool_calls: bool | None = None
     response_format: ResponseFormat | None = None
+    n: Annotated[float, Meta(ge=1, le=MAX_CHOICES, multiple_of=1)] | None = None
+    echo: bool | None = None
+    continue_final_message: bool | None = None
     add_generation_prompt: bool | None = None
     add_special_tokens: bool | None = None
     reasoning_effort: str | None = None
@@ -255,7 +267,7 @@ def reading(data: bytes | bytearray) -> Iterator[bytes | bytearray]:
 
 def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
     messages, chat = _chat(body) if is_chat else ((), None)
-    prompt = "" if is_chat else _prompt(body)
+    prompts = ("",) if is_chat else _prompts(body)
     constraint = read_constraint(
         body.tools or [],
         body.tool_choice,
@@ -270,7 +282,8 @@ def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
     add_special_tokens = is_chat or body.add_special_tokens is not False
     shown = _shown(body) if is_chat else PLAIN.thinking
     skip = body.skip_special_tokens is not False
-    extras = Extras(chat, add_special_tokens, _sampling(body, is_chat), constraint, shown, skip)
+    sampling, choices = _sampling(body, is_chat), (int(body.n or 1), bool(body.echo), prompts[1:])
+    extras = Extras(chat, add_special_tokens, sampling, constraint, shown, skip, *choices)
     plain = extras == PLAIN
     salts = [body.cache_salt or "", body.extra_key or ""]
     usage = body.stream_options or _StreamOptions()
@@ -279,7 +292,7 @@ def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
     spells_tokens = _may_spell_tokens(messages, stops)
     return Ask(
         messages=messages,
-        prompt=prompt,
+        prompt=prompts[0],
         model=body.model or None,
         max_tokens=_max_tokens(body, None if is_chat else max(COMPLETION_TOKENS, min_tokens)),
         min_tokens=min_tokens,
@@ -303,9 +316,10 @@ def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
 def _max_tokens(body: ChatBody, default: int | None) -> int | None:
     """None stands for the rest of the context."""
     for name in ("max_completion_tokens", "max_tokens"):
-        if getattr(body, name) == 0:
-            raise invalid(name, f"must be at least 1, or {UNSET} for no limit")
-    limit = body.max_completion_tokens or body.max_tokens or default
+        if getattr(body, name) == 0 and not body.echo:
+            raise invalid(name, f"must be at least 1, or {UNSET} for no limit, or 0 with `echo`")
+    limits = body.max_completion_tokens, body.max_tokens
+    limit = next((each for each in limits if each is not None), default)
     return None if limit is None or limit == UNSET else int(limit)
 
 
@@ -336,8 +350,11 @@ def _chat(body: ChatBody) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
     """Return the (role, content) pairs, and the whole chat if they do not say it all."""
     if not body.messages:
         raise invalid("messages", "needs at least one message")
-    if body.prompt:
-        raise unsupported("prompt", "is for /v1/completions")
+    for name in ("prompt", "echo"):
+        if getattr(body, name):
+            raise unsupported(name, "is for /v1/completions")
+    if body.continue_final_message and body.add_generation_prompt:
+        raise invalid("continue_final_message", "cannot be true with `add_generation_prompt`")
     pairs = []
     messages = []
     plain = True
@@ -346,11 +363,13 @@ def _chat(body: ChatBody) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
         pairs.append((message.role, text))
         messages.append(read)
         plain = plain and len(read) == 2 and len(text) == len(read["content"])
+    continues = bool(body.continue_final_message)
     chat = Chat(
         messages,
         tools=body.tools or None,
         variables=body.chat_template_kwargs or {},
-        add_generation_prompt=body.add_generation_prompt is not False,
+        add_generation_prompt=body.add_generation_prompt is not False and not continues,
+        continue_final_message=continues,
         add_special_tokens=bool(body.add_special_tokens),
         may_think=body.reasoning_effort != "none",
         effort="" if body.reasoning_effort == "none" else body.reasoning_effort or "",
@@ -358,19 +377,25 @@ def _chat(body: ChatBody) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
     return tuple(pairs), None if plain and chat == Chat(messages) else chat
 
 
-def _prompt(body: ChatBody) -> str | tuple[int, ...]:
-    prompt: Any = body.prompt
-    if isinstance(prompt, list) and len(prompt) == 1 and isinstance(prompt[0], str | list):
-        prompt = prompt[0]
-    if not prompt:
-        raise invalid("prompt", "is missing or empty")
+def _prompts(body: ChatBody) -> tuple[str | tuple[int, ...], ...]:
+    given: Any = body.prompt
+    is_list = isinstance(given, list) and given and isinstance(given[0], str | list)
+    if is_list and len(given) * (body.n or 1) > MAX_CHOICES:
+        raise invalid("prompt", f"and `n` ask for over {MAX_CHOICES} choices")
+    prompts = tuple(map(_prompt, given if is_list else [given]))
     for name in ("messages", "tools", "chat_template_kwargs"):
         if getattr(body, name):
             raise unsupported(name, "is for /v1/chat/completions")
+    return prompts
+
+
+def _prompt(prompt: Any) -> str | tuple[int, ...]:
+    if not prompt:
+        raise invalid("prompt", "is missing or empty")
     if isinstance(prompt, str):
         return prompt
-    if not set(map(type, prompt)) <= {int, float}:
-        raise unsupported("prompt", "holds several prompts; send one in each request")
+    if not (isinstance(prompt, list) and set(map(type, prompt)) <= {int, float}):
+        raise invalid("prompt", "mixes token ids with whole prompts")
     if min(prompt) < 0 or max(prompt) >= 1 << 32:
         raise invalid("prompt", "holds an id outside 32 bits")
     return tuple(map(int, prompt))

@@ -11,6 +11,7 @@ from msgspec import Struct
 from msgspec.json import encode
 
 from ringserve.backends.answer import Finish
+from ringserve.gateway.api.choices import Several
 from ringserve.gateway.api.events import Event
 from ringserve.gateway.api.ids import CompletionId
 from ringserve.gateway.api.logprobs import Notes
@@ -27,6 +28,9 @@ class Heading(Struct, frozen=True):
     cached_tokens: int
     drawn_seed: int | None
     style: Style = Style()
+    several: Several | None = None
+    choice: int = 0
+    """Which of those this encoder writes."""
 
     def names(self) -> bytes:
         """The fields by which an answer names itself, its model and its generation."""
