@@ -11,6 +11,7 @@ import msgspec
 import psutil
 
 from ringserve.backends.reference import Reference
+from ringserve.cli import bench_control
 from ringserve.cli import bench_options as options
 from ringserve.cli.options import add_cluster, add_json
 from ringserve.cli.terminal import show_result
@@ -38,12 +39,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         options.add_own_cluster(workload)
         options.add_hosts_and_faults(workload)
         options.add_running_cluster(workload)
+    summary = bench_control.SUMMARY
+    bench_control.add_arguments(choices.add_parser("control", help=summary, description=summary))
     joined = choices.add_parser("merge", help="score the saved records of one run's shards")
     joined.add_argument("records", type=Path, nargs="+", metavar="FILE")
     add_json(joined)
 
 
 def run(args: argparse.Namespace) -> None:
+    if args.workload == "control":
+        with _work_folder(args.keep) as work:
+            bench_control.run(args, work)
+        return
     if args.workload == "merge":
         record = merge([read_record(path) for path in args.records])
     else:

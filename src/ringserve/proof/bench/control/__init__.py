@@ -1,0 +1,1 @@
+"""`bench control`: real loaders among thousands of light nodes, which speak the real protocol."""
