@@ -25,8 +25,10 @@ SHELLS = {
     "host/memory": "tally",
     "host/mirror": "image sender shell",
     "host/stage": "arena flags loading process",
-    "loader": "backup key_store keys reserve shell store usage_service",
-    "protocol": "cluster credentials handshake link lobby node state_file tcp trust",
+    "loader": "backup key_store keys ledger_process ledger_view reserve shell store usage_service "
+    "waiting_room",
+    "protocol": "cluster credentials handshake link lobby node redial state_file tcp "
+    "tls_thread trust",
     "weights": "arrival courier depot fetch messages peers pipe process supply window",
 }
 """Every other module of these packages is part of a core."""

@@ -89,7 +89,7 @@ def lead_in_process(tmp_path, monkeypatch):
 
     monkeypatch.setattr(shell, "Leadership", Leadership)
     monkeypatch.setattr(shell.credentials, "signer", Mock())
-    node = shell.LoaderNode(Mock(cluster=Mock(folder=tmp_path)), tmp_path)
+    node = shell.LoaderNode(Mock(cluster=Mock(folder=tmp_path)), tmp_path, Mock())
     node._identity.name = "l"
 
     async def take_over(journal):

@@ -11,7 +11,8 @@ import pytest
 
 from ringserve.loader import backup, reserve
 from ringserve.loader import usage_service as service
-from ringserve.loader.shell import Leadership
+from ringserve.loader.ledger_process import service_on
+from ringserve.loader.ledger_view import Answers, LoaderView, News
 from ringserve.protocol.usage import Query
 from ringserve.system import sql, sql_worker
 from ringserve.system.errors import RingserveError
@@ -88,7 +89,7 @@ def test_only_a_ledger_that_writes_and_cannot_book_goes_without_confirmations(
 
 def test_a_report_may_compute_for_longer_than_a_paused_leader_is_waited_for(request, monkeypatch):
     url = request.getfixturevalue("postgres").database()
-    ledger = Leadership(fleet.World().core, 1, url)._ledger
+    ledger = service_on(url, LoaderView(Answers(fleet.World().core).to(News()), print))
     monkeypatch.setattr(Search, "_lines", lambda _: time.sleep(sql.STALLED_MS / 800) or [{"n": 1}])
     try:
         assert list(Search(ledger._db, Query(), Collected(0)).steps())[-1] == [{"n": 1}]

@@ -9,6 +9,7 @@ from types import SimpleNamespace
 
 from ringserve.cli.usage import ask
 from ringserve.loader import usage_service as service
+from ringserve.loader.ledger_view import Answers, LoaderView, News
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.handshake import Identity
@@ -87,7 +88,10 @@ class World:
     @asynccontextmanager
     async def loader(self, has_a_past=False):
         self.journal.state.highest_generation = int(has_a_past)
-        ledger = service.LedgerService(Database(self.folder / "store", "ledger"), self.journal)
+        answers = Answers(self.journal)
+        soon = asyncio.get_running_loop().call_soon
+        view = LoaderView(answers.to(News()), lambda news: soon(view.hear, answers.to(news)))
+        ledger = service.LedgerService(Database(self.folder / "store", "ledger"), view)
         links = serve(Identity(self.cluster, "loader", "l"), self.listener, ledger.converse)
         async with self.running(ledger.run(), links):
             yield ledger

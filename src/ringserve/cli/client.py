@@ -19,7 +19,7 @@ from ringserve.cli.terminal import duration, say, size
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.control import SILENT_S
 from ringserve.protocol.handshake import Identity, LinkError
-from ringserve.protocol.link import REDIAL_S, Link, dial_loader
+from ringserve.protocol.link import REDIAL_S, Link
 from ringserve.protocol.operator import (
     Change,
     Failure,
@@ -30,6 +30,7 @@ from ringserve.protocol.operator import (
     Saved,
     Status,
 )
+from ringserve.protocol.redial import dial_loader
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import write_durably

@@ -8,6 +8,7 @@ from functools import partial
 from pathlib import Path
 
 from ringserve.cli import options
+from ringserve.loader.ledger_process import LedgerProcess
 from ringserve.loader.monitor import tokens
 from ringserve.loader.monitor.server import Monitor
 from ringserve.loader.shell import LoaderNode
@@ -58,7 +59,8 @@ def run(args: argparse.Namespace) -> None:
     identity = Identity(Cluster(args.cluster), "loader", args.name)
     identity.cluster.tls("loader", server=True)  # Without its credential it must not take the lead.
     state_dir = options.state_dir(args, "loader")
-    node = LoaderNode(identity, location(args))
+    store = location(args)
+    node = LoaderNode(identity, store, LedgerProcess(identity, store))
     listener = bind(args.listen)
     page = bind(args.monitor)
 

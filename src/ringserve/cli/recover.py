@@ -13,7 +13,6 @@ from ringserve.cli.terminal import listed, say, show_result, when
 from ringserve.loader import store
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.link import dial_loader
 from ringserve.protocol.operator import (
     CheckHosts,
     Done,
@@ -27,6 +26,7 @@ from ringserve.protocol.operator import (
 )
 from ringserve.protocol.plan.file import read_plan
 from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.redial import dial_loader
 from ringserve.system.errors import OptionError, RingserveError
 from ringserve.system.sql import StoreError
 

@@ -17,8 +17,9 @@ from ringserve.cli.terminal import listed, plain, say, show, show_result, table,
 from ringserve.gateway.api.ids import parse_completion_id
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity, LinkError
-from ringserve.protocol.link import REDIAL_S, Link, dial_loader
+from ringserve.protocol.link import REDIAL_S, Link
 from ringserve.protocol.operator import AcceptGap, Done
+from ringserve.protocol.redial import dial_loader
 from ringserve.protocol.usage import (
     FEWEST_KEPT,
     Accept,

@@ -63,17 +63,10 @@ from ringserve.protocol.control import (
     Verify,
 )
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.link import (
-    Link,
-    cause_of,
-    dial,
-    keep_dialling,
-    stay_linked,
-    stay_with_loader,
-    try_dials,
-)
+from ringserve.protocol.link import Link, cause_of, dial, keep_dialling, stay_linked, try_dials
 from ringserve.protocol.marks import Marked
 from ringserve.protocol.node import raise_file_limit
+from ringserve.protocol.redial import stay_with_loader
 from ringserve.protocol.sessions import HeadToGateway
 from ringserve.protocol.state_file import StateFile
 from ringserve.protocol.tcp import keep_alive
@@ -94,7 +87,7 @@ FLUSH_S = 2.0
 
 _FROM_HEAD: Decoder[HeadToGateway] = Decoder(HeadToGateway)
 _FromLoader = LoaderToGateway | Marked | SendKeys | Verify | Shares
-_FROM_LOADER: Decoder[_FromLoader] = Decoder(_FromLoader)
+FROM_LOADER: Decoder[_FromLoader] = Decoder(_FromLoader)
 log = logging.getLogger(__name__)
 
 
@@ -304,7 +297,8 @@ class Shell:
             self._core.loader_linked(clock.now(), self._settings.address, self._settings.state.mark)
             self._act()
             while True:
-                message = await link.receive(_FROM_LOADER, SILENT_S)
+                # A silent link is not kept, or it would bind keys of requests long since refused.
+                message = await link.receive(FROM_LOADER, SILENT_S)
                 if isinstance(message, Bound):
                     self._keeper.keep(message)
                 elif isinstance(message, Marked):

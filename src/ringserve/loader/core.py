@@ -139,6 +139,7 @@ class Loader:
         """For reading only. Between a review and `committed`, it is ahead of the store."""
         self.ledger_problem = ""
         self.usage_problems: list[operator.Problem] = []
+        self.key_problems: list[operator.Problem] = []
         self.runs_known_at = 0.0
         """Every run that began before this Unix time is in `state`. It is 0 unless `sure`."""
         self._name = name
@@ -324,7 +325,7 @@ class Loader:
             problems = marks.halted(self.state), *kept
         elif not (self.sure or self._listening):
             problems = marks.waiting(self.marks.awaited()), *problems
-        return msgspec.structs.replace(status, problems=(*problems, *self.usage_problems))
+        return replace(status, problems=(*problems, *self.usage_problems, *self.key_problems))
 
     def check_invariants(self) -> None:
         self.state.check_invariants()

@@ -17,9 +17,10 @@ from ringserve.loader import records
 from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
 from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
 from ringserve.loader.keys import KeyService
+from ringserve.loader.ledger_process import LedgerProcess
 from ringserve.loader.review import listed
 from ringserve.loader.store import DeposedError, Store
-from ringserve.loader.usage_service import LedgerService
+from ringserve.loader.waiting_room import WaitingRoom
 from ringserve.protocol import credentials
 from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Join, KeyPage, Leave
 from ringserve.protocol.fence import written_name
@@ -29,7 +30,7 @@ from ringserve.protocol.marks import Mark
 from ringserve.protocol.operator import OperatorToLoader, Status
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
-from ringserve.system.sql import LOSES_COMMITS, PATIENT_MS, Database, FileGoneError, StoreError
+from ringserve.system.sql import LOSES_COMMITS, FileGoneError, StoreError
 from ringserve.system.sql_worker import Worker
 from ringserve.weights.courier import Courier
 
@@ -56,7 +57,6 @@ class Leadership:
         self.core = core
         self.term = term
         self._keys = KeyService(location, core)
-        self._ledger = LedgerService(Database(location, "ledger", PATIENT_MS), core)
         self._links: dict[int, Link] = {}
         self._numbers = itertools.count()
         self._commits: asyncio.Queue[Commit] = asyncio.Queue()
@@ -64,8 +64,7 @@ class Leadership:
 
     async def run(self, store: Store, worker: Worker) -> None:
         try:
-            services = self._keys.run(), self._ledger.run()
-            await _until_one_ends(self._commit(store, worker), self._tick(), *services)
+            await _until_one_ends(self._commit(store, worker), self._tick(), self._keys.run())
         finally:
             for link in self._links.values():
                 link.abort()
@@ -80,9 +79,7 @@ class Leadership:
                 while True:
                     request = await link.receive(FROM_OPERATOR)
                     core.operator_asked(clock.now(), number, request)
-            elif peer.purpose == "usage":
-                await self._ledger.converse(link)
-            else:
+            elif peer.purpose == "control":
                 core.node_connected(clock.now(), number, peer, _source(link))
                 while True:
                     said = await link.receive(FROM_NODE[peer.role])
@@ -110,8 +107,7 @@ class Leadership:
         while True:
             began = clock.now()
             self._news.clear()
-            self.core.ledger_problem = self._ledger.problem
-            self.core.usage_problems = [*self._ledger.problems(), *self._keys.problems()]
+            self.core.key_problems = self._keys.problems()
             self.core.tick(clock.now())
             self._obey()
             rest_s = min(REST_FACTOR * (clock.now() - began), TICK_S)
@@ -162,8 +158,10 @@ class Leadership:
 
 
 class LoaderNode:
-    def __init__(self, identity: Identity, location: str | Path) -> None:
+    def __init__(self, identity: Identity, location: str | Path, ledger: LedgerProcess) -> None:
         self._identity = identity
+        self._ledger = ledger
+        self._waiting_room = WaitingRoom()
         self._location = location
         self._signer = credentials.signer(identity.cluster)
         self._leadership: Leadership | None = None
@@ -180,9 +178,11 @@ class LoaderNode:
             self._converse,
             objection=self._objection,
             take_weights=self._supply,
+            take_usage=self._ledger.take,
+            hold=self._waiting_room.hold,
         )
         jobs = links, self._stand(), self._follow_rotations(), self._courier.run()
-        await _until_one_ends(*jobs, stop.wait())
+        await _until_one_ends(*jobs, self._ledger.run(), stop.wait())
 
     def _supply(self, caller: socket.socket) -> None:
         if self._leadership:
@@ -218,6 +218,12 @@ class LoaderNode:
         if excuse != self._excuse:
             self._excuse = excuse
             log.info("this loader %s", excuse)
+            self._ledger.follow(self._leadership.core if self._leadership else None, excuse)
+
+    def _become(self, leadership: Leadership | None) -> None:
+        self._leadership = leadership
+        self._waiting_room.follow(leads=bool(leadership))
+        self._ledger.follow(leadership.core if leadership else None, self._excuse)
 
     async def _stand(self) -> NoReturn:
         standby = Standby()  # It outlasts errors, or a wait for the lead would hide their cause.
@@ -253,13 +259,13 @@ class LoaderNode:
         core = Loader(name, self._signer, term, state, clock.now(), time.time(), replayed)
         if self._mark:
             core.marks.check(self._mark, f"loader {name}")
-        self._leadership = leadership = Leadership(core, term, self._location)
+        self._become(leadership := Leadership(core, term, self._location))
         self._explain(f"leads, in term {term}")
         try:
             offer = self._offer_when_alone(leadership, store, worker)
             await _until_one_ends(leadership.run(store, worker), offer)
         except asyncio.CancelledError:
-            self._leadership = None
+            self._become(None)
             self._explain("is stopping")
             with suppress(StoreError):
                 await worker.call(partial(store.resign, leadership.term), within_s=RESIGN_S)
@@ -268,7 +274,7 @@ class LoaderNode:
             self._isolation.deposed(by_another=isinstance(error, DeposedError))
             raise
         finally:
-            self._leadership = None
+            self._become(None)
             self._mark = core.durable or self._mark
 
     async def _offer_when_alone(self, lead: Leadership, store: Store, worker: Worker) -> NoReturn:

@@ -1,4 +1,4 @@
-"""The ledger's place in the loader: its links, and the one thread that uses its store.
+"""The ledger's links, and the one thread that uses its store. `ledger_process` runs it.
 
 - A node is heard only once its run is in the journal, so the ledger knows which runs it lacks.
 - The loader hears the ledger's count of commits before anyone hears what was committed.
@@ -19,9 +19,9 @@ from typing import TypeVar
 
 import msgspec
 
-from ringserve.loader import reserve, runs
+from ringserve.loader import reserve
 from ringserve.loader.backup import send_backup
-from ringserve.loader.core import Loader
+from ringserve.loader.ledger_view import LoaderView, Word
 from ringserve.protocol import usage as wire
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.link import Link
@@ -39,6 +39,8 @@ from ringserve.usage.tables import DamageError
 GATHER_S = 0.25
 """Reports wait this long to share a commit, unless a backlog waits or all of them have come."""
 TICK_S = 1.0
+LIFE_S = 5.0
+"""How often a node hears from the ledger, at least."""
 QUIET_S = 60.0
 MAX_BOOKED_BYTES = 32 << 20
 """Of logs, in one transaction."""
@@ -70,6 +72,7 @@ log = logging.getLogger(__name__)
 @dataclass(eq=False)
 class _Node:
     link: Link
+    told_at: float = 0
     asked: float = 0
     collected: float = 0
     has_backlog: bool = True
@@ -83,10 +86,10 @@ class _Node:
 
 
 class LedgerService:
-    def __init__(self, database: Database, loader: Loader) -> None:
+    def __init__(self, database: Database, loader: LoaderView) -> None:
         self._db = database
         self._loader = loader
-        self._has_a_past = loader.state.highest_generation > 0
+        self._has_a_past = loader.word.has_a_past
         self._ledger = Ledger(database)
         self._worker = SharedWorker(database)
         self._reserve = database.path and database.path.with_suffix(".reserve")
@@ -96,6 +99,8 @@ class LedgerService:
         self._nodes: dict[int, _Node] = {}
         """By run."""
         self._waiting: list[tuple[Arrival, asyncio.Future[wire.Booked]]] = []
+        self._offers: list[dict[int, int]] = []
+        self._answering_offers = asyncio.Lock()
         self._work = asyncio.Event()
         self._hurry = asyncio.Event()
         self._share_at = 0.0
@@ -113,6 +118,7 @@ class LedgerService:
         """What a report has met. Booking may never read that row."""
         self.problem = ""
         """Why nothing can be booked at present."""
+        loader.troubles = lambda: (self.problem, self.problems())
 
     def problems(self) -> list[Problem]:
         problems = []
@@ -150,12 +156,13 @@ class LedgerService:
         return problems
 
     def _now(self) -> float:
-        return self._loader.unix_time(clock.now())
+        return clock.now() + self._loader.word.unix_offset
 
     def _send_collect(self, node: _Node) -> None:
         now = self._now()
         # A ledger that was lost cannot know how far an earlier loader's clock had got.
         went_back = bool(self._losses) or any(now < gap.until for gap in self._rewinds)
+        node.told_at = clock.now()
         node.link.send(wire.Collect(node.asked, now, went_back, self._horizon))
 
     async def run(self) -> None:
@@ -184,9 +191,13 @@ class LedgerService:
             self._worker.close()
             self._hang_up()
 
+    async def closed(self) -> None:
+        """After `run`, wait until the store is closed."""
+        await asyncio.to_thread(self._worker.join)
+
     @property
     def _may_expire(self) -> bool:
-        return clock.now() >= self._expire_at and self._loader.sure
+        return clock.now() >= self._expire_at and self._loader.word.sure
 
     async def _expire(self) -> None:
         if self._may_expire and not await self._call(self._ledger.expire):
@@ -218,9 +229,11 @@ class LedgerService:
 
     async def _show_life(self) -> None:
         while True:
-            await asyncio.sleep(2 * TICK_S)
+            await asyncio.sleep(TICK_S / 2)
+            await self._loader.ask()  # While the loader is paused, nodes must look for another.
             for node in self._nodes.values():
-                self._send_collect(node)
+                if clock.now() >= node.told_at + LIFE_S:
+                    self._send_collect(node)
 
     async def converse(self, link: Link) -> None:
         if link.peer.role == "operator":
@@ -228,7 +241,7 @@ class LedgerService:
                 await self._answer(link, await link.receive(FROM_OPERATOR, QUIET_S, 4096))
         node = _Node(link)
         run = link.peer.incarnation
-        is_known = await _wait_for(lambda: run in self._loader.state.runs)
+        is_known = await self._wait_for(lambda _: run in self._loader.journaled.runs)
         if not is_known or self._stopped or "\0" in link.peer.name:
             return
         if earlier := self._nodes.pop(run, None):
@@ -250,7 +263,7 @@ class LedgerService:
             return
         node.busy_until = math.inf
         if isinstance(message, wire.Offer):
-            booked = await self._call(partial(self._ledger.positions, message.runs))
+            booked = await self._positions(message.runs)
             self._send_collect(node)  # The ledger is open now, so this one has the horizon.
         elif self._stopped:
             raise LinkError("this loader no longer leads")
@@ -268,20 +281,34 @@ class LedgerService:
         node.link.send(booked)
         node.busy_until = clock.now() + COLLECT_S
 
+    async def _positions(self, runs: tuple[int, ...]) -> wire.Booked:
+        """All nodes ask at once after a change of leader, so they share transactions."""
+        self._offers.append(offer := dict.fromkeys(runs, -1))
+        async with self._answering_offers:
+            if -1 in offer.values():
+                offers, self._offers = [offer, *self._offers], []
+                wanted = [run for each in offers for run in each]
+                found = await self._call(partial(self._ledger.positions, wanted))
+                for each in offers:
+                    each.update({run: found.positions[run] for run in each})
+        return wire.Booked(offer)
+
     async def _call(self, work: Callable[[], T], *, lend: bool = False) -> T:
         if self._stopped:
             raise LinkError("this loader no longer leads")
         loop = asyncio.get_running_loop()
 
         def count() -> None:
-            loop.call_soon_threadsafe(self._loader.counted, "ledger", tables.commits(self._db))
+            loop.call_soon_threadsafe(self._loader.counted, tables.commits(self._db))
 
         def job() -> T:
             room = lend and self._reserve and reserve.lending(self._reserve, reserve.RESERVE_BYTES)
             with room or nullcontext():
                 return self._open_and(work, count)
 
-        return await self._worker.call(job)
+        result = await self._worker.call(job)
+        await self._loader.ask()
+        return result
 
     def _open_and(self, work: Callable[[], T], count: Callable[[], object]) -> T:
         """After an error the store may be another copy, so it is opened again."""
@@ -298,13 +325,9 @@ class LedgerService:
         self._is_open = True
         return result
 
-    def _journaled(self) -> Journaled:
-        state = self._loader.state
-        recovered = state.recoveries[-1].at if state.recoveries else 0
-        return Journaled(dict(state.runs), runs.generations(state), recovered)
-
     async def _share(self) -> None:
-        journaled = self._journaled()
+        await self._loader.ask()
+        journaled = self._loader.journaled
         follow = partial(self._ledger.follow_journal, journaled, self._now())
         self._loader.drop_runs(await self._call(follow))
         self._latest, found = await self._call(partial(self._ledger.follow_clock, self._now))
@@ -321,7 +344,8 @@ class LedgerService:
             if (size := size + sum(map(len, arrival.report.entries))) >= MAX_BOOKED_BYTES:
                 self._hurry.set()
                 break
-        if self._shared != self._journaled() or clock.now() >= self._share_at:
+        await self._loader.ask()
+        if self._shared is not self._loader.journaled or clock.now() >= self._share_at:
             await self._share()
         replies = await self._call(partial(self._ledger.book, arrivals)) if arrivals else []
         for (_, booked), reply in zip(self._waiting, replies, strict=False):
@@ -360,12 +384,12 @@ class LedgerService:
                 return self._search(link, message)
 
     async def _accept(self, gap: str) -> None:
-        if not await _wait_for(lambda: self._loader.sure):
+        if not await self._wait_for(lambda word: word.sure):
             raise StoreError(UNSURE)
         await self._share()
         # What is read after a period has closed is dated too late.
-        if any(gap == each.id for each in self._losses) and not await _wait_for(
-            lambda: not any(node.has_backlog for node in self._nodes.values())
+        if any(gap == each.id for each in self._losses) and not await self._wait_for(
+            lambda _: not any(node.has_backlog for node in self._nodes.values())
         ):
             raise StoreError("it is still reading the nodes' logs; accept this gap afterwards")
         await self._call(partial(self._ledger.accept, gap, self._now()))
@@ -389,16 +413,24 @@ class LedgerService:
     async def _announce(self) -> None:
         """Otherwise a ledger from before a period closed could be put back with no halt."""
         loader = self._loader
-        commits = loader.announce()
-        await _wait_for(lambda: loader.announced >= commits or not loader.sure)
-        if loader.announced < commits:
+        commits = await loader.announce()
+        await self._wait_for(lambda word: word.announced >= commits or not word.sure)
+        if loader.word.announced < commits:
             raise StoreError("it cannot tell the nodes of this report; see `ringserve status`")
 
     async def _is_sure(self, through: float) -> bool:
         """Whether the journal has every run that began before that time, and has lost nothing."""
         loader = self._loader
-        await _wait_for(lambda: loader.state.halted or loader.runs_known_at >= through)
-        return loader.sure and loader.runs_known_at >= through
+        await self._wait_for(lambda word: word.halted or word.runs_known_at >= through)
+        return loader.word.sure and loader.word.runs_known_at >= through
+
+    async def _wait_for(self, condition: Callable[[Word], bool]) -> bool:
+        give_up_at = clock.now() + JOURNAL_S
+        while not condition(await self._loader.ask()):
+            if clock.now() >= give_up_at:
+                return False
+            await asyncio.sleep(0.02)
+        return True
 
     async def _collect(self, until: float | None) -> Collected:
         """Have every node report all that it has, unless the period is booked already."""
@@ -421,7 +453,7 @@ class LedgerService:
         # A loader that has been replaced commits nothing, and so cannot miss a newer run.
         is_sure = await self._is_sure(through)
         await self._share()
-        return Collected(through, is_sure and self._loader.sure)
+        return Collected(through, is_sure and self._loader.word.sure)
 
     async def _ask_all(self, through: float, missing: set[tuple[str, str]]) -> None:
         began = clock.now()
@@ -441,13 +473,6 @@ class LedgerService:
             if not (missing or owing) or clock.now() >= min(give_up_at, began + CATCH_UP_S):
                 return
             await asyncio.sleep(0.01)
-
-
-async def _wait_for(condition: Callable[[], object]) -> bool:
-    give_up_at = clock.now() + JOURNAL_S
-    while not condition() and clock.now() < give_up_at:
-        await asyncio.sleep(0.02)
-    return bool(condition())
 
 
 async def _until(event: asyncio.Event, seconds: float) -> None:

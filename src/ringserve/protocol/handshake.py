@@ -1,6 +1,6 @@
 """How every link begins.
 
-The dialler sends one byte that says whether messages, rows or weights follow. Both ends then prove
+The dialler sends one byte that says which process the link is for. Both ends then prove
 their role by mutual TLS. The dialler sends `Hello`, and the listener answers with its own or
 `Rejected`. A message is a 32-bit little-endian length and then MessagePack.
 """
@@ -18,7 +18,7 @@ from ringserve.system.errors import RingserveError
 
 WIRE_VERSION = 4
 """Raise it whenever a message changes. No cluster mixes versions, so no code allows for one."""
-MESSAGES, ROWS, WEIGHTS = b"M", b"R", b"W"
+MESSAGES, ROWS, WEIGHTS, USAGE = b"M", b"R", b"W", b"U"
 HANDSHAKE_S = 10.0
 MAX_HELLO_BYTES = 4096
 LENGTH = struct.Struct("<I")
@@ -28,6 +28,8 @@ Purpose = Literal[
 ]
 FOR_WEIGHTS = "weights", "source"
 """From an agent, and from a loader."""
+OPENINGS = {**dict.fromkeys(FOR_WEIGHTS, WEIGHTS), "usage": USAGE + MESSAGES}
+"""A loader reads the first of those two bytes, and its ledger's process the second."""
 DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "control": ("agent", "gateway"),
     "operator": ("operator",),

@@ -18,29 +18,29 @@ import secrets
 import socket
 from collections import deque
 from collections.abc import Awaitable, Callable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from functools import partial
 from typing import NoReturn, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
-from ringserve.protocol import tcp
+from ringserve.protocol import tcp, tls_thread
 from ringserve.protocol.cluster import Standing
 from ringserve.protocol.control import Unreachable
 from ringserve.protocol.handshake import (
-    FOR_WEIGHTS,
     GREETING,
     HANDSHAKE_S,
     LENGTH,
     MAX_HELLO_BYTES,
     MESSAGES,
+    OPENINGS,
     ROWS,
+    USAGE,
     WEIGHTS,
     Hello,
     Identity,
     LinkError,
-    NameTakenError,
     Purpose,
     Rejected,
     RejectedError,
@@ -78,6 +78,7 @@ OUTLAST_PAUSES: tuple[Purpose, ...] = "sessions", "ring", "rows"
 MOVED = LENGTH.pack(0)
 _SILENT = "it took the connection, and then said nothing"
 _SMALL_ONLY = "small packets pass, but a full-size probe does not"
+_NO_LIMIT = nullcontext()
 _PULSE = msgspec.msgpack.Decoder(Pulse)
 
 T = TypeVar("T")
@@ -95,7 +96,8 @@ class Link:
         self._renewal: asyncio.Task[None] | None = None
         self._renewing = asyncio.Lock()
         self._carried = 0
-        self._dialled = ""
+        self.received_bytes = 0
+        self.dialled = ""
         """The address, at the end that dialled it."""
         self._path_check: asyncio.Task[None] | None = None
 
@@ -104,6 +106,15 @@ class Link:
         """The newest connection's, to be looked at and not used."""
         sock: socket.socket = self._writer.get_extra_info("socket")
         return sock
+
+    @property
+    def has_ended(self) -> bool:
+        return self._writer.is_closing()
+
+    @property
+    def silent_s(self) -> float:
+        """By the kernel's count, so neither a long message nor this process's pause is silence."""
+        return 0 if self.has_ended else tcp.silent_s(self.socket)
 
     @property
     def unsent_bytes(self) -> int:
@@ -133,13 +144,14 @@ class Link:
         max_bytes: int = MAX_MESSAGE_BYTES,
     ) -> T:
         try:
-            async with asyncio.timeout(within_s):
+            async with _NO_LIMIT if within_s is None else asyncio.timeout(within_s):
                 while (prefix := await self._unread[0][0].readexactly(LENGTH.size)) == MOVED:
                     await self._read_on()
                 (size,) = LENGTH.unpack(prefix)
                 if size > max_bytes:
                     raise LinkError(f"a message of {size} bytes is over the limit of {max_bytes}")
                 self._carried += size
+                self.received_bytes += size
                 return decoder.decode(await self._unread[0][0].readexactly(size))
         except TimeoutError as error:
             raise LinkError("the other end went silent") from error
@@ -186,7 +198,7 @@ class Link:
                 raise LinkError("the link was lost while it moved to new credentials")
             self._unread.popleft()[1].close()
 
-    def _is_stalled(self) -> bool:
+    def is_stalled(self) -> bool:
         return not self._writer.is_closing() and tcp.is_stalled(self.socket)
 
     def _set_patience(self, *, for_pause: bool) -> None:
@@ -195,17 +207,17 @@ class Link:
                 tcp.set_patience(self.socket, for_pause=for_pause)
 
     async def _check_path(self) -> None:
-        with suppress(OSError, LinkError), await tcp.connect(self._dialled, CHECK_S) as fresh:
-            if self._is_stalled() and tcp.hosts_of(fresh) != tcp.hosts_of(self.socket):
-                log.info("%s now answers by another path", self._dialled)
+        with suppress(OSError, LinkError), await tcp.connect(self.dialled, CHECK_S) as fresh:
+            if self.is_stalled() and tcp.hosts_of(fresh) != tcp.hosts_of(self.socket):
+                log.info("%s now answers by another path", self.dialled)
                 self.abort()
             elif await self._stays_stalled():
-                log.info("%s answers, but the link to it stays stalled", self._dialled)
+                log.info("%s answers, but the link to it stays stalled", self.dialled)
                 self.abort()
 
     async def _stays_stalled(self) -> bool:
         until = clock.now() + tcp.RETRANSMIT_S + STALL_POLL_S
-        while (stalled := self._is_stalled()) and clock.now() < until:
+        while (stalled := self.is_stalled()) and clock.now() < until:
             await asyncio.sleep(STALL_POLL_S)
         return stalled
 
@@ -219,9 +231,9 @@ class Link:
 
     def _check(self, standing: Standing) -> None:
         if self.peer.purpose in OUTLAST_PAUSES:
-            self._set_patience(for_pause=not self._is_stalled())
+            self._set_patience(for_pause=not self.is_stalled())
         checking = self._path_check and not self._path_check.done()
-        if self._dialled and not checking and self._is_stalled():
+        if self.dialled and not checking and self.is_stalled():
             self._path_check = asyncio.create_task(self._check_path())
         if self._renewal and not self._renewal.done():
             return
@@ -268,7 +280,7 @@ async def dial(identity: Identity, address: str, purpose: Purpose, name: str = "
     if name and link.peer.name != name:
         link.abort()
         raise UnreachableError(address, f"it is {link.peer.role} {link.peer.name}, not {name}")
-    link._dialled = address
+    link.dialled = address
     link._redial = partial(_connect, identity, address, replace(hello, renews=True))
     _watch(identity, link)
     return link
@@ -307,7 +319,7 @@ async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
             link = Link(reader, writer)
             try:
                 tcp.tune(link.socket)
-                writer.write(WEIGHTS if hello.purpose in FOR_WEIGHTS else MESSAGES)
+                writer.write(OPENINGS.get(hello.purpose, MESSAGES))
                 await writer.start_tls(tls)
                 link.send(hello)
                 await link._greet(identity, hello.purpose)
@@ -324,8 +336,15 @@ async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
     return link
 
 
+def _pause_s(away_s: float) -> float:
+    return min(max(FIRST_REDIAL_S, REDIAL_SHARE * away_s), REDIAL_S)
+
+
 async def keep_dialling(
-    dialling: Callable[[], Awaitable[T]], failed: Callable[[RingserveError], None], since: float
+    dialling: Callable[[], Awaitable[T]],
+    failed: Callable[[RingserveError], None],
+    since: float,
+    pause_s: Callable[[float], float] = _pause_s,
 ) -> T:
     """Dial until that works: often at first, so that a node which restarts is found at once."""
     while True:
@@ -333,9 +352,7 @@ async def keep_dialling(
             return await dialling()
         except RingserveError as error:
             failed(error)
-        await asyncio.sleep(
-            min(max(FIRST_REDIAL_S, REDIAL_SHARE * (clock.now() - since)), REDIAL_S)
-        )
+        await asyncio.sleep(pause_s(clock.now() - since))
 
 
 async def stay_linked(
@@ -354,60 +371,6 @@ async def stay_linked(
             link.abort()
         # A link that has lasted is dialled again at once, because streams may be waiting for it.
         await asyncio.sleep(linked_at + REDIAL_S - clock.now())
-
-
-async def dial_loader(
-    identity: Identity,
-    purpose: Purpose,
-    waiting: Callable[[str], None] = lambda why: None,
-    name_taken: Callable[[], None] = lambda: None,
-) -> Link:
-    """Try every loader until the leading one answers. `waiting` hears of each failed try."""
-    began = clock.now()
-
-    def failed(error: RingserveError) -> None:
-        waiting(str(error))
-        if isinstance(error, NameTakenError):
-            name_taken()
-
-    async def keep_trying(address: str) -> Link:
-        dialling = partial(dial, identity, address, purpose)
-        return await keep_dialling(dialling, failed, began)
-
-    while True:
-        # All at once, because a paused loader accepts the connection and then says nothing.
-        tries = [asyncio.create_task(keep_trying(at)) for at in identity.cluster.settings.loaders]
-        try:
-            done, _ = await asyncio.wait(tries, timeout=HANDSHAKE_S, return_when="FIRST_COMPLETED")
-        finally:
-            for task in tries:
-                task.cancel()
-        if done:
-            link, *spare = (task.result() for task in done)
-            for other in spare:
-                other.abort()
-            return link
-
-
-async def stay_with_loader(
-    identity: Identity,
-    purpose: Purpose,
-    converse: Callable[[Link], Awaitable[None]],
-    name_taken: Callable[[], None] = lambda: None,
-) -> NoReturn:
-    """Run `converse` on a link to the leading loader, and again whenever that link ends."""
-    reasons: set[str] = set()
-
-    def waiting(why: str) -> None:
-        if why not in reasons:
-            reasons.add(why)
-            log.info("waiting for a loader: %s", why)
-
-    async def linking() -> Link:
-        reasons.clear()
-        return await dial_loader(identity, purpose, waiting, name_taken)
-
-    await stay_linked(linking, converse)
 
 
 def bind(address: str) -> socket.socket:
@@ -437,15 +400,16 @@ async def accept(
     sock: socket.socket,
     objection: Callable[[Hello], str | None],
     links: dict[Hello, Link],
+    hold: Callable[[Hello], Awaitable[None]] | None = None,
 ) -> Link | None:
     """Return a new link, or None if the connection renews one of `links`."""
     loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
     protocol = asyncio.StreamReaderProtocol(reader)  # uvloop would return its TLS layer instead.
-    transport, _ = await loop.connect_accepted_socket(
-        lambda: protocol,
-        sock,
-        ssl=identity.cluster.tls(identity.role, server=True),
-    )
+    tls = identity.cluster.tls(identity.role, server=True)
+    if identity.role == "loader":
+        transport = await tls_thread.secure(protocol, sock, tls)
+    else:  # An agent has few links, and busy ones, for which the loop's own TLS is faster.
+        transport, _ = await loop.connect_accepted_socket(lambda: protocol, sock, ssl=tls)
     link = Link(reader, asyncio.StreamWriter(transport, protocol, reader, loop))
     try:
         await link._greet(identity, None)
@@ -453,6 +417,8 @@ async def accept(
         renewed = links.get(replace(peer, renews=False)) if peer.renews and peer.link else None
         if peer.renews and not renewed:
             raise RejectedError("there is no such link to renew")
+        if hold and not renewed:
+            await hold(peer)
         if reason := not renewed and objection(peer):
             raise RejectedError(reason)
     except BaseException as error:
@@ -489,6 +455,16 @@ async def attend_to(
         link.close()
 
 
+async def _next_caller(listener: socket.socket) -> socket.socket:
+    """uvloop would take one for each turn of the loop, however long those are."""
+    try:
+        sock, _ = listener.accept()
+    except BlockingIOError:
+        sock, _ = await asyncio.get_running_loop().sock_accept(listener)
+    sock.setblocking(False)
+    return sock
+
+
 async def serve(
     identity: Identity,
     listener: socket.socket,
@@ -497,11 +473,14 @@ async def serve(
     objection: Callable[[Hello], str | None] = lambda hello: None,
     take_rows: Callable[[socket.socket], None] = socket.socket.close,
     take_weights: Callable[[socket.socket], None] = socket.socket.close,
+    take_usage: Callable[[socket.socket], None] | None = None,
+    hold: Callable[[Hello], Awaitable[None]] | None = None,
 ) -> NoReturn:
     """Run `converse` on each link that is dialled, unless `objection` gives a reason not to.
 
     A link ends when `converse` returns or raises `LinkError`. Any other exception is a bug, and
-    ends `serve`. A connection for rows or weights is handed over before its TLS handshake.
+    ends `serve`. A connection for rows, weights or usage is handed over before its TLS handshake.
+    A dialler that has proved who it is waits for `hold` before it is judged.
     """
     loop = asyncio.get_running_loop()
     lobby = Lobby(MAX_HANDSHAKES)
@@ -510,11 +489,19 @@ async def serve(
     async def secure(sock: socket.socket) -> Link | None:
         tcp.tune(sock)
         kind = await loop.sock_recv(sock, 1)
+        if kind == USAGE and not take_usage:
+            kind = await loop.sock_recv(sock, 1)
         if kind == MESSAGES:
             lobby.spoke(sock, clock.now())
-            return await accept(identity, sock, objection, links)
-        {ROWS: take_rows, WEIGHTS: take_weights}.get(kind, socket.socket.close)(sock)
+            return await accept(identity, sock, objection, links, partial(proven, sock))
+        take = {ROWS: take_rows, WEIGHTS: take_weights, USAGE: take_usage}.get(kind)
+        (take or socket.socket.close)(sock)
         return None
+
+    async def proven(sock: socket.socket, peer: Hello) -> None:
+        if hold:
+            lobby.leave(sock)
+            await hold(peer)
 
     async def attend(sock: socket.socket) -> None:
         try:
@@ -536,7 +523,7 @@ async def serve(
                 lobby.make_room(clock.now())
                 await asyncio.sleep(FIRST_REDIAL_S if lobby.is_full else 0)
             try:
-                sock, _ = await loop.sock_accept(listener)
+                sock = await _next_caller(listener)
             except OSError as error:
                 log.warning("cannot accept a connection: %s", error)
                 await asyncio.sleep(REDIAL_S)

@@ -36,6 +36,8 @@ a decode batch leaves at the wire's speed, and the link's own window keeps queue
 only 77% of a 10 Gbit/s wire (journal/links.md)."""
 _INFO = struct.Struct("16xI48xI76xI")
 """`tcpi_snd_mss`, `tcpi_rtt` and `tcpi_min_rtt` of `struct tcp_info`."""
+_LAST_DATA = struct.Struct("52xI")
+"""Its `tcpi_last_data_recv`."""
 MAX_JITTER = 4
 """A usual round trip of more than this many times the least one was a passing queue."""
 _CAUSES = {
@@ -69,6 +71,12 @@ def is_stalled(sock: socket.socket) -> bool:
     """Whether TCP's last two retransmissions or probes have gone unanswered."""
     _, _, retransmissions, probes = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)
     return max(retransmissions, probes) >= 2
+
+
+def silent_s(sock: socket.socket) -> float:
+    """The time since any data arrived."""
+    info = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA.size)
+    return float(_LAST_DATA.unpack(info)[0] / 1000)
 
 
 class Path(NamedTuple):

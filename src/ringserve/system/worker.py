@@ -34,6 +34,9 @@ class Worker:
         """Run `finish` after the call under way, if that ever ends."""
         self._jobs.put(None)
 
+    def join(self) -> None:
+        self._thread.join()
+
     def _work(self, finish: Callable[[], None]) -> None:
         for future, job in iter(self._jobs.get, None):
             if future.set_running_or_notify_cancel():

@@ -19,8 +19,9 @@ import msgspec
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.link import Link, stay_with_loader
+from ringserve.protocol.link import Link
 from ringserve.protocol.plan.schema import Ring
+from ringserve.protocol.redial import stay_with_loader
 from ringserve.protocol.usage import RESEND_S, Collect, Delivery, LedgerToNode, Offer, Trouble
 from ringserve.system import clock
 from ringserve.system.worker import Worker
@@ -35,6 +36,8 @@ ROUND_S = 2.0
 STALLED_S = 3.0
 SILENT_S = 10.0
 """A node that hears nothing for this long dials again, in case another loader leads now."""
+LIFE_S = 20.0
+"""A node says something this often, so that the ledger keeps its link."""
 FLUSH_S = 2.0
 MAX_WAITING = 200_000
 """Deliveries that may wait for a stalled disk. Any more are lost, and the ledger names a gap."""
@@ -146,7 +149,9 @@ class Reporter:
 
     async def run(self) -> NoReturn:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(stay_with_loader(self._identity, "usage", self._converse))
+            tasks.create_task(
+                stay_with_loader(self._identity, "usage", self._converse, silent_s=SILENT_S)
+            )
             tasks.create_task(self._watch_disk())
             while True:
                 await self._round()
@@ -185,6 +190,7 @@ class Reporter:
             self._round_began = None
 
     async def _watch_disk(self) -> NoReturn:
+        told: object = None
         while True:
             trouble = self._scribe.trouble
             if self._round_began and clock.now() > self._round_began + STALLED_S:
@@ -192,8 +198,10 @@ class Reporter:
             if trouble.kind and trouble != self._trouble:
                 log.warning("trouble with the disk of the usage log: %s", trouble.text)
             self._trouble = trouble
-            if self._link:
+            due = self._link, trouble, clock.now() // LIFE_S
+            if self._link and due != told:
                 self._link.send(trouble)
+                told = due
             await asyncio.sleep(1)
 
     async def _converse(self, link: Link) -> None:
@@ -203,7 +211,7 @@ class Reporter:
         sending = asyncio.create_task(self._send(link, replies))
         try:
             while True:
-                message = await link.receive(DECODER, SILENT_S)
+                message = await link.receive(DECODER)
                 if not isinstance(message, Collect):
                     replies.put_nowait(message.positions)
                     continue

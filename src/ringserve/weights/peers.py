@@ -7,7 +7,8 @@ from contextlib import ExitStack, asynccontextmanager
 from msgspec.msgpack import Decoder
 
 from ringserve.protocol.handshake import Identity, LinkError
-from ringserve.protocol.link import Link, dial, dial_loader
+from ringserve.protocol.link import Link, dial
+from ringserve.protocol.redial import dial_loader
 from ringserve.protocol.weights import Invitation
 from ringserve.weights.choices import Supplier
 from ringserve.weights.pipe import SILENT_S, Pipe

@@ -33,7 +33,6 @@ from ringserve.host.mirror.shell import Mirrors
 from ringserve.host.stage.flags import ReadyFlags
 from ringserve.host.stage.messages import MoveWeights
 from ringserve.protocol.control import (
-    SILENT_S,
     AgentStatus,
     Assignment,
     Current,
@@ -44,8 +43,9 @@ from ringserve.protocol.control import (
 )
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.link import Link, serve, stay_with_loader
+from ringserve.protocol.link import Link, serve
 from ringserve.protocol.marks import Marked
+from ringserve.protocol.redial import stay_with_loader
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.state_file import StateFile
 from ringserve.protocol.usage import Delivered
@@ -224,7 +224,7 @@ class Shell:
         self._core.send_status(clock.now())
         self._drain()
         while True:
-            message = await link.receive(_FROM_LOADER, SILENT_S)
+            message = await link.receive(_FROM_LOADER)
             if isinstance(message, Assignment):
                 self._reporter.assigned(message)
                 self._core.assign(message, clock.now())

@@ -1,4 +1,4 @@
-"""Takes the loaders through a start, rest, traffic, a reload, a pause and the loss of the leader."""
+"""Takes the loaders through a start, rest, traffic, a reload, a pause and a change of leader."""
 
 import json
 import multiprocessing

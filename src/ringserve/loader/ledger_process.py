@@ -1,0 +1,209 @@
+"""The ledger's own process, so that booking shares no interpreter with the loader's decisions.
+
+A loader forks it once, hands it every connection for usage, and tells it when to lead. Either of
+the two ends with the other, so to an operator they are one node.
+"""
+
+import asyncio
+import logging
+import os
+import socket
+from contextlib import suppress
+from pathlib import Path
+from typing import Any, NoReturn
+
+from msgspec import Struct
+from msgspec.msgpack import Decoder
+from setproctitle import setproctitle
+
+from ringserve.loader.core import Loader
+from ringserve.loader.ledger_view import Answers, LoaderView, News, Word
+from ringserve.loader.usage_service import LedgerService
+from ringserve.loader.waiting_room import WaitingRoom
+from ringserve.protocol.handshake import Hello, Identity, LinkError
+from ringserve.protocol.link import Link, serve
+from ringserve.protocol.node import run_node
+from ringserve.system.errors import RingserveError
+from ringserve.system.linux import die_with
+from ringserve.system.sql import PATIENT_MS, Database
+
+CLOSE_S = 1.0
+"""How long a loader that stops gives its ledger to close its store."""
+MAX_CALLERS = 4096
+"""Connections that wait for the ledger's process to take them. Any more must dial again."""
+
+log = logging.getLogger(__name__)
+
+
+class Turn(Struct, frozen=True, tag=True):
+    """The loader has begun to lead, or has another reason not to."""
+
+    number: int
+    excuse: str
+    first: Word | None = None
+
+
+_FROM_LOADER = Decoder(Turn | Word)
+_FROM_LEDGER = Decoder(tuple[int, News])
+
+
+class LedgerProcess:
+    """The loader's end. Making one forks, so do that before any thread starts."""
+
+    def __init__(self, identity: Identity, location: str | Path) -> None:
+        self._channel, channel = socket.socketpair()
+        self._door, door = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        parent, self._pid = os.getpid(), os.fork()
+        if not self._pid:
+            self._channel.close()
+            _main(parent, identity, location, channel, _Door(fileno=door.detach()))
+        channel.close()
+        door.close()
+        self._callers: asyncio.Queue[socket.socket] = asyncio.Queue(MAX_CALLERS)
+        self._link: Link | None = None
+        self._answers: Answers | None = None
+        self._turn = Turn(0, "is waiting for its store")
+
+    def take(self, caller: socket.socket) -> None:
+        caller.close() if self._callers.full() else self._callers.put_nowait(caller)
+
+    def follow(self, core: Loader | None, excuse: str) -> None:
+        if self._answers and self._answers.core is core:
+            return
+        self._answers = Answers(core) if core else None
+        first = self._answers.to(News()) if self._answers else None
+        self._turn = Turn(self._turn.number + 1, excuse, first)
+        if self._link:
+            self._link.send(self._turn)
+
+    async def run(self) -> NoReturn:
+        link = self._link = Link(*await asyncio.open_connection(sock=self._channel.dup()))
+        link.send(self._turn)
+        passing = asyncio.create_task(self._pass_callers())
+        try:
+            while True:
+                turn, news = await link.receive(_FROM_LEDGER)
+                if self._answers and turn == self._turn.number:
+                    link.send(self._answers.to(news))
+        except LinkError:
+            raise RingserveError("the ledger's process has ended") from None
+        finally:
+            passing.cancel()
+            self._channel.shutdown(socket.SHUT_RDWR)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(CLOSE_S):
+                    while not os.waitpid(self._pid, os.WNOHANG)[0]:
+                        await asyncio.sleep(0.005)
+
+    async def _pass_callers(self) -> NoReturn:
+        self._door.setblocking(False)
+        while True:
+            with await self._callers.get() as caller, suppress(OSError):
+                while not self._has_passed(caller):
+                    await asyncio.sleep(0.01)
+
+    def _has_passed(self, caller: socket.socket) -> bool:
+        with suppress(BlockingIOError):
+            return bool(socket.send_fds(self._door, [b"+"], [caller.fileno()]))
+        return False
+
+
+class _Door(socket.socket):
+    """A listener whose connections another process has accepted."""
+
+    def accept(self) -> tuple[socket.socket, Any]:
+        _, descriptors, _, _ = socket.recv_fds(self, 1, 1)
+        if not descriptors:
+            raise OSError("the ledger's process has too many open files")
+        return socket.socket(fileno=descriptors[0]), None
+
+
+def service_on(location: str | Path, view: LoaderView) -> LedgerService:
+    return LedgerService(Database(location, "ledger", PATIENT_MS), view)
+
+
+class _Spell:
+    """One spell of the loader's lead. It ends with all its links."""
+
+    def __init__(self, location: str | Path, view: LoaderView, tasks: asyncio.TaskGroup) -> None:
+        self.view = view
+        self.service = service_on(location, view)
+        self._running = tasks.create_task(self.service.run())
+        self._links: set[Link] = set()
+
+    async def converse(self, link: Link) -> None:
+        self._links.add(link)
+        try:
+            await self.service.converse(link)
+        except LinkError as error:
+            if isinstance(error.__cause__, EOFError):
+                await self.view.peer_closed(link.peer)
+            raise
+        finally:
+            self._links.remove(link)
+
+    async def end(self) -> None:
+        self._running.cancel()
+        self.view.end()
+        for link in self._links:
+            link.abort()
+        await asyncio.wait([self._running])
+
+
+class _Ledger:
+    def __init__(self, identity: Identity, location: str | Path) -> None:
+        self._identity, self._location = identity, location
+        self._spell: _Spell | None = None
+        self._excuse = "is starting"
+
+    async def run(self, channel: socket.socket, door: _Door) -> NoReturn:
+        loader, room = Link(*await asyncio.open_connection(sock=channel)), WaitingRoom()
+        links = serve(self._identity, door, self._converse, objection=self._object, hold=room.hold)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(links)
+            with suppress(LinkError):
+                while True:
+                    said = await loader.receive(_FROM_LOADER)
+                    if isinstance(said, Turn):
+                        await self._take_turn(said, loader, tasks)
+                        room.follow(leads=bool(self._spell))
+                    elif self._spell:
+                        self._spell.view.hear(said)
+            if self._spell:
+                await self._spell.end()
+                await self._spell.service.closed()
+            logging.shutdown()
+            os._exit(0)
+
+    async def _take_turn(self, turn: Turn, loader: Link, tasks: asyncio.TaskGroup) -> None:
+        ended, self._spell, self._excuse = self._spell, None, turn.excuse
+        if ended:
+            await ended.end()
+        if turn.first:
+            view = LoaderView(turn.first, lambda news: loader.send((turn.number, news)))
+            self._spell = _Spell(self._location, view, tasks)
+            await asyncio.sleep(0)  # A task that is cancelled before it begins cleans nothing up.
+
+    def _object(self, hello: Hello) -> str | None:
+        if hello.purpose != "usage":
+            return "this connection is for usage"
+        return None if self._spell else f"loader {self._identity.name} {self._excuse}"
+
+    async def _converse(self, link: Link) -> None:
+        if self._spell:
+            await self._spell.converse(link)
+
+
+def _main(
+    parent: int, identity: Identity, location: str | Path, channel: socket.socket, door: _Door
+) -> NoReturn:
+    try:
+        die_with(parent)
+        setproctitle("ringserve ledger")
+        # A signal to stop is for the loader, whose nodes may still be sending their last usage.
+        run_node(identity, lambda stop: _Ledger(identity, location).run(channel, door))
+    except Exception:
+        log.exception("the ledger's process has failed")
+    finally:
+        logging.shutdown()
+        os._exit(1)

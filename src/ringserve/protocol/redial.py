@@ -1,0 +1,131 @@
+"""Finding the leading loader, in a way that thousands of nodes can do at once.
+
+- The pause between tries grows, and is random, so nodes that lost a loader together spread out.
+- A node keeps a link that has gone silent while it dials the other loaders. So a loader that was
+  only paused, busy or waiting for its store finds all its links as they were.
+"""
+
+import asyncio
+import logging
+import random
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NoReturn
+
+from ringserve.protocol.control import SILENT_S
+from ringserve.protocol.handshake import HANDSHAKE_S, Identity, NameTakenError, Purpose
+from ringserve.protocol.link import (
+    FIRST_REDIAL_S,
+    STALL_POLL_S,
+    Link,
+    dial,
+    keep_dialling,
+    stay_linked,
+)
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+
+BACKOFF_SHARE = 0.25
+MAX_BACKOFF_S = 1.0
+"""The pause is at most that share of the time without a loader, and at most this long."""
+KEEP_SILENT_S = 10.0
+"""After this much more silence, or up to twice that, the link's own address is dialled again too.
+It may lead to another loader by now."""
+
+log = logging.getLogger(__name__)
+
+
+def _backoff_s(away_s: float) -> float:
+    longest_s = min(max(FIRST_REDIAL_S, BACKOFF_SHARE * away_s), MAX_BACKOFF_S)
+    return random.uniform(longest_s / 2, longest_s)
+
+
+async def dial_loader(
+    identity: Identity,
+    purpose: Purpose,
+    waiting: Callable[[str], None] = lambda why: None,
+    name_taken: Callable[[], None] = lambda: None,
+    but_for: str = "",
+) -> Link:
+    """Try every loader until the leading one answers. `waiting` hears of each failed try."""
+    began = clock.now()
+
+    def failed(error: RingserveError) -> None:
+        waiting(str(error))
+        if isinstance(error, NameTakenError):
+            name_taken()
+
+    async def keep_trying(address: str) -> Link:
+        if address == but_for:
+            await asyncio.Future()
+        dialling = partial(dial, identity, address, purpose)
+        return await keep_dialling(dialling, failed, began, _backoff_s)
+
+    while True:
+        # All at once, because a paused loader accepts the connection and then says nothing.
+        tries = [asyncio.create_task(keep_trying(at)) for at in identity.cluster.settings.loaders]
+        try:
+            done, _ = await asyncio.wait(tries, timeout=HANDSHAKE_S, return_when="FIRST_COMPLETED")
+        finally:
+            for task in tries:
+                task.cancel()
+        if done:
+            link, *spare = (task.result() for task in done)
+            for other in spare:
+                other.abort()
+            return link
+
+
+async def stay_with_loader(
+    identity: Identity,
+    purpose: Purpose,
+    converse: Callable[[Link], Awaitable[None]],
+    name_taken: Callable[[], None] = lambda: None,
+    silent_s: float = SILENT_S,
+) -> NoReturn:
+    """Run `converse` on a link to the leading loader, and again whenever that link ends."""
+    reasons: set[str] = set()
+    found: list[Link] = []
+
+    def waiting(why: str) -> None:
+        if why not in reasons:
+            reasons.add(why)
+            log.info("waiting for a loader: %s", why)
+
+    dialling = partial(dial_loader, identity, purpose, waiting, name_taken)
+
+    async def linking() -> Link:
+        reasons.clear()
+        return found.pop() if found else await dialling()
+
+    async def watch(link: Link) -> None:
+        while not (found or link.has_ended):
+            await asyncio.sleep(silent_s - link.silent_s + STALL_POLL_S / 5)
+            if link.silent_s >= silent_s:
+                found.extend(await _sit_out(link, silent_s, dialling(link.dialled)))
+        link.abort()
+
+    async def watching(link: Link) -> None:
+        watcher = asyncio.create_task(watch(link))
+        try:
+            await converse(link)
+        finally:
+            watcher.cancel()
+
+    await stay_linked(linking, watching)
+
+
+async def _sit_out(link: Link, silent_s: float, dialling: Awaitable[Link]) -> list[Link]:
+    """Return once the link speaks or has been given up, or else with one to another loader."""
+    other = asyncio.ensure_future(dialling)
+    give_up_s = silent_s + KEEP_SILENT_S * random.uniform(1, 2)
+    try:
+        while link.silent_s >= silent_s and not other.done():
+            if link.is_stalled() or link.silent_s >= give_up_s:
+                log.info("giving up the link to loader %s, which went silent", link.peer.name)
+                link.abort()
+                break
+            await asyncio.wait([other], timeout=STALL_POLL_S)
+        return [other.result()] if other.done() else []
+    finally:
+        other.cancel()
