@@ -1,7 +1,9 @@
 """Chooses whose rows go in a step. The scheduler has chosen when it leaves, and its size."""
 
+import bisect
 from collections.abc import Callable
 from functools import partial
+from itertools import accumulate
 from operator import attrgetter
 
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
@@ -9,6 +11,7 @@ from ringserve.head.allocator import Allocator
 from ringserve.head.capacity import Capacity
 from ringserve.head.queues import Queues
 from ringserve.head.room import Room, Shortage
+from ringserve.head.schedule.rounds import MAX_STEP_ROWS
 from ringserve.head.session import Priority, Session
 from ringserve.head.shares import Shares
 from ringserve.head.states import State
@@ -41,9 +44,19 @@ class Batcher:
         self.attachment_room = MAX_ATTACHMENT_BYTES
         """What is left for the step that is being made."""
 
-    def take_decodes(self, rows: int) -> list[Span]:
-        """Take one row from each of the `rows` most urgent streams."""
-        return self.take_streams(sorted(self._queues.ready, key=_TOKEN_DUE)[:rows])
+    def take_decodes(
+        self, rows: int, weigh: Callable[[int, int], float] | None = None
+    ) -> list[Span]:
+        """Take one row from each of the most urgent streams, up to `rows`.
+
+        `weigh` says for how many rows some streams count, from their number and their tokens.
+        """
+        ready = sorted(self._queues.ready, key=_TOKEN_DUE)
+        if weigh:
+            totals = list(enumerate(accumulate(len(each.tokens) for each in ready), 1))
+            rows = bisect.bisect(totals, rows + 0.5, key=lambda total: weigh(*total))
+            rows = min(max(1, rows), MAX_STEP_ROWS)
+        return self.take_streams(ready[:rows])
 
     def take_streams(self, streams: list[Session]) -> list[Span]:
         # A prompt of the same step may have preempted some since they were chosen.
@@ -78,9 +91,9 @@ class Batcher:
         return session.unsent_rows <= rows and len(session.attachment) <= self.attachment_room
 
     def take_prefill(
-        self, rows: int, lane: Lane, now: float, only: Callable[[Session], bool] | None = None
+        self, rows: float, lane: Lane, now: float, only: Callable[[Session], bool] | None = None
     ) -> list[Span]:
-        """Take up to `rows` rows of waiting prompts."""
+        """Take up to `rows` plain rows of waiting prompts."""
         spans: list[Span] = []
         shortage = Shortage(self._room)
 
@@ -89,32 +102,45 @@ class Batcher:
             return not is_barred and self._may_go(session, lane, shortage)
 
         waiting = self._queues.waiting
-        while rows > 0 and (session := waiting.first(may_go, now)):
+        while rows >= 1 and (session := waiting.first(may_go, now)):
             if self._will_be_late(session, lane, now):
                 # Run now, it would make those behind it late as well.
                 waiting.make_late(session, now + self._capacity.late_s)
             elif not (session.started or self._allocator.start(session)):
                 shortage.note(session)
             elif not session.is_fetching:
-                spans.append(self._take_waiting(session, rows, lane, now))
-                rows -= session.sent - spans[-1][1]
+                count, rows = self._fitting(session, rows)
+                spans.append(self._take_waiting(session, count, lane, now))
         return spans
 
-    def take_warming(self, rows: int, lane: Lane, now: float) -> list[Span]:
-        """Take up to `rows` rows that only fill the prefix cache, if no client's prompt waits."""
+    def take_warming(self, rows: float, lane: Lane, now: float) -> list[Span]:
+        """Likewise for rows that only fill the prefix cache, if no client's prompt waits."""
         spans: list[Span] = []
         warming = self._queues.warming
         if not warming or self._queues.throttled or any(self._shares.waiting_on_devices):
             return spans
         shortage = Shortage(self._room)
         may_go = partial(self._may_go, lane=lane, shortage=shortage)
-        while rows > 0 and (session := warming.first(may_go, now)):
+        while rows >= 1 and (session := warming.first(may_go, now)):
             if not (session.started or self._allocator.start(session)):
                 shortage.note(session)
             elif not session.is_fetching:
-                spans.append(self._take_waiting(session, rows, lane, now))
-                rows -= session.sent - spans[-1][1]
+                count, rows = self._fitting(session, rows)
+                spans.append(self._take_waiting(session, count, lane, now))
         return spans
+
+    def _fitting(self, session: Session, rows: float) -> tuple[int, float]:
+        """How many of a session's rows fit in so many plain rows, and how many of those remain."""
+        start = session.sent
+
+        def plain_rows(count: int) -> float:
+            return self._capacity.plain_rows(start, start + count)
+
+        if (left := rows - plain_rows(session.unsent_rows)) >= 0:
+            return session.unsent_rows, left
+        # Reading a long context may take all of a small allowance, and the prompt must still move.
+        rows = max(rows, plain_rows(1) + rows / 2)
+        return bisect.bisect(range(2, session.unsent_rows + 1), rows, key=plain_rows) + 1, 0
 
     def _may_go(self, session: Session, lane: Lane, shortage: Shortage) -> bool:
         if len(session.attachment) > self.attachment_room:
@@ -146,7 +172,7 @@ class Batcher:
         return span
 
     def _will_be_late(self, session: Session, lane: Lane, now: float) -> bool:
-        left_s = session.unsent_rows / self._capacity.prefill_rows_per_s
+        left_s = self._capacity.rows_for(session) / self._capacity.prefill_rows_per_s
         nearly_done = session.started and left_s < self._capacity.inter_token_s
         if session.priority is not Priority.PROMPT or nearly_done:
             return False

@@ -1,8 +1,12 @@
 """What the planner's last round means for admission, and for the order of sessions."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 
+from ringserve.head.schedule.costs import Cost, size_between
 from ringserve.head.schedule.planner import RoundPlan
+from ringserve.head.session import Session
+from ringserve.head.tables import Span, size_of
 from ringserve.protocol.ring import Lane
 from ringserve.rows import MAX_SESSIONS
 
@@ -15,7 +19,7 @@ LEAST_ROOM = 0.1
 
 @dataclass(slots=True)
 class Capacity:
-    """What a ring can do now."""
+    """What a ring can do now. Its rows are as dear as those that wait, on average."""
 
     prefill_rows_per_s: float = 1
     """With the present streams. It is never 0."""
@@ -28,9 +32,15 @@ class Capacity:
     """The prefill that no client of any generation wants."""
     late_s: float = 0
     """For how long a late prompt lets others pass."""
+    cost: Cost = field(default_factory=Cost)
+    """That of the slowest stage."""
+    weight: float = 1
+    """How many plain rows one of its rows is."""
 
-    def follow(self, plan: RoundPlan, waiting_rows: int) -> None:
-        self.prefill_rows_per_s = max(plan.fullest.prefill_rows_per_s, _least_room(plan))
+    def follow(self, plan: RoundPlan, waiting_rows: float, weight: float = 1) -> None:
+        """`waiting_rows` are plain rows."""
+        self.cost, self.weight = plan.conditions.costs.dearest, weight
+        self.prefill_rows_per_s = max(plan.fullest.prefill_rows_per_s, _least_room(plan)) / weight
         self.transit_s = {
             Lane.DECODE: plan.layout.period_s,
             Lane.PREFILL: plan.transit_s(plan.step_s(waiting_rows)) + plan.prefill_delay_s,
@@ -40,10 +50,24 @@ class Capacity:
         self.inter_token_s = plan.gap_s
         self.plan = plan
         wanted = plan.prefill_rows_per_s + waiting_rows / plan.conditions.limits.first_token_s
-        self.spare_rows_per_s = max(0, plan.fullest.prefill_rows_per_s - wanted) * (
-            not plan.crowded
-        )
+        spare = 0 if plan.crowded else max(0, plan.fullest.prefill_rows_per_s - wanted)
+        self.spare_rows_per_s = spare / weight
         self.late_s = LATE_QUEUES * plan.conditions.limits.queue_s
+
+    def plain_rows(self, start: int, end: int) -> float:
+        """Of one sequence's positions from `start` to just before `end`."""
+        return self.cost.plain_rows(size_between(start, end))
+
+    def plain_rows_of(self, spans: Sequence[Span]) -> float:
+        return self.cost.plain_rows(size_of(spans))
+
+    def recompute_s(self, start: int, end: int) -> float:
+        """How much of the ring's time it takes to compute those positions."""
+        return self.plain_rows(start, end) * self.cost.row_s
+
+    def rows_for(self, session: Session) -> float:
+        """A session's unsent rows, as a count of rows of the average cost."""
+        return self.plain_rows(session.sent, len(session.tokens)) / self.weight
 
     @property
     def round_rows(self) -> float:
@@ -52,6 +76,7 @@ class Capacity:
 
     @property
     def most_rows_per_s(self) -> float:
+        """In plain rows."""
         return self.plan.conditions.costs.most_rows_per_s if self.plan else self.prefill_rows_per_s
 
     @property
@@ -63,7 +88,7 @@ class Capacity:
         """How many streams can keep their target beside that much prefill, or the least room."""
         if self.plan is None or not self.streams:
             return MAX_SESSIONS
-        beside = max(prefill_rows_per_s, _least_room(self.plan))
+        beside = max(prefill_rows_per_s * self.weight, _least_room(self.plan))
         return self.streams * self.plan.stream_factor(beside)
 
 

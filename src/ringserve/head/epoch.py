@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.head.schedule.costs import RingCosts
 from ringserve.head.session import Session
-from ringserve.head.tables import Span, attachment_of, cut, probe_table, rows_of, table_of
+from ringserve.head.tables import Span, attachment_of, cut, probe_table, size_of, table_of
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Limits
@@ -74,8 +74,8 @@ class Epoch:
         """The head sets these three with each heartbeat."""
         self.flights: dict[Lane, deque[Flight]] = {lane: deque() for lane in Lane}
         self.decode_steps = 0
-        self.prefill_rows = 0
-        """These two count what is in flight in each lane."""
+        self.prefill_rows = self.prefill_positions = 0.0
+        """These three count what is in flight in each lane."""
         self.moved = False
         """A batch has left or returned since the head last looked."""
         self._sent = dict.fromkeys(Lane, 0)
@@ -111,8 +111,13 @@ class Epoch:
         if step.lane == Lane.DECODE:
             self.decode_steps += 1
         else:
-            self.prefill_rows += rows_of(step.spans)
+            self._count_prefill(step.spans, 1)
         return batches
+
+    def _count_prefill(self, spans: list[Span], sign: int) -> None:
+        size = size_of(spans)
+        self.prefill_rows += sign * size.rows
+        self.prefill_positions += sign * size.positions
 
     def _send(
         self, lane: Lane, spans: list[Span], table: bytes, hint: Hint, follows: int, now: float
@@ -120,7 +125,10 @@ class Epoch:
         number = self._sent[lane]
         self._sent[lane] += 1
         self.moved = True
-        self.flights[lane].append(Flight(number, now, spans, table))
+        flights, size = self.flights[lane], size_of(spans)
+        before = flights[-1].spans if flights else []
+        goes_on = spans and before and spans[0][0] is before[-1][0]
+        flights.append(Flight(number, now, spans, table))
         rows = len(table) // ENTRY.itemsize
         has_samplers = self.work.batcher.attachment_room < MAX_ATTACHMENT_BYTES
         attached = attachment_of(spans) if has_samplers else b""
@@ -134,6 +142,9 @@ class Epoch:
             follows=follows,
             hint=hint,
             attachment_bytes=len(attached),
+            context=int(size.context),
+            positions=int(size.positions),
+            shared_context=before[-1][2] - 1 if goes_on else 0,
         )
         return batch, table + attached
 
@@ -146,7 +157,7 @@ class Epoch:
         flight = flights.popleft()
         self.moved = True
         if lane == Lane.PREFILL:
-            self.prefill_rows -= rows_of(flight.spans)
+            self._count_prefill(flight.spans, -1)
         elif flight.ends:
             self.decode_steps -= 1
         if flight.ends:

@@ -21,6 +21,11 @@ class Queues:
         self.streams = 0
         """How many sessions are `STREAMING`."""
 
+    @property
+    def context(self) -> int:
+        """The tokens of all streams together."""
+        return sum(len(each.tokens) for state in STREAMING for each in self._in_state[state])
+
     def waiting_for(self, session: Session) -> Waiting:
         return self.warming if session.priority is Priority.WARMING else self.waiting
 

@@ -18,6 +18,7 @@ from dataclasses import dataclass
 
 from ringserve.head.epoch import Epoch, Step
 from ringserve.head.schedule.planner import MOST_STRETCH, RoundPlan
+from ringserve.head.schedule.rounds import MAX_STEP_ROWS
 from ringserve.head.tables import rows_of
 from ringserve.protocol.ring import Hint, Lane
 
@@ -36,7 +37,8 @@ class Microbatch:
     """A decode step that has left the head."""
 
     step: Step
-    rows: int
+    rows: float
+    """See `RoundPlan.weigh`."""
     starts_at: float
     next_due: float
     """The earliest deadline that its streams will have when they are back."""
@@ -91,7 +93,7 @@ class Round:
             )
             most_s = min(MOST_STRETCH * usual_s, self.plan.longest_wait_s)
             return first.step.returned_at + min(self.hold_s, most_s)
-        trip_s = self.plan.conditions.costs.trip_s(first.rows) + self._hops_s
+        trip_s = self.plan.conditions.decode.trip.step(first.rows) + self._hops_s
         return first.starts_at + trip_s + self.hold_s
 
     def hint(self, next_round_s: float) -> Hint:
@@ -108,29 +110,39 @@ class Round:
 
     def take_microbatch(
         self, epoch: Epoch, now: float, starts_at: float
-    ) -> tuple[Step | None, int]:
-        """Make the next microbatch of `to_go[0]`. Return it, and how many rows are prefill."""
+    ) -> tuple[Step | None, float]:
+        """Make the next microbatch of `to_go[0]`. Return it, and its plain rows of prefill."""
         plan, work = self.plan, epoch.work
-        most = self._microbatch_rows(epoch)
+        most, plain_rows = self._microbatch_rows(epoch), work.capacity.plain_rows_of
         prompts = []
         if plan.crowded or work.shares.is_throttling:
             only = work.shares.is_owed if plan.crowded else work.shares.rides
             prompts = work.batcher.take_prefill(
                 math.ceil(most / OWED_SHARE), Lane.DECODE, now, only
             )
-        streams = work.batcher.take_decodes(max(1, most - rows_of(prompts)))
+        streams = work.batcher.take_decodes(max(1, most - rows_of(prompts)), plan.weigh)
+        rows = plan.weigh(len(streams), sum(end for _, _, end in streams))
+        plain_share = plan.conditions.costs.trip.row_s / plan.conditions.decode.trip.row_s
         warming = []
         if plan.layout.mixed and not (plan.crowded or prompts):
-            prompts = work.batcher.take_prefill(most - len(streams), Lane.DECODE, now)
-            warming = work.batcher.take_warming(most - rows_of(streams + prompts), Lane.DECODE, now)
+            room = min((most - rows) / plain_share, MAX_STEP_ROWS - len(streams))
+            prompts = work.batcher.take_prefill(room, Lane.DECODE, now)
+            warming = work.batcher.take_warming(room - plain_rows(prompts), Lane.DECODE, now)
         if not (streams or prompts or warming):
             return None, 0
         step = Step(epoch, Lane.DECODE, streams + prompts + warming, self.hint(0))
-        self._note(step, [session.token_due for session, _, _ in streams], starts_at)
+        rows += plain_share * plain_rows(prompts + warming)
+        self._note(step, rows, [session.token_due for session, _, _ in streams], starts_at)
         if not self._needs_another(epoch):
             self.to_go.popleft()
             step.hint = self.hint(self.next_at - self.sent[0].starts_at)
-        return step, rows_of(prompts)
+        return step, plain_rows(prompts)
+
+    def _streams(self, epoch: Epoch) -> int:
+        queues = epoch.work.queues
+        if not self.plan.conditions.costs.context_s:
+            return queues.streams
+        return round(self.plan.weigh(queues.streams, queues.context))
 
     def _microbatch_rows(self, epoch: Epoch) -> int:
         """Spread a round's unused rows, so that each microbatch is a little smaller than the last.
@@ -139,19 +151,18 @@ class Round:
         """
         most = self.plan.layout.microbatch_rows
         sent = [each.rows for each in _of(epoch, self.sent)]
-        to_come = math.ceil(epoch.work.queues.streams / most) - len(sent)
+        to_come = math.ceil(self._streams(epoch) / most) - len(sent)
         if not sent or to_come <= 1 or self.plan.layout.mixed or self.plan.crowded:
             return most
-        streams = epoch.work.queues.streams - sum(sent)
+        streams = self._streams(epoch) - sum(sent)
         # If each is smaller by this much, those to come hold exactly the streams that are left.
         shrink = (to_come * sent[-1] - streams) / (to_come * (to_come + 1) / 2)
         shrink = min(shrink, TAPER * most)
         return max(1, min(most, math.ceil(max(sent[-1] - shrink, streams / to_come))))
 
-    def _note(self, step: Step, deadlines: list[float], starts_at: float) -> None:
+    def _note(self, step: Step, rows: float, deadlines: list[float], starts_at: float) -> None:
         """Record a microbatch, and what it means for the start of the next round."""
-        plan, costs = self.plan, self.plan.conditions.costs
-        rows = rows_of(step.spans)
+        plan, costs = self.plan, self.plan.conditions.decode
         next_due = min(deadlines, default=math.inf) + plan.gap_s
         self.sent.append(Microbatch(step, rows, starts_at, next_due))
 
@@ -162,7 +173,7 @@ class Round:
         if step is first.step and has_gap and has_prefill(self.order):
             self.planned_hold_s = max(0, plan.layout.period_s - first_trip_s)
         behind_s = starts_at - first.starts_at - self._closed_up_s
-        behind_s += (rows - first.rows) * costs.row_s
+        behind_s += costs.trip.step(rows) - costs.trip.step(first.rows)
         # Without the limit, a long pause in mid-round would be followed by another.
         wait_s = min(CLOSED_UP * behind_s, plan.target_s)
         self.hold_s = max(self.hold_s, self.planned_hold_s, wait_s)
@@ -173,7 +184,7 @@ class Round:
         deadlines += (each.next_due for each in _of(epoch, self._before) if not each.is_back)
         rows = self.plan.layout.microbatch_rows
         sent = len(_of(epoch, self.sent))
-        needed = epoch.work.queues.streams / rows
+        needed = self._streams(epoch) / rows
         planned = sum(self.plan.conditions.streams) / rows
         # A round must end, even if streams are back within it, as on a very short ring, or if its
         # microbatches were sized for far fewer streams than have come since.

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from ringserve.head.schedule.costs import Size
 from ringserve.head.session import Choice, Session
 from ringserve.rows import BLOCK_ROWS, CHOICE_SHIFT, ENTRY, MAY_END, PROBE, SAMPLE, Table, score
 
@@ -21,13 +22,13 @@ def rows_of(spans: Sequence[Span]) -> int:
     return sum(end - start for _, start, end in spans)
 
 
-def joined(spans: Sequence[Span]) -> list[Span]:
-    """One span for each session, so that its rows are next to each other in a batch."""
-    whole: dict[Session, Span] = {}
-    for span in spans:
-        session, _, end = span
-        whole[session] = session, whole.get(session, span)[1], end
-    return list(whole.values())
+def size_of(spans: Sequence[Span]) -> Size:
+    rows = context = positions = 0
+    for _, start, end in spans:
+        rows += end - start
+        context += end - 1
+        positions += (end - start) * (start + end - 1)
+    return Size(rows, context, positions // 2)
 
 
 def cut(spans: list[Span], most: int) -> list[list[Span]]:

@@ -18,10 +18,11 @@ from collections.abc import Callable, Sequence
 from ringserve.head.epoch import Epoch, Step
 from ringserve.head.generations import Generations
 from ringserve.head.round import Round, has_prefill
+from ringserve.head.schedule.costs import Size
 from ringserve.head.schedule.planner import Planner, RoundPlan, Workload
 from ringserve.head.schedule.rounds import MAX_STEP_ROWS, step_rows
 from ringserve.head.session import Session
-from ringserve.head.tables import rows_of
+from ringserve.head.tables import size_of
 from ringserve.head.work import Work
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
 from ringserve.rows import MAX_BATCH_ROWS
@@ -73,8 +74,8 @@ class Timetable:
         if step is None and not this.to_go:
             step = self._prefill(this, epochs, now)
         if step:
-            stage = this.plan.conditions.costs.slowest_stage
-            self._free_at = max(self._free_at, now) + stage.step(rows_of(step.spans))
+            cost = this.plan.conditions.costs.dearest
+            self._free_at = max(self._free_at, now) + cost.handover_s + cost.of(size_of(step.spans))
         return step
 
     # The end of a round
@@ -120,7 +121,7 @@ class Timetable:
         if not last.sent or (returned_at := last.sent[0].step.returned_at) is None:
             return
         first = last.sent[0]
-        known_at = first.starts_at + last.plan.conditions.costs.trip_s(first.rows)
+        known_at = first.starts_at + last.plan.conditions.decode.trip.step(first.rows)
         hops_s = returned_at - known_at
         overhead_s = max(now, self._free_at) - known_at - last.planned_hold_s
         if any(
@@ -144,7 +145,8 @@ class Timetable:
     # The start of a round
 
     def _begin(self, last: Round | None, epochs: Sequence[Epoch], now: float) -> Round:
-        workload = _workload(epochs, last)
+        weight = _weight([each for epoch in epochs for each in epoch.work.waiting], epochs)
+        workload = _workload(epochs, last, weight)
         # A head that yields waits behind the new one's steps. If it took that for overhead, it
         # would cut ever smaller microbatches, and starve the new head's prefill.
         if last and not workload.yields and not self._was_bypassed(last, epochs):
@@ -157,7 +159,7 @@ class Timetable:
         assert busiest.costs
         plan = self._planner.plan(busiest.costs, busiest.limits, workload, now)
         for work in (epoch.work for epoch in epochs):
-            work.capacity.follow(plan, workload.waiting_rows)
+            work.capacity.follow(plan, workload.waiting_rows, weight)
             work.shares.meet((epoch.work.shares for epoch in epochs), now)
         return Round(plan, _order(epochs, last, plan), self._planner.hops_s, last, now)
 
@@ -172,7 +174,7 @@ class Timetable:
                     self.wake_at = give_up_at
                     return None
                 has_rows = epoch.work.queues.ready or not epoch.work.queues.streams
-                if has_rows and _has_buffers(epoch, this.plan.layout.microbatch_rows):
+                if has_rows and _has_buffers(epoch, MAX_STEP_ROWS):
                     step, prefill_rows = this.take_microbatch(epoch, now, max(now, self._free_at))
                     self._planner.prefilled.add(prefill_rows, now)
                     if step:
@@ -182,7 +184,7 @@ class Timetable:
 
     def _prefill(self, this: Round, epochs: Sequence[Epoch], now: float) -> Step | None:
         plan = this.plan
-        waiting_rows = sum(epoch.work.waiting.rows for epoch in epochs)
+        waiting_rows = sum(e.work.waiting.rows * e.work.capacity.weight for e in epochs)
         has_warming = any(epoch.work.queues.warming for epoch in epochs)
         if not (waiting_rows or has_warming) or (plan.crowded and this.sent):
             return None
@@ -193,7 +195,7 @@ class Timetable:
         # would only queue at the stages, and make every first token later.
         transit_s = plan.transit_s(step_s)
         window = plan.fullest.prefill_rows_per_s * (transit_s + plan.layout.period_s / 2)
-        in_flight = sum(epoch.prefill_rows for epoch in epochs)
+        in_flight = _flying_rows(epochs)
         rows = min(rows, max(window, MAX_BATCH_ROWS) - in_flight, MAX_STEP_ROWS)
         if len(epochs) > 1:
             epochs = self._generations.in_order(epochs, now)
@@ -205,9 +207,10 @@ class Timetable:
             if room < worthwhile or not _has_buffers(epoch, room, plan.batch_rows):
                 continue
             spans = work.batcher.take_prefill(room, Lane.PREFILL, now, _not_riding(work))
-            self._planner.prefilled.add(rows_of(spans), now)
+            taken = work.capacity.plain_rows_of(spans)
+            self._planner.prefilled.add(taken, now)
             self._generations.served(spans)
-            spans += work.batcher.take_warming(room - rows_of(spans), Lane.PREFILL, now)
+            spans += work.batcher.take_warming(room - taken, Lane.PREFILL, now)
             if spans:
                 hint = this.hint(0 if epoch.work.queues.streams else math.inf)
                 step = Step(epoch, Lane.PREFILL, spans, hint, plan.batch_rows)
@@ -216,21 +219,40 @@ class Timetable:
         return None
 
 
-def _workload(epochs: Sequence[Epoch], last: Round | None) -> Workload:
+def _workload(epochs: Sequence[Epoch], last: Round | None, weight: float) -> Workload:
     works = [epoch.work for epoch in epochs]
     streams = [work.queues.streams for work in works]
     # When the head's host is replaced, the old head drains from there on the same later stages.
     if not any(work.shares.draining for work in works):
         streams += filter(None, (work.handover.predecessor_sessions for work in works))
     warming_rows = sum(s.sent - s.returned for work in works for s in work.tenants.warming.started)
+    flying_rows = sum(epoch.prefill_rows for epoch in epochs)
+    flying_weight = _flying_rows(epochs) / flying_rows if flying_rows else weight
+    context = sum(work.queues.context for work in works)
     return Workload(
         streams,
-        waiting_rows=sum(work.rows_to_plan for work in works),
-        flying_rows=max(0, sum(epoch.prefill_rows for epoch in epochs) - warming_rows),
+        waiting_rows=weight * sum(work.rows_to_plan for work in works),
+        flying_rows=flying_weight * max(0, flying_rows - warming_rows),
+        context=context / max(1, sum(work.queues.streams for work in works)),
+        prefill_weight=flying_weight,
         leads_s=last.leads_s if last else [],
         yields=all(work.shares.draining for work in works),
         contested=any(work.shares.contested for work in works),
         retiring=all(epoch.retiring for epoch in epochs),
+    )
+
+
+def _weight(sessions: Sequence[Session], epochs: Sequence[Epoch]) -> float:
+    """How many plain rows each unsent row of these sessions is, on average."""
+    size = size_of([(each, each.sent, len(each.tokens)) for each in sessions])
+    return _busiest(epochs).work.capacity.cost.plain_rows(size) / size.rows if size.rows else 1
+
+
+def _flying_rows(epochs: Sequence[Epoch]) -> float:
+    """The plain rows in the prefill lane."""
+    return sum(
+        epoch.work.capacity.cost.plain_rows(Size(epoch.prefill_rows, 0, epoch.prefill_positions))
+        for epoch in epochs
     )
 
 
@@ -262,7 +284,8 @@ def _is_outdated(plan: RoundPlan, epochs: Sequence[Epoch]) -> bool:
         return False
     rows = plan.layout.microbatch_rows
     costs = _busiest(epochs).costs
-    return bool(costs and costs.trip_s(rows) < OUTDATED_SHARE * plan.conditions.costs.trip_s(rows))
+    assumed_s = plan.conditions.costs.trip.step(rows)
+    return bool(costs and costs.trip.step(rows) < OUTDATED_SHARE * assumed_s)
 
 
 def _has_buffers(epoch: Epoch, rows: int, batch_rows: int = MAX_BATCH_ROWS) -> bool:

@@ -43,7 +43,7 @@ Demand = tuple[int, ...]
 First comes each `Need`, then headroom, and then idle blocks from the newest to the oldest.
 """
 
-_COST = struct.Struct("<I5f")
+_COST = struct.Struct("<I8f")
 
 
 class Lane(IntEnum):
@@ -93,6 +93,11 @@ class Batch(Struct, frozen=True, array_like=True):
     hint: Hint = Hint()
     attachment_bytes: int = 0
     """The size of what it carries to the last stage beside its rows. See `attachments`."""
+    context: int = 0
+    positions: int = 0
+    """What its attention costs by. See `schedule.costs.Size`."""
+    shared_context: int = 0
+    """The part of the last batch's `context` that this one's repeats, if they run in one step."""
 
     @property
     def opens_epoch(self) -> bool:
@@ -119,6 +124,9 @@ class StageCost(NamedTuple):
     handover_s: float
     link_fixed_s: float = 0
     link_row_s: float = 0
+    knee_rows: float = 0
+    read_s: float = 0
+    attend_s: float = 0
 
     def pack(self) -> bytes:
         return _COST.pack(*self)

@@ -1,95 +1,147 @@
 """What a step costs on each of a ring's resources: its device slots and the links between them.
 
-- Every cost is learnt by timing real steps, and never from a setting, so no plan needs tuning.
-- A lone pause changes no cost, or it would shrink the next seconds' microbatches for nothing. A
-  stage whose speed has really changed is followed within three steps.
+    seconds = fixed_s + row_s * (rows past the knee) + read_s * context + attend_s * positions
+
+Every cost is learnt by timing real steps (see `learning`), so no plan needs tuning. Prefill is
+planned in *plain rows*: its rows, and as many more as would take the time of their attention.
 """
 
+import copy
+import math
 import statistics
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import NamedTuple
 
-from ringserve.protocol.ring import StageCost
+from ringserve.protocol.ring import Batch, StageCost
 from ringserve.rows import MAX_BATCH_ROWS, PROBE_ROWS
 
-_GAIN = 0.1
-_HANDOVER_GAIN = 0.03
-_HANDOVER_STEP_S = 0.0005
-_OUTLIER = 1.6
-_OUTLIERS_THAT_COUNT = 3
 SLOW_FACTOR = 2.5
 SLOW_EXCESS_S = 0.008
 """A busy host can keep any stage waiting for a time slice or two."""
 
 
-class Cost:
-    """A line through one stage's step times: `fixed_s` plus `row_s` for each row."""
+class Size(NamedTuple):
+    """All that a step's cost depends on."""
 
-    def __init__(self, fixed_s: float = 0, row_s: float = 0, handover_s: float = 0) -> None:
-        self.fixed_s = fixed_s
-        self.row_s = row_s
-        self.handover_s = handover_s
-        """What passing a step to the stage and back adds. It says nothing of the stage's speed."""
-        self._outliers: list[float] = []
+    rows: float
+    context: float = 0
+    """The sum of each sequence's newest position: how much of the KV cache the step reads."""
+    positions: float = 0
+    """The sum of all rows' positions."""
 
-    def of(self, rows: float) -> float:
-        return self.fixed_s + rows * self.row_s
+
+def size_between(start: int, end: int) -> Size:
+    """Of one sequence's rows from `start` to just before `end`."""
+    return Size(end - start, max(0, end - 1), (end - start) * (start + end - 1) // 2)
+
+
+def growing_sizes(batches: Iterable[Batch]) -> Iterator[Size]:
+    """Of a step, as each of these consecutive batches joins it."""
+    rows = context = positions = 0
+    for batch in batches:
+        context += batch.context - (batch.shared_context if rows else 0)
+        rows += batch.rows
+        positions += batch.positions
+        yield Size(rows, context, positions)
+
+
+@dataclass(frozen=True, slots=True)
+class Curve:
+    """The time of a step by its rows, where all rows are alike."""
+
+    fixed_s: float
+    row_s: float
+    knee_rows: float
+    early_row_s: float
+    """Up to the knee."""
 
     def step(self, rows: float) -> float:
-        """How long a step keeps the device slot from starting another."""
-        return self.fixed_s + self.handover_s + rows * self.row_s
+        early = min(rows, self.knee_rows)
+        return self.fixed_s + early * self.early_row_s + (rows - early) * self.row_s
 
     def rows_within(self, seconds: float) -> float:
-        return (seconds - self.step(0)) / self.row_s
+        """It is negative if not even an empty step fits."""
+        spare_s, early_s = seconds - self.fixed_s, self.knee_rows * self.early_row_s
+        if spare_s >= early_s:
+            return self.knee_rows + (spare_s - early_s) / self.row_s
+        return spare_s / (self.early_row_s or self.row_s)
 
-    def observe_handover(self, seconds: float) -> None:
-        usual_s = min(max(seconds, 0), 3 * self.handover_s + _HANDOVER_STEP_S)
-        self.handover_s += (usual_s - self.handover_s) * _HANDOVER_GAIN
 
-    def calibrate(self, rows: int, seconds: float) -> None:
-        """Take a step of an epoch's opening probes, which are of one row and of `PROBE_ROWS`."""
-        if rows == 1:
-            self.fixed_s = max(min(self.fixed_s or seconds, seconds), 1e-6)
-        else:
-            row_s = max((seconds - self.fixed_s) / (rows - 1), seconds / rows / 100)
-            self.row_s = min(self.row_s or row_s, row_s)
+@dataclass
+class Cost:
+    """One stage's, or one layer's."""
 
-    def observe(self, rows: int, seconds: float) -> None:
-        ratio = max(seconds, 1e-6) / self.of(rows)
-        if 1 / _OUTLIER < ratio < _OUTLIER:
-            self._outliers.clear()
-            fixed = self.fixed_s / self.of(rows)
-            step = _GAIN * (ratio - 1) / (fixed**2 + (1 - fixed) ** 2)
-            self.fixed_s *= 1 + step * fixed
-            self.row_s *= 1 + step * (1 - fixed)
-            return
-        self._outliers = [other for other in self._outliers if (other > 1) == (ratio > 1)]
-        self._outliers.append(ratio)
-        if len(self._outliers) == _OUTLIERS_THAT_COUNT:
-            scale = statistics.median(self._outliers)
-            self.fixed_s *= scale
-            self.row_s *= scale
-            self._outliers.clear()
+    fixed_s: float = 0
+    row_s: float = 0
+    knee_rows: float = 0
+    """So many rows add nothing, since a GPU waits for its weights meanwhile."""
+    read_s: float = 0
+    attend_s: float = 0
+    handover_s: float = 0
+    """What passing a step to the stage and back adds. It says nothing of the stage's speed."""
+
+    @property
+    def terms(self) -> tuple[float, float, float, float, float]:
+        return self.fixed_s, self.row_s, self.knee_rows, self.read_s, self.attend_s
+
+    def times(self, factor: float) -> "Cost":
+        fixed_s, row_s, _, read_s, attend_s = (term * factor for term in self.terms)
+        return Cost(fixed_s, row_s, self.knee_rows, read_s, attend_s, self.handover_s)
+
+    def of(self, size: Size) -> float:
+        past_knee = max(0, size.rows - self.knee_rows)
+        return self.fixed_s + past_knee * self.row_s + self._attention_s(size)
+
+    def plain_rows(self, size: Size) -> float:
+        return size.rows + (self._attention_s(size) / self.row_s if self.row_s else 0)
+
+    def _attention_s(self, size: Size) -> float:
+        return size.context * self.read_s + size.positions * self.attend_s
+
+    def curve(self, context: float = 0, link_row_s: float = 0) -> Curve:
+        """With the handover: for plain rows, or else for streams that each have this context."""
+        early_s = context * (self.read_s + self.attend_s) + link_row_s
+        return Curve(self.fixed_s + self.handover_s, self.row_s + early_s, self.knee_rows, early_s)
+
+    def reported(self, stage: int, link_fixed_s: float = 0, link_row_s: float = 0) -> StageCost:
+        line = self.fixed_s, self.row_s, self.handover_s
+        return StageCost(stage, *line, link_fixed_s, link_row_s, *self.terms[2:])
 
 
 class RingCosts:
-    """A ring as a pipeline of resources, as a heartbeat has gathered their costs."""
+    """A ring as a pipeline of resources, as a heartbeat has gathered their costs.
+
+    Its rows are plain ones, unless it comes from `for_streams`.
+    """
 
     def __init__(self, costs: Sequence[StageCost], layers: Sequence[int]) -> None:
-        self.stages = [Cost(cost.fixed_s, cost.row_s, cost.handover_s) for cost in costs]
+        self.stages = stages = [
+            Cost(c.fixed_s, c.row_s, c.knee_rows, c.read_s, c.attend_s, c.handover_s) for c in costs
+        ]
         self.links_row_s = [cost.link_row_s for cost in costs]
         """What a row costs between each stage and the next, which on one host is nothing."""
-        self.slowest_stage = max(self.stages, key=lambda cost: cost.step(MAX_BATCH_ROWS))
-        self.slowest_stage_row_s = max(cost.row_s for cost in self.stages)
+        self.dearest = max(stages, key=lambda c: c.handover_s + c.of(Size(MAX_BATCH_ROWS)))
+        self.slowest_stage = self.dearest.curve()
+        self.slowest_stage_row_s = max(cost.row_s for cost in stages)
         """Noise can give the slowest stage a large fixed cost and rows that look free."""
         self.slowest_link_row_s = max(self.links_row_s)
-        self.fixed_s = sum(cost.step(0) for cost in self.stages)
-        self.row_s = sum(cost.row_s for cost in self.stages) + sum(self.links_row_s)
-        """What one more row adds to the trip of a batch."""
+        self._all_stages = whole = Cost(*map(sum, zip(*(c.terms for c in stages), strict=True)))
+        whole.knee_rows = sum(cost.knee_rows * cost.row_s for cost in stages) / (whole.row_s or 1)
+        whole.handover_s = sum(cost.handover_s for cost in stages)
+        self.trip = whole.curve(0, math.fsum(self.links_row_s))
+        """How long a batch that meets no queue spends in stages and on wires."""
+        self.context_s = whole.read_s + whole.attend_s
+        """What each position of a stream's context adds to its microbatch's trip."""
         self.slow_stages = self._find_slow(layers)
 
-    def trip_s(self, rows: float) -> float:
-        """How long a batch that meets no queue spends in stages and on wires."""
-        return self.fixed_s + rows * self.row_s
+    def for_streams(self, context: float) -> "RingCosts":
+        """The same ring, for rows that each continue a context of this length."""
+        costs = copy.copy(self)
+        costs.slowest_stage = self.dearest.curve(context)
+        costs.slowest_stage_row_s += costs.slowest_stage.early_row_s
+        costs.trip = self._all_stages.curve(context, self.trip.early_row_s)
+        return costs
 
     def spacing_s(self, rows: float) -> float:
         """How closely the next batch can follow one of this size."""
@@ -102,7 +154,7 @@ class RingCosts:
 
     def _find_slow(self, layers: Sequence[int]) -> tuple[int, ...]:
         """Compare running times a layer, which waiting for a neighbour does not lengthen."""
-        times = [cost.of(PROBE_ROWS) for cost in self.stages]
+        times = [cost.of(Size(PROBE_ROWS)) for cost in self.stages]
         usual = statistics.median_low(time / n for time, n in zip(times, layers, strict=True))
         return tuple(
             index

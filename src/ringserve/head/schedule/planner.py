@@ -79,9 +79,9 @@ class Workload:
 
     streams: Sequence[int] = ()
     """For each generation."""
-    waiting_rows: int = 0
-    flying_rows: int = 0
-    """These two count prefill: at the head, and on its way round."""
+    waiting_rows: float = 0
+    flying_rows: float = 0
+    """These two count plain rows of prefill: at the head, and on its way round."""
     leads_s: Sequence[float] = ()
     """How long before its deadline each stream's last token was due back."""
     yields: bool = False
@@ -90,6 +90,9 @@ class Workload:
     """One tenant would take all the room that others leave."""
     retiring: bool = False
     """Every generation here drains, so whatever comes next waits for these answers to end."""
+    context: float = 0
+    prefill_weight: float = 1
+    """See `Conditions` for these two."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -127,7 +130,14 @@ class RoundPlan:
         equal_s = min(equal_s, EFFICIENT_STEP * stage.step(0))
         return max(equal_s, shortest_step_s(stage), stage.step(self.batch_rows + 1))
 
-    def step_s(self, waiting_rows: int) -> float:
+    def weigh(self, streams: float, context: float) -> float:
+        """As how many streams of the mean context these go round, with `context` between them."""
+        costs, rows = self.conditions.decode, self.layout.microbatch_rows
+        mean_s = (costs.trip.step(rows) - costs.trip.fixed_s) / rows
+        more_s = (context - streams * self.conditions.context) * costs.context_s
+        return streams + (more_s / mean_s if mean_s else 0)
+
+    def step_s(self, waiting_rows: float) -> float:
         """How long the next prefill step should be. Short ones cost more, and go round sooner."""
         stage = self.conditions.costs.slowest_stage
         rows = self.prefill_rows_per_s * self.layout.period_s
@@ -157,7 +167,8 @@ class RoundPlan:
     def transit_s(self, step_s: float) -> float:
         """How long prefill takes to go round in such steps, as it stands still during decode."""
         costs = self.conditions.costs
-        moving_s = self.conditions.period_for(costs.slowest_stage.rows_within(step_s))
+        moving_s = costs.trip.step(costs.slowest_stage.rows_within(step_s))
+        moving_s += self.conditions.overhead_s
         return moving_s * max(1, self.layout.period_s / max(self.layout.prefill_s, step_s))
 
 
@@ -165,7 +176,7 @@ class Planner:
     def __init__(self) -> None:
         self.prefilled = Rate()
         self.refused = Rate()
-        """These two count prompts' rows."""
+        """These two count prompts' plain rows."""
         self.hops_s = 0.0
         """What a trip is forecast to take beyond its time in stages and on wires."""
         self._overhead_s = 0.0
@@ -196,9 +207,11 @@ class Planner:
 
     def plan(self, costs: RingCosts, limits: Limits, workload: Workload, now: float) -> RoundPlan:
         streams, leads_s = workload.streams, workload.leads_s
-        overhead_s = max(self._overhead_s, -costs.fixed_s / 2)
+        overhead_s = max(self._overhead_s, -costs.trip.fixed_s / 2)
         jitter_s = max(0, overhead_s - self.hops_s)
-        conditions = Conditions(costs, streams, limits, overhead_s, jitter_s)
+        conditions = Conditions(
+            costs, streams, limits, overhead_s, jitter_s, workload.context, workload.prefill_weight
+        )
         target_s = reachable_target_s(conditions)
         behind_s = -sorted(leads_s)[int(len(leads_s) * BEHIND_QUANTILE)] if leads_s else 0
         margin = LEAST_MARGIN + max(0, behind_s) / CATCH_UP_ROUNDS / target_s
@@ -207,7 +220,7 @@ class Planner:
 
         rate = self.prefilled.per_s(now)
         refused = self.refused.per_s(now)
-        most_step_s = reachable_target_s(Conditions(costs, streams, limits))
+        most_step_s = reachable_target_s(replace(conditions, overhead_s=0, jitter_s=0))
         self._stretching = (
             (bool(costs.slow_stages) or most_step_s > limits.token_gap_s)
             and (self._stretching or refused > rate)
@@ -250,7 +263,7 @@ class Planner:
 
 def reachable_target_s(conditions: Conditions) -> float:
     """The plan's inter-token target, or else the period at which half of a step goes on rows."""
-    costs = conditions.costs
+    costs = conditions.decode
     even_rows = min(costs.slowest_stage.step(0) / costs.slowest_stage_row_s, MAX_STEP_ROWS)
     target_s = conditions.limits.token_gap_s
     if conditions.period_for(max(1, LEAST_EFFICIENCY * even_rows)) <= target_s:

@@ -13,8 +13,9 @@
 import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 
-from ringserve.head.schedule.costs import Cost, RingCosts
+from ringserve.head.schedule.costs import Curve, RingCosts
 from ringserve.protocol.plan.schema import Limits
 from ringserve.rows import MAX_BATCH_ROWS
 
@@ -35,7 +36,7 @@ class Layout:
     prefill_steps: int
     """The fewest that bring a prompt round in time."""
     prefill_rows: float
-    """How many fit, on every stage and link."""
+    """How many plain rows fit, on every stage and link."""
     link_bound: bool
     mixed: bool
     """Prefill rows go in the microbatches, since steps of their own would carry fewer."""
@@ -45,7 +46,7 @@ class Layout:
         return self.prefill_rows / self.period_s
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Conditions:
     """Everything but the period that a round depends on."""
 
@@ -57,37 +58,46 @@ class Conditions:
     """What a round takes beyond its first microbatch's time in stages and on wires."""
     jitter_s: float = 0
     """The part of that which cannot be forecast, so that stages stand idle for it."""
+    context: float = 0
+    """The streams' mean. A microbatch's rows are counted in such streams."""
+    prefill_weight: float = 1
+    """How many plain rows a row of the present prefill is. On a link it is only one."""
+
+    @cached_property
+    def decode(self) -> RingCosts:
+        return self.costs.for_streams(self.context)
 
     def period_for(self, microbatch_rows: float) -> float:
-        return self.costs.trip_s(microbatch_rows) + self.overhead_s
+        return self.decode.trip.step(microbatch_rows) + self.overhead_s
 
     def round_of(self, period_s: float) -> Layout:
-        costs = self.costs
+        costs, decode = self.costs, self.decode
         stage = costs.slowest_stage
-        rows = round((period_s - self.period_for(0)) / costs.row_s - 0.499)
+        rows = round(decode.trip.rows_within(period_s - self.overhead_s) - 0.499)
         rows = min(max(rows, 1), MAX_STEP_ROWS)
         decode_s = 0.0
         empty_seats = 0
         for streams in self.streams:
-            decode_s += streams // rows * costs.spacing_s(rows)
+            decode_s += streams // rows * decode.spacing_s(rows)
             if rest := streams % rows:
-                decode_s += costs.spacing_s(rest)
+                decode_s += decode.spacing_s(rest)
                 empty_seats += rows - rest
         prefill_s = max(0, period_s - decode_s)
 
-        resources = costs.row_s / stage.row_s
+        resources = costs.trip.row_s / stage.row_s
         # A short period gets no fewer steps, since it may lengthen while a prompt is on its way.
         # One that is past the inter-token target gives up some of the first token's target too.
         target_s = self.limits.token_gap_s
         round_s = math.sqrt(max(period_s, target_s) * target_s)
         steps = math.ceil(resources * round_s / (TRANSIT_SHARE * self.limits.first_token_s))
         steps = max(1, min(steps, int(prefill_s / shortest_step_s(stage))))
-        in_steps = (prefill_s - self.jitter_s - steps * stage.step(0)) / stage.row_s
+        in_steps = steps * stage.rows_within((prefill_s - self.jitter_s) / steps)
         in_microbatches = min(empty_seats, prefill_s / stage.row_s)
         on_stages = max(in_steps, in_microbatches)
         on_links = math.inf
         if costs.slowest_link_row_s:
             on_links = max(0, period_s / costs.slowest_link_row_s - sum(self.streams))
+            on_links *= self.prefill_weight
         return Layout(
             period_s,
             rows,
@@ -107,12 +117,12 @@ class Conditions:
         return self.round_of(least(suffices, min(self.period_for(1), longest_s), longest_s))
 
 
-def shortest_step_s(stage: Cost) -> float:
+def shortest_step_s(stage: Curve) -> float:
     """Prefill is cut no finer than this, at which half of a step is its fixed cost."""
     return 2 * stage.step(0)
 
 
-def step_rows(stage: Cost, left_s: float, step_s: float) -> float:
+def step_rows(stage: Curve, left_s: float, step_s: float) -> float:
     """The rows of the next prefill step, if `left_s` is cut into equal steps of about `step_s`.
 
     A step that ended early would leave a remainder too small to be worth its fixed cost.

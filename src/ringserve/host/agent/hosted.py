@@ -324,8 +324,7 @@ class HostedRing:
         link = (0.0, 0.0)
         if following and following[0].host != self._host.name:
             link = self._host.links.cost(following[0].host, self.row_bytes)
-        cost = stage.cost
-        return StageCost(stage.index, cost.fixed_s, cost.row_s, cost.handover_s, *link)
+        return stage.cost.reported(stage.index, *link)
 
     def _between_placements(self, heartbeat: Heartbeat, pipeline: Pipeline) -> Heartbeat:
         """Heads that share this host's stages may have no other way to hear of each other."""

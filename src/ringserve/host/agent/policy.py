@@ -51,13 +51,13 @@ class Policy:
         prefills.sort(key=lambda queue: _prefill_rank(queue, now))
         for queue in prefills:
             first = _first_prefill(queue)
-            cost = queue.stage.cost
-            if cost.step(first.rows) > left_s:
+            cost = queue.stage.cost.curve()
+            if cost.step(next(queue.plain_rows())) > left_s:
                 continue
             if not cost.row_s or 0 <= overdue_s < STARVED_TARGETS * first.hint.target_s:
                 return _take_prefill(queue, _short_step_rows(queue), now)
             rows = step_rows(cost, left_s, queue.lanes[Lane.PREFILL][-1].batch.hint.prefill_step_s)
-            if queue.has_step(Lane.PREFILL) or _prefill_rows(queue) >= WORTH_STARTING * rows:
+            if queue.has_step(Lane.PREFILL) or max(queue.plain_rows()) >= WORTH_STARTING * rows:
                 return _take_prefill(queue, rows, now)
         return None
 
@@ -82,7 +82,7 @@ def _first_prefill(queue: StageQueue) -> Batch:
 
 def _short_step_rows(queue: StageQueue) -> float:
     """Such a step at every stage holds a decode batch up by one inter-token target in all."""
-    cost = queue.stage.cost
+    cost = queue.stage.cost.curve()
     step_s = _first_prefill(queue).hint.target_s / len(queue.stage.ring.stages)
     return cost.rows_within(step_s) if cost.row_s else 0
 
@@ -102,4 +102,4 @@ def _take_decode(queue: StageQueue) -> list[Buffer]:
 
 def _take_prefill(queue: StageQueue, rows: float, now: float) -> tuple[StageQueue, list[Buffer]]:
     queue.forecast.prefill_ran_at = now
-    return queue, queue.take_rows(Lane.PREFILL, max(rows, _first_prefill(queue).rows))
+    return queue, queue.take_prefill(rows)

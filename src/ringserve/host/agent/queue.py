@@ -2,10 +2,13 @@
 
 import math
 from collections import deque
+from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import takewhile
 from typing import Protocol
 
 from ringserve.head.epoch import NewBatch
+from ringserve.head.schedule.costs import growing_sizes
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.membership import Membership
 from ringserve.host.agent.supervisor import FREE, StepOwner, Supervisor
@@ -71,11 +74,12 @@ class StageQueue:
         queue = self.lanes[lane]
         return [queue.popleft() for _ in range(queue[0].batch.follows + 1)]
 
-    def take_rows(self, lane: Lane, rows: float) -> list[Buffer]:
-        """Take as many whole batches as fit."""
-        queue = self.lanes[lane]
-        taken = []
-        while queue and queue[0].batch.rows <= rows:
-            rows -= queue[0].batch.rows
-            taken.append(queue.popleft())
-        return taken
+    def plain_rows(self) -> Iterator[float]:
+        """Of a step of the first prefill batch, then of one of the first two, and so on."""
+        batches = (buffer.batch for buffer in self.lanes[Lane.PREFILL])
+        return map(self.stage.cost.plain_rows, growing_sizes(batches))
+
+    def take_prefill(self, rows: float) -> list[Buffer]:
+        """Take as many whole batches as fit in so many plain rows, and one at least."""
+        count = sum(1 for _ in takewhile(lambda each: each <= rows, self.plain_rows()))
+        return [self.lanes[Lane.PREFILL].popleft() for _ in range(max(1, count))]

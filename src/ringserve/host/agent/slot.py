@@ -12,6 +12,7 @@ ring's first slot, and for `agent.policy` in the others.
 
 import math
 
+from ringserve.head.schedule.costs import growing_sizes
 from ringserve.head.scheduler import Scheduler
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.instructions import Instruction, RunStep, WakeAt
@@ -80,7 +81,8 @@ class DeviceSlot:
         self, queue: StageQueue, buffers: list[Buffer], finishing: dict[Supervisor, int], now: float
     ) -> None:
         stage = queue.stage
-        step = Step(queue.pipeline, buffers, sum(buffer.batch.rows for buffer in buffers), now)
+        *_, size = growing_sizes(buffer.batch for buffer in buffers)
+        step = Step(queue.pipeline, buffers, size, now)
         stage.happen(Event.STEP)
         stage.steps.append(step)
         # A stage keeps its own steps apart by itself.
@@ -88,7 +90,7 @@ class DeviceSlot:
         after = {flag for other, flag in finishing.items() if other is not stage}
         after.update(buffer.flag for buffer in buffers if buffer.flag)
         # A short step is not announced, since that would cost more than it saves.
-        expected_s = stage.cost.of(step.rows) if stage.cost.row_s else 0
+        expected_s = stage.cost.of(step.size) if stage.cost.row_s else 0
         notice_s = expected_s - LEAD_S if expected_s > 2 * LEAD_S else 0
         ring = stage.ring_id.unplaced
         self._out.append(

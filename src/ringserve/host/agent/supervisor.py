@@ -19,7 +19,8 @@ from typing import Literal, Protocol
 
 from msgspec.structs import replace
 
-from ringserve.head.schedule.costs import Cost
+from ringserve.head.schedule.costs import Cost, Size
+from ringserve.head.schedule.learning import LearntCost
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.instructions import Instruction, KillStage, ResizeCache, StartStage
 from ringserve.host.health.slowness import Usual
@@ -137,7 +138,7 @@ class Step:
 
     owner: StepOwner
     buffers: list[Buffer]
-    rows: int
+    size: Size
     given_at: float
     flag: int = 0
     """Once it is nearly done, the ready flag that its stage will set."""
@@ -168,8 +169,8 @@ class Supervisor:
         self.state = State.DOWN
         self.steps: deque[Step] = deque()
         self.overdue_s = 0.0
-        self.cost = Cost()
-        self._layers_cost = Cost()
+        self.cost = LearntCost()
+        self._layers_cost = LearntCost()
         """Without logits and sampling. Those follow the traffic, and only the last stage has them,
         so they would single its host out as slow."""
         self._usual = usual
@@ -317,11 +318,12 @@ class Supervisor:
         self.seals = Seals(bytearray(seals_bytes(0)))
         self.start_if_due(now)
 
-    def recall_cost(self, fixed_s: float, row_s: float, handover_s: float) -> None:
-        """Take what an earlier agent had measured."""
+    def recall_cost(self, fixed_s: float, row_s: float, handover_s: float, *more: float) -> None:
+        """Take what an earlier agent had measured. `more` is the rest of `Cost.terms`."""
         if row_s and not self.cost.row_s:
-            self.cost = Cost(fixed_s, row_s, handover_s)
-            self._layers_cost = Cost(fixed_s, row_s)
+            for cost in (self.cost, self._layers_cost):
+                cost.start_from(Cost(fixed_s, row_s, *more))
+            self.cost.handover_s = handover_s
             self._timed = True
 
     def time_step(self, step: Step, done: Done) -> None:
@@ -333,12 +335,12 @@ class Supervisor:
         if self._timed:
             # A prompt's steps differ too much with its length for one to be called late.
             if first.lane is Lane.DECODE:
-                self._stalled_s += _stall_s(done.late_s + layers_s, self._layers_cost.of(step.rows))
-            self.cost.observe(step.rows, seconds)
-            self._layers_cost.observe(step.rows, layers_s)
+                self._stalled_s += _stall_s(done.late_s + layers_s, self._layers_cost.of(step.size))
+            self.cost.observe(step.size, seconds)
+            self._layers_cost.observe(step.size, layers_s)
         else:
-            self.cost.calibrate(step.rows, seconds)
-            self._layers_cost.calibrate(step.rows, layers_s)
+            self.cost.calibrate(step.size.rows, seconds)
+            self._layers_cost.calibrate(step.size.rows, layers_s)
         # An announced decode step may have waited for its rows, which is no cost of this stage.
         if first.lane is Lane.PREFILL or not step.flag:
             self.cost.observe_handover(step.freed_at - step.given_at - seconds)
@@ -353,7 +355,7 @@ class Supervisor:
             self._busy += (min(1, self._ran_s / elapsed_s) - self._busy) * min(1, elapsed_s)
             self._ran_s = 0
         if self.loaded and leased and self.cost.row_s:
-            self._usual.tick(elapsed_s, self._layers_cost.of(PROBE_ROWS))
+            self._usual.tick(elapsed_s, self._layers_cost.of(Size(PROBE_ROWS)))
         plan = self.load.plan
         if self.state is State.LOADING:
             too_long = self._age_s > plan.reload.place_s + 2 * self.load.pin.load_s
@@ -369,8 +371,8 @@ class Supervisor:
     def _allowed_s(self) -> float:
         if not self.cost.row_s:
             return UNTIMED_OVERDUE_S
-        rows = sum(step.rows for step in self.steps)
-        return max(MIN_OVERDUE_S, OVERDUE_FACTOR * self.cost.of(rows))
+        cost_s = sum(self.cost.of(step.size) for step in self.steps) or self.cost.fixed_s
+        return max(MIN_OVERDUE_S, OVERDUE_FACTOR * cost_s)
 
     def status(self, queued_rows: int, leased: bool) -> StageStatus:
         shown: Literal["starting", "ready", "suspended", "hung", "failed", "stopping"]

@@ -68,7 +68,7 @@ class StageNote(Struct, tag=True):
 
     id: StageId
     layout: Layout
-    cost: tuple[float, float, float] = (0, 0, 0)
+    cost: tuple[float, ...] = (0,) * 6
     """The stage's measured `Cost`."""
     crashed_at: float = -math.inf
     pid: int = 0
@@ -77,9 +77,9 @@ class StageNote(Struct, tag=True):
 
     def remember(self, cost: Cost) -> None:
         """Only a real change is noted, since each one is a message to the keeper."""
-        pairs = zip((cost.fixed_s, cost.row_s), self.cost, strict=False)
+        pairs = zip(cost.terms, self.cost[:2] + self.cost[3:], strict=False)
         if not all(math.isclose(new, old, rel_tol=COST_DRIFT) for new, old in pairs):
-            self.cost = cost.fixed_s, cost.row_s, cost.handover_s
+            self.cost = cost.fixed_s, cost.row_s, cost.handover_s, *cost.terms[2:]
 
 
 class _Note(Protocol):
