@@ -29,7 +29,7 @@ def scrape(rig, access, peer, key, host="x"):
     async def main():
         transport = Mock(**{"is_closing.return_value": False})
         transport.get_extra_info.return_value = (peer, 1)
-        connection = Connection(Site(rig.core, rig.drain, access, 10, Mock()), Flusher())
+        connection = Connection(Site(rig.core, rig.drain, access, 10, Mock(), Mock()), Flusher())
         connection.connection_made(transport)
         authorization = f"Authorization: Bearer {key}\r\n" if key else ""
         request = f"GET /metrics HTTP/1.1\r\nHost: {host}\r\n{authorization}\r\n"

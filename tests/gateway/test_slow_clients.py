@@ -47,7 +47,12 @@ class Front(Rig):
         self.clients = defaultdict(object)
         self.now = clock.now()
         self.site = Site(
-            self.core, self.drain, Access(None, Origins(keys=False), False), 4, self.bills
+            self.core,
+            self.drain,
+            Access(None, Origins(keys=False), False),
+            4,
+            self.bills,
+            lambda _: None,
         )
 
     def _book(self, word):

@@ -2,11 +2,15 @@
 
 import argparse
 import asyncio
+import os
+import re
 import socket
 from ipaddress import ip_address
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from ringserve.cli import options
+from ringserve.gateway.explain.access_log import FILE_NAME, AccessLog, Tracing
 from ringserve.gateway.key_log import KeyLog
 from ringserve.gateway.origins import Origins
 from ringserve.gateway.shell import Settings, Shell
@@ -59,6 +63,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="S",
         help="how long running answers may go on after SIGTERM (default: %(default)s)",
     )
+    parser.add_argument(
+        "--access-log",
+        type=Path,
+        metavar="FILE",
+        help=f"where each request gets a line (default: {FILE_NAME} in the state folder)",
+    )
+    parser.add_argument(
+        "--otlp-traces-endpoint",
+        default=os.environ.get("OTEL_EXPORTER_OTLP_TRACES_ENDPOINT"),
+        metavar="URL",
+        help="send spans to this collector, such as http://127.0.0.1:4318/v1/traces",
+    )
 
 
 def run(args: argparse.Namespace) -> None:
@@ -72,7 +88,11 @@ def run(args: argparse.Namespace) -> None:
     if keys is None and not _is_loopback(args.listen):
         raise RingserveError(f"{args.listen} is beyond loopback, so it needs --api-keys FILE")
     state_dir = options.state_dir(args, "gateway")
-    stored = StateFile(state_dir, identity.cluster.id), KeyLog(state_dir), state_dir
+    tracing = _tracing(args.otlp_traces_endpoint, identity.name)
+    access_log = AccessLog(args.access_log or state_dir / FILE_NAME, tracing)
+    if args.access_log:
+        access_log.check()
+    stored = StateFile(state_dir, identity.cluster.id), KeyLog(state_dir), state_dir, access_log
     courier = Courier(identity, state_dir, args.model_root, args.old_weights_gb)
     with bind(args.listen) as listener:
         address = f"{'https' if tls else 'http'}://{advertised(listener, args.advertise)}"
@@ -82,6 +102,19 @@ def run(args: argparse.Namespace) -> None:
             await Shell(identity, settings).run(stop)
 
         run_node(identity, main)
+
+
+def _tracing(url: str | None, gateway: str) -> Tracing | None:
+    if not url:
+        return None
+    if not re.fullmatch(r"https?://([\w.-]+|\[[\w:.]+\])(:[0-9]{1,5})?(/\S*)?", url):
+        raise OptionError("--otlp-traces-endpoint takes a URL like http://HOST:4318/v1/traces")
+    try:
+        from ringserve.gateway.explain.spans import Spans
+    except ImportError as error:
+        raise RingserveError(f"spans need ringserve's extra `tracing`: {error}") from error
+    has_path = urlsplit(url).path.strip("/")
+    return Spans(url if has_path else f"{url.rstrip('/')}/v1/traces", gateway)
 
 
 def _is_loopback(address: str) -> bool:

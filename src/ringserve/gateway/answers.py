@@ -89,6 +89,7 @@ class Answers:
     def arrive(self, now: float, arrival: Arrival) -> None:
         request, refusal = make_request(now, arrival, self._random)
         self.requests[arrival.client] = request
+        arrival.account.enter(request.arrived_at, "waiting")
         if refusal:
             self.fail(request, refusal)
         else:
@@ -135,6 +136,8 @@ class Answers:
                 if index > len(draft.tokens):
                     self._replay(now, request, ring)
                 continue
+            if not request.is_decoding:
+                request.note_decode(now, message.prefill_s.get(session, 0))
             position = request.arrival.position
             is_known = position is not None and index < position.end
             if not index:
@@ -158,6 +161,7 @@ class Answers:
             draft.unsent.append(released)
             if finish:
                 draft.finish = finish
+                request.arrival.account.enter(now, "sending")
                 self.waiting.pop(request.arrival.client, None)
                 self._router.turn_ended(now, request, draft)
                 self._detach(request)
@@ -275,6 +279,7 @@ class Answers:
             self.waiting[request.arrival.client] = request
             request.resumed = True
             request.cached_on = ring
+            request.note_break(ring.broken_at)
             if lost:
                 self._interrupt(request, cancel=True)
 
@@ -513,6 +518,7 @@ class Answers:
     def _replay(self, now: float, request: Request, ring: RingView) -> None:
         self._interrupt(request, cancel=True)
         request.resumed = True
+        request.note_break(now)
         request.avoid[ring.id] = math.inf
         ring.dropped.append(request)
         self._place(now, request)
@@ -575,6 +581,7 @@ class Answers:
 
     def _close(self, request: Request, result: Result) -> None:
         client = request.arrival.client
+        request.note_end()
         self._conclude(request, result)
         del self.requests[client]
         if self.waiting.pop(client, None) and request.wanted is not None:

@@ -1,9 +1,11 @@
 """One request, from its arrival to its last token."""
 
+import math
 from array import array
 from dataclasses import dataclass, field
 from enum import Enum, auto
 
+import msgspec
 from msgspec import Struct
 
 from ringserve.gateway.api.choices import ChoicesText
@@ -14,9 +16,10 @@ from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.streams import Position
 from ringserve.gateway.api.text import AnswerText
 from ringserve.gateway.conversation import Conversation
+from ringserve.gateway.explain.account import Account
 from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load
-from ringserve.protocol.fence import RingId
+from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Share
 from ringserve.protocol.usage import Delivery, Result
 
@@ -38,6 +41,8 @@ class Arrival(Struct, frozen=True):
     """How long its body waited to be parsed."""
     position: Position | None = None
     """From the `Last-Event-ID` header. `key` is then the id of its completion."""
+    account: Account = msgspec.field(default_factory=Account)
+    """For the access log. The core only writes to it."""
 
 
 class Awaits(Enum):
@@ -177,6 +182,9 @@ class Request:
     asked_at: float = 0
     has_asked_holder: bool = False
     """It has been sent to a head, so it will not take an earlier sending's session over."""
+    is_decoding: bool = False
+    """Its session has given a token, and its ring has not broken since."""
+    broken_at: float = -math.inf
 
     def __post_init__(self) -> None:
         self.id = request_id(self.nonce, self.input_hash, self.born or 0)
@@ -223,6 +231,29 @@ class Request:
         if position := self.arrival.position:
             # The least count of all sendings is billed, so an edited id gains nothing.
             draft.cached_tokens = min(draft.cached_tokens, position.cached_tokens)
+
+    def note_decode(self, now: float, prefill_s: float) -> None:
+        """Take its first token, or the first since a break. A broken prefill counts as recovery."""
+        self.is_decoding = True
+        if not self.made and now - prefill_s >= self.broken_at:
+            self.arrival.account.enter(now - prefill_s, "prefill")
+        self.arrival.account.enter(now, "decode")
+
+    def note_break(self, now: float) -> None:
+        """A break is noticed only after a silence, which is part of what it cost."""
+        self.arrival.account.enter(self.token_at if self.is_decoding else now, "recovery")
+        self.is_decoding, self.broken_at = False, now
+
+    def note_end(self) -> None:
+        account, draft = self.arrival.account, self.draft
+        account.attempts = self.attempts
+        if draft:
+            account.id = draft.completion_id or str(self.completion_id(draft.generation.load))
+            account.model, account.generation = draft.generation.model, draft.generation.number
+            account.ring = written_name(draft.last_ring.id.ring)
+            account.prompt_tokens = len(draft.prompt.tokens)
+            account.cached_tokens = draft.cached_tokens
+            account.completion_tokens = draft.completion_tokens
 
     def delivery(self, draft: Draft, result: Result) -> Delivery:
         """Only tokens that the client has been sent are billed."""

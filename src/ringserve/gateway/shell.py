@@ -25,6 +25,7 @@ from ringserve.backends.registry import backend_named
 from ringserve.gateway.balance import CONVERSATIONS
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import PAUSE_S, TICK_S, Gateway
+from ringserve.gateway.explain.access_log import AccessLog
 from ringserve.gateway.instructions import (
     Announce,
     Begin,
@@ -102,6 +103,7 @@ class Settings:
     state: StateFile
     key_log: KeyLog
     state_dir: Path
+    access_log: AccessLog
 
 
 def _conversations() -> int:
@@ -132,7 +134,14 @@ class Shell:
         self._bills = Bills(self._book, self._reporter.streams.count)
         self._reporter.running = lambda: self._bills.running(self._core.answers.running())
         self._reporter.heard_horizon = self._core.heard_horizon
-        self._site = Site(self._core, self._act, settings.access, connections, self._bills)
+        self._site = Site(
+            self._core,
+            self._act,
+            settings.access,
+            connections,
+            self._bills,
+            settings.access_log.add,
+        )
         self._keeper = KeyKeeper(settings.key_log)
         self._loader: Link | None = None
         self._heads: dict[str, Link] = {}
@@ -209,6 +218,8 @@ class Shell:
                 await asyncio.sleep(TICK_S / 5)
                 while any(each.unsent for each in connections):
                     await asyncio.sleep(TICK_S / 5)
+        with suppress(TimeoutError):
+            await asyncio.wait_for(self._settings.access_log.close(), FLUSH_S)
 
     async def _keep_time(self) -> None:
         checked_at = clock.now()
@@ -222,6 +233,7 @@ class Shell:
             self._core.saturation.tick(now, late_s, time.thread_time())
             self._core.tick(now)
             self._act()
+            self._settings.access_log.tick()
             if late_s > PAUSE_S:
                 for connection in self._site.connections:
                     connection.forgive(late_s)

@@ -35,6 +35,7 @@ from ringserve.gateway.api.translation import STORED
 from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import Gateway, stopping
+from ringserve.gateway.explain.entry import MAX_TEXT, Entry
 from ringserve.gateway.instructions import Announce, Begin, Fail, Placed, Text, Tokenize
 from ringserve.gateway.origins import Origins, is_preflight, preflight_headers
 from ringserve.gateway.parse_pool import ParsePool
@@ -99,8 +100,10 @@ class Site:
         access: Access,
         max_connections: int,
         bills: Bills,
+        explain: Callable[[Entry], None],
     ) -> None:
-        """`act` carries out the core's instructions."""
+        """`act` carries out the core's instructions. `explain` takes each request that ends."""
+        self._explain = explain
         self._core = core
         self._act = act
         self._bills = bills
@@ -154,7 +157,7 @@ class Site:
             self.connections[connection] = self.connections.pop(connection)
 
     def admit(self, connection: Connection, exchange: Exchange) -> None:
-        self.forget(exchange)
+        self._release(exchange)
         exchange.target = path = exchange.target.partition(b"?")[0].rstrip(b"/")
         preflight = is_preflight(exchange.method, exchange.headers)
         origin = exchange.headers.get(b"origin")
@@ -193,6 +196,12 @@ class Site:
         return has_room
 
     def forget(self, exchange: Exchange) -> None:
+        self._release(exchange)
+        path = exchange.target.partition(b"?")[0][:MAX_TEXT]
+        if not (path in (LIVE, METRICS) or _is_health(path)):
+            self._explain(_entry(exchange, path))
+
+    def _release(self, exchange: Exchange) -> None:
         self._memory.give_back(exchange.tenant, exchange.charged_bytes)
         self._busy_connections.give_back(exchange.tenant, exchange.seated)
         exchange.charged_bytes = 0
@@ -254,6 +263,7 @@ class Site:
         client = self._clients[instruction.client]
         error = instruction.error
         tenant = client.arrival.tenant
+        client.arrival.account.error = error.code
         self._dismiss(client)
         if client.heading:
             name = client.heading.id
@@ -308,7 +318,9 @@ class Site:
         generation: int = 0,
     ) -> None:
         self._core.tally.refused(clock.now(), generation, tenant, error)
-        name = f"req-{secrets.token_hex(12)}"
+        account = connection.current.account
+        account.id = name = f"req-{secrets.token_hex(12)}"
+        account.error = error.code
         if tenant:
             self._log(error, {"tenant": tenant, "request": name})
         _send_error(connection, error, b"%bX-Request-Id: %b\r\n" % (headers, name.encode()))
@@ -468,6 +480,14 @@ def _authorization(headers: dict[bytes, bytes]) -> bytes:
     return headers.get(b"authorization") or (b"Bearer " + key if key else b"")
 
 
+def _entry(exchange: Exchange, path: bytes) -> Entry:
+    account, given = exchange.account, exchange.headers
+    if not (exchange.is_answered or account.error):
+        account.error = "cancelled"
+    headers = {name: given[name][:512] for name in Entry.HEADERS if name in given}
+    return Entry(account, exchange.method, path, exchange.tenant, headers, clock.now(), time.time())
+
+
 def _is_health(path: bytes) -> bool:
     return path == HEALTH or path.startswith(HEALTH + b"/")
 
@@ -505,6 +525,7 @@ def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
         _idempotency_key(exchange.headers.get(b"idempotency-key", b"")),
         _generation(exchange.headers.get(b"ringserve-generation", b"")),
         share,
+        account=exchange.account,
     )
     event_id = exchange.headers.get(b"last-event-id")
     return resuming(arrival, event_id) if event_id else arrival

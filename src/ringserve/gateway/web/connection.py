@@ -24,6 +24,7 @@ import httptools
 
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.request import MAX_BODY_BYTES
+from ringserve.gateway.explain.account import Account
 from ringserve.gateway.web.output import Flusher, Output
 from ringserve.gateway.web.tls import Tls
 from ringserve.system import clock
@@ -71,6 +72,9 @@ class Exchange:
     """What its body takes as values, once it is parsed."""
     seated: bool = False
     """It counts against its tenant's connections, so its own is not closed to make room."""
+    account: Account = field(default_factory=lambda: Account(clock.now()))
+    is_answered: bool = False
+    """All of its response has left."""
 
 
 class Site(Protocol):
@@ -225,6 +229,7 @@ class Connection(asyncio.Protocol):
 
     def _head(self, status: int, headers: bytes) -> bytes:
         exchange = self._queue[0]
+        exchange.account.status = status
         headers += exchange.response_headers
         self.last_response = self.last_response or not exchange.keep_alive
         if self.last_response:
@@ -251,6 +256,7 @@ class Connection(asyncio.Protocol):
 
     def _left(self) -> None:
         self._reset_on_close(False)
+        self._queue[0].is_answered = True
         self._site.forget(self._queue.popleft())
         self._site.answered(self)
         self._answering = self._leaving = False

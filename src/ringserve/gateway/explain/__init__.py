@@ -1,0 +1,1 @@
+"""Says where each request's time went: in a line of the access log, and in spans."""
