@@ -27,7 +27,7 @@ SHELLS = {
     "host/stage": "arena flags loading process",
     "loader": "backup key_store keys ledger_process ledger_view reserve shell store usage_service "
     "waiting_room",
-    "protocol": "cluster credentials handshake link lobby node redial state_file tcp "
+    "protocol": "cluster credentials handshake link lobby memo_file node redial state_file tcp "
     "tls_thread trust",
     "weights": "arrival courier depot fetch messages peers pipe process supply window",
 }

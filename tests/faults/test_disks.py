@@ -307,15 +307,18 @@ def test_usage_is_not_complete_after_the_ledger_and_all_its_witnesses_forgot(clu
     assert cluster.json("usage", "--generation", newest)["complete"]
 
 
-def test_a_halted_loader_admits_no_restarted_agent_and_its_stages_keep_their_memory(cluster, start):
+def test_under_a_halted_loader_a_restarted_agent_goes_on_and_a_rebooted_one_waits(cluster, start):
     run = start(cluster.plan(EAST, WEST, stand_in=BRISK))
     cluster.wipe("loader")
     cluster.make_journal()
     cluster.restart("loader")
     pids = {stage.pid for stage in run.stages(host="h2")}
-    cluster.restart("h2")
-    wait_for(lambda: len(cluster.json("status")["nodes"]) == 6, "every node to join")
-    assert run.ask(completion()).outcome == "complete" and not run.stages(host="h2")
+    cluster.kill("h4", whole_host=True)
+    for host in "h2", "h4":
+        cluster.restart(host)
+    wait_for(cluster.all_joined, "every node to join")
+    wait_for(lambda: run.stages(host="h2") and run.health() == 200, "east to answer again")
+    assert run.ask(completion()).outcome == "complete" and not run.stages(host="h4")
     cluster.recover()
     run.judge()
     assert {stage.pid for stage in run.stages(host="h2")} == pids

@@ -56,6 +56,7 @@ from ringserve.protocol.control import (
     Current,
     GatewayStatus,
     Hold,
+    Leave,
     Load,
     LoaderToGateway,
     SendKeys,
@@ -66,17 +67,19 @@ from ringserve.protocol.control import (
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, cause_of, dial, keep_dialling, stay_linked, try_dials
 from ringserve.protocol.marks import Marked
+from ringserve.protocol.memo import Memos
+from ringserve.protocol.memo_file import NamedMemo
 from ringserve.protocol.node import raise_file_limit
 from ringserve.protocol.redial import stay_with_loader
 from ringserve.protocol.sessions import HeadToGateway
 from ringserve.protocol.state_file import StateFile
 from ringserve.protocol.tcp import keep_alive
-from ringserve.protocol.usage import Delivered
+from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import LOOK_S, keep_reading
-from ringserve.usage.reporter import Reporter
+from ringserve.usage.reporter import REAL_DISK, Reporter
 from ringserve.weights.courier import Courier
 
 MAX_CONNECTIONS = 32_768
@@ -149,6 +152,11 @@ class Shell:
         self._tasks: dict[asyncio.Task[None], None] = {}
         self._acting = False
         self._crashed: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._memo_file = NamedMemo(REAL_DISK.memory, identity, settings.state_dir)
+        self._memos = Memos(self._memo_file.left, self._memo_file.write)
+        memo = self._memos.take_over(known, clock.now(), self._reporter.begin_unjournaled)
+        self._core.go_on(clock.now(), memo)
+        settings.courier.assign(memo.shares)
 
     async def run(self, stop: asyncio.Event) -> None:
         settings = self._settings
@@ -169,6 +177,7 @@ class Shell:
         self._start(settings.courier.run())
         self._start(self._site.parse_pool.run())
         self._start(self._keep_time())
+        self._act()
         self._start(settings.state.run(_stored))
         self._start(settings.state.store_marks())
         serving = self._start(self._serve_until(stop, server))
@@ -285,6 +294,10 @@ class Shell:
             case ToLoader(message):
                 if isinstance(message, GatewayStatus):
                     message = replace(message, fetching=self._settings.courier.stock.status)
+                    self._memos.note(self._core.rings.in_force, self._core.drained)
+                    self._memo_file.show_life()
+                elif self._loader and isinstance(message, Leave):
+                    self._memo_file.remove()
                 if self._loader:
                     self._loader.send(message)
             case Dial(host, address):
@@ -311,6 +324,7 @@ class Shell:
             while True:
                 # A silent link is not kept, or it would bind keys of requests long since refused.
                 message = await link.receive(FROM_LOADER, SILENT_S)
+                self._memos.heard(message, clock.now())
                 if isinstance(message, Bound):
                     self._keeper.keep(message)
                 elif isinstance(message, Marked):
@@ -363,6 +377,8 @@ class Shell:
     async def _talk_to_head(self, host: str, link: Link) -> None:
         core = self._core
         self._heads[host] = link
+        if self._memos.since:
+            link.send(Unjournaled(self._memos.since))
         core.head_linked(clock.now(), host)
         try:
             # After a `Dial` this link's messages no longer count, even those already read.

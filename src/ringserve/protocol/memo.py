@@ -15,6 +15,8 @@ from ringserve.protocol.control import Assignment, Current
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.weights import Shares
 
+ASK_FIRST_S = 1.0
+"""An agent waits this long for a loader first, so as to adopt no stage that it must then stop."""
 CLOCK_SLACK_S = 0.1
 """The memo is not written again for a smaller change in what is known of the loader's clock."""
 
@@ -36,10 +38,10 @@ class Memos:
         """If `write` fails, it must leave no memo."""
         self.since = 0.0
         """When this process went on from a memo, on the loader's clock, if it did."""
-        self._memo = Memo()
+        self.memo = Memo()
         self._write = write
         with suppress(msgspec.DecodeError):
-            self._memo = msgspec.msgpack.decode(left, type=Memo)
+            self.memo = msgspec.msgpack.decode(left, type=Memo)
 
     def take_over(
         self, stored: Assignment | None, now: float, begin_usage: Callable[[float], bool]
@@ -48,33 +50,33 @@ class Memos:
 
         `stored` is the disk's assignment. `begin_usage` is `Scribe.begin_unjournaled`.
         """
-        known, ahead = self._memo.known, self._memo.loader_clock
+        known, ahead = self.memo.known, self.memo.loader_clock
         # Safeguard: a memo that is older than the disk is dropped
         is_newest = known and (stored is None or _place(stored) <= _place(known))
         if is_newest and ahead and begin_usage(now + ahead[0]):
             self.since = now + ahead[0]
         else:
             self._keep(Memo())
-        return self._memo
+        return self.memo
 
     def note(self, known: Assignment | None, drained: tuple[RingId, ...] = ()) -> None:
         """Call it before a loader can hear that these are in force."""
-        if known is not self._memo.known or drained != self._memo.drained:
-            self._keep(replace(self._memo, known=known, drained=drained))
+        if known is not self.memo.known or drained != self.memo.drained:
+            self._keep(replace(self.memo, known=known, drained=drained))
 
     def heard(self, message: object, now: float) -> None:
         """Take any message from a loader."""
         if isinstance(message, Shares):
             public = tuple(replace(each, private_url="") for each in message.shares)
-            self._keep(replace(self._memo, shares=replace(message, shares=public)))
+            self._keep(replace(self.memo, shares=replace(message, shares=public)))
         elif isinstance(message, Current) and message.unix_time:
             least, most = message.unix_time - now, message.unix_time - message.asked_at
-            old = self._memo.loader_clock
+            old = self.memo.loader_clock
             if not old or old[0] < least - CLOCK_SLACK_S or old[1] > most + CLOCK_SLACK_S:
-                self._keep(replace(self._memo, loader_clock=(least, most)))
+                self._keep(replace(self.memo, loader_clock=(least, most)))
 
     def _keep(self, memo: Memo) -> None:
-        self._memo = memo
+        self.memo = memo
         self._write(msgspec.msgpack.encode(memo))
 
 

@@ -80,6 +80,13 @@ class Reporter:
     def _now(self) -> float:
         return 0 if self._ahead_s is None else clock.now() + self._ahead_s
 
+    def begin_unjournaled(self, now: float) -> bool:
+        """See the scribe's. It blocks, so it is for a node's start."""
+        return self._scribe.begin_unjournaled(now)
+
+    def serves(self, run: int, name: str, since: float) -> None:
+        self._writer.begin(partial(self._scribe.serves, run, name, since))
+
     def assigned(self, assignment: Assignment) -> None:
         """Take an agent's assignment, before any row of it runs."""
         self._writer.begin(partial(self._scribe.assigned, assignment))

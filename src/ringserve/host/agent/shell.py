@@ -32,6 +32,7 @@ from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.host.mirror.shell import Mirrors
 from ringserve.host.stage.flags import ReadyFlags
 from ringserve.host.stage.messages import MoveWeights
+from ringserve.protocol import memo_file
 from ringserve.protocol.control import (
     AgentStatus,
     Assignment,
@@ -45,10 +46,11 @@ from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.marks import Marked
+from ringserve.protocol.memo import ASK_FIRST_S, Memos
 from ringserve.protocol.redial import stay_with_loader
 from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.state_file import StateFile
-from ringserve.protocol.usage import Delivered
+from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
 from ringserve.system import clock, host_memory
 from ringserve.system.linux import memory_file
@@ -59,7 +61,7 @@ LAST_WORD_S = 0.005
 """The event loop writes what is sent only on a later turn."""
 SHUT_DOWN_S = 3.0
 _FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | Marked)
-_FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered)
+_FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered | Unjournaled)
 log = logging.getLogger(__name__)
 
 
@@ -83,6 +85,7 @@ async def run(
         shell = Shell(identity, address, core, state, tasks, children, reporter, courier, inherited)
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, shell.restart)
         inherited.clear()  # Or this list would keep the memory.
+        tasks.create_task(shell.go_on_alone())
         ticking = tasks.create_task(shell.tick())
         for work in (
             serve(
@@ -156,12 +159,25 @@ class Shell:
         self._mirrors = Mirrors(identity, core, self.stages, children, self.data_plane.door, tasks)
         core.use_memory(HostMemory(host_memory.available_and_total, self._staged_bytes))
         self._loader: Link | None = None
+        memo = self._keeping.memo
+        self._memos = Memos(memo_file.contents(memo), partial(memo_file.overwrite, memo))
+        self._memos.take_over(core.known, clock.now(), reporter.begin_unjournaled)
         self._restarting = False
         self._gateways: dict[int, Link] = {}
         self._gateway_numbers = itertools.count()
         self._state = state
         self._tasks = tasks
         self._verify = partial(verify, identity=identity, children=children, courier=courier)
+
+    async def go_on_alone(self) -> None:
+        """Begin where the last agent stopped, unless a loader has answered by then."""
+        stored = self._core.known
+        await asyncio.sleep(ASK_FIRST_S)
+        if self._core.known is stored and (known := self._memos.memo.known):
+            self._courier.assign(self._memos.memo.shares)
+            self._reporter.assigned(known)
+            self._core.assign(known, clock.now())
+            self._drain()
 
     async def tick(self) -> None:
         while True:
@@ -180,6 +196,7 @@ class Shell:
     def name_taken(self) -> None:
         self._core.name_taken(clock.now())
         self._drain()
+        self._memos.note(None)
 
     def restart(self) -> None:
         """Exit once the loader has been told, so that it lets a drain wait for the next agent."""
@@ -225,6 +242,7 @@ class Shell:
         self._drain()
         while True:
             message = await link.receive(_FROM_LOADER)
+            self._memos.heard(message, clock.now())
             if isinstance(message, Assignment):
                 self._reporter.assigned(message)
                 self._core.assign(message, clock.now())
@@ -267,6 +285,8 @@ class Shell:
                 message = await link.receive(_FROM_GATEWAY)
                 if isinstance(message, Delivered):
                     self._reporter.add(message.delivery)
+                elif isinstance(message, Unjournaled):
+                    self._reporter.serves(link.peer.incarnation, link.peer.name, message.since)
                 else:
                     self._core.from_gateway(number, message, clock.now())
         finally:
@@ -312,6 +332,7 @@ class Shell:
                 if self._loader:
                     self._loader.send(Join(self._address, self._core.known))
             case do.Store():
+                self._memos.note(order.known)
                 self._state.keep(order.known)
                 self.stages.assigned(order.known)
                 self._mirrors.images.follow(order.known.staging)

@@ -35,9 +35,10 @@ from ringserve.protocol import control
 from ringserve.protocol.fence import Refused, RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.marks import Mark
+from ringserve.protocol.memo import ASK_FIRST_S, Memos
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.sessions import GatewayToHead
-from ringserve.protocol.usage import Delivered
+from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
 
 
@@ -64,6 +65,7 @@ class Agent(Process):
         self.core = AgentCore(name, self.incarnation, disk.known)
         self.stages: dict[tuple[RingId, int], Stage] = {}
         self.keeper = Keeper(site.world, disk.keeper)
+        self._memos = Memos(self.keeper.memo, partial(setattr, self.keeper, "memo"))
         self.core.use_kept(self.keeper.holdings.usable)
         self._memories: dict[tuple[RingId, int], tuple[StageId, Memory]] = {}
         self.listed = True
@@ -93,6 +95,16 @@ class Agent(Process):
         self.on_death[self._leave_stages] = None
         site.limits.machines.append(watched := Machine(name, machine, lambda: self.core.known))
         self.on_death[lambda silently: site.limits.machine_gone(watched)] = None
+
+    def go_on(self, begin_usage: Callable[[float], bool]) -> None:
+        self._memos.take_over(self.core.known, self.clock, begin_usage)
+        self.after(ASK_FIRST_S, partial(self._go_on_alone, self.core.known))
+
+    def _go_on_alone(self, stored: control.Assignment | None) -> None:
+        if self.core.known is stored and (known := self._memos.memo.known):
+            self.world.reached["agent went on from a memo"] += 1
+            self._courier.assign(self._memos.memo.shares)
+            self._feed(self.core.assign, known, self.clock)
 
     def _leave_stages(self, silently: bool) -> None:
         """A power loss ends everything, and so may a killer. Otherwise ready stages live on."""
@@ -150,6 +162,7 @@ class Agent(Process):
         self._feed(self.core.send_status, self.clock)
 
     def _from_loader(self, message: control.LoaderToAgent) -> None:
+        self._memos.heard(message, self.clock)
         if isinstance(message, control.Assignment):
             self._feed(self.core.assign, message, self.clock)
         elif isinstance(message, control.Current):
@@ -177,7 +190,7 @@ class Agent(Process):
             return self._data_plane.accept(end, hello)
         number = next(self._site.numbers)
         self._gateways[number] = end
-        end.on_message = partial(self._from_gateway, number)
+        end.on_message = partial(self._from_gateway, number, hello)
         end.on_close = partial(self._gateway_left, number)
         self._feed(self.core.gateway_joined, number, self.clock)
         return True
@@ -186,7 +199,12 @@ class Agent(Process):
         self._feed(self.core.gateway_left, number)
         del self._gateways[number]
 
-    def _from_gateway(self, number: int, message: GatewayToHead | Delivered) -> None:
+    def _from_gateway(
+        self, number: int, hello: Hello, message: GatewayToHead | Delivered | Unjournaled
+    ) -> None:
+        if isinstance(message, Unjournaled):
+            self._site.usage.serves(self, hello, message.since)
+            return
         if isinstance(message, Delivered):
             self._site.usage.add(self, message.delivery)
             return
@@ -361,6 +379,7 @@ class Agent(Process):
             case MirrorTo() | CopyBlocks():
                 self._mirrors.carry_out(order)
             case do.Store():
+                self._memos.note(order.known)
                 self._mirrors.images.follow(order.known.staging)
                 self._unstored.append(order.known)
                 self._assigned(order.known)

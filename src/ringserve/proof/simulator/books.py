@@ -30,6 +30,7 @@ from ringserve.proof.simulator.loader import Loader, Store
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import Assignment
+from ringserve.protocol.handshake import Hello
 from ringserve.protocol.usage import Delivery, Gap, Grouping, Line, Query
 from ringserve.rows import Table
 from ringserve.system.sql import Database
@@ -119,6 +120,7 @@ class Books:
         self.store.every(TICK_S, self._tick)
         self.site.usage.add = self._deliver
         self.site.usage.on_passed = self._pass
+        self.site.usage.serves = self._serve
         self.site.usage.on_rows = self._record
 
     def close(self) -> None:
@@ -168,6 +170,9 @@ class Books:
         if isinstance(node, Agent):
             self._follow(node)
         run.scribe.deliver(run.now(node), [delivery])
+
+    def _serve(self, node: Process, gateway: Hello, since: float) -> None:
+        self._runs[node].scribe.serves(gateway.incarnation, gateway.name, since)
 
     def _pass(self, node: Process, order: Passed | Text) -> None:
         assert isinstance(node, Gateway)
@@ -288,8 +293,7 @@ class Books:
         lines, gaps = self._search(Query())
         with self._db.transaction():
             known = {number for (number,) in self._db.execute("SELECT run FROM usage_accounts")}
-        is_journaled = self._workers <= known or any(gap.cause == LOST for gap in gaps)
-        world.require(is_journaled, "a run had work and is not journaled")
+        world.require(self._workers <= known or gaps, "a run had work, and nothing awaits its log")
         world.reached["usage incomplete" if gaps else "usage complete"] += 1
         # Once every log has been read again, a loss of the store has cost nothing.
         is_rebuilt = are_all_back and not self._may_lack and all(g.cause == LOST for g in gaps)

@@ -11,7 +11,6 @@ from ringserve.loader.records import MoveBegan, Record, RingsMoved
 from ringserve.proof.history import Fault, ReplaceCommand
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.cluster import Cluster
-from ringserve.proof.simulator.gateway import Gateway
 from ringserve.proof.simulator.loader import Loader
 from ringserve.proof.simulator.world import Action, Process
 from ringserve.protocol import operator
@@ -65,6 +64,7 @@ class Faults:
             "kill of a gateway": self._kill_gateway,
             "ambush of a gateway": self._ambush_gateway,
             "kill of a loader": self._kill_loader,
+            "restarts with no loader": self._restart_with_no_loader,
             "cut": partial(self._cut, both_ways=True),
             "one-way cut": partial(self._cut, both_ways=False),
             "cut from the other hosts": self._cut_from_hosts,
@@ -338,9 +338,7 @@ class Faults:
             )
 
         def restart() -> None:
-            mark = gateways[name].mark if disk else None
-            gateways[name] = Gateway(self._site, name, disk, key_log)
-            gateways[name].mark = mark
+            self._cluster.restart_gateway(name, disk, key_log)
             self._cluster.note_lost_retirements()
 
         return "gateway", name, restart
@@ -350,6 +348,29 @@ class Faults:
         if not self._kill(self._cluster.loaders[name]):
             return None
         return "loader", name, partial(self._start_loaders, name)
+
+    def _restart_with_no_loader(self) -> Injected:
+        """Some nodes are cut off from the loaders, which go on commanding and billing the rest."""
+        cluster, world = self._cluster, self._world
+        nodes: list[tuple[Role, str, str, Callable[[], Injected]]] = [
+            *(
+                ("agent", n, a.machine, partial(self._kill_agent, host=n))
+                for n, a in cluster.agents.items()
+            ),
+            *(("gateway", n, n, partial(self._kill_gateway, n)) for n in cluster.gateways),
+        ]
+        nodes = self._random.sample(nodes, self._random.randint(1, len(nodes)))
+        pairs = [(node[2], loader) for node in nodes for loader in cluster.loaders]
+        self._site.network.cuts.update(pairs := pairs + [pair[::-1] for pair in pairs])
+        began_at = world.now
+        for role, _, _, kill in nodes[:2]:
+            self._strike(f"kill of a cut-off {role}", kill)
+
+        def heal() -> None:
+            self._site.network.heal(pairs)
+            world.history += (Fault(began_at, world.now, "cut", *node[:2]) for node in nodes)
+
+        return "loader", "", heal
 
     def _start_loaders(self, *names: str) -> None:
         for name in names:

@@ -37,8 +37,9 @@ from ringserve.protocol.control import (
     Verify,
 )
 from ringserve.protocol.marks import Mark
+from ringserve.protocol.memo import Memos
 from ringserve.protocol.sessions import Ended, HeadToGateway, Held
-from ringserve.protocol.usage import Delivered
+from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
 
 PAGE = 5
@@ -74,12 +75,17 @@ class Gateway(Process):
         name: str,
         remembered: Assignment | None = None,
         key_log: KeyLog | None = None,
+        earlier: "Gateway | None" = None,
     ) -> None:
         super().__init__(site.world, name)
+        self.memo: bytes = earlier.memo if earlier else b""
+        if earlier and self.memo:
+            self.follow(earlier)
         self.key_log = key_log or KeyLog()
         self._sent: tuple[float, int] = (0, 0)
         """The recovery for which this link is sent the log, and how many keys it has had."""
         self.core = core.Gateway(self.clock, Random(site.world.random.getrandbits(64)), remembered)
+        self._memos = Memos(self.memo, partial(setattr, self, "memo"))
         self.mark: Mark | None = None
         self.calls: dict[int, Call] = {}
         self.after_token: Callable[[], None] | None = None
@@ -98,6 +104,11 @@ class Gateway(Process):
         self.every(core.TICK_S, self._tick)
         self.on_death[self._die] = None
 
+    def go_on(self, begin_usage: Callable[[float], bool]) -> None:
+        memo = self._memos.take_over(self.core.rings.known, self.clock, begin_usage)
+        self.world.reached["gateway went on from a memo"] += bool(memo.known)
+        self._feed(self.core.go_on, self.clock, memo)
+
     def _join(self) -> None:
         self._feed(self.core.loader_linked, self.clock, self.machine, self.mark)
         self._sent = 0, 0
@@ -107,6 +118,7 @@ class Gateway(Process):
     ) -> None:
         if isinstance(message, tuple):
             self.mark, message = message
+        self._memos.heard(message, self.clock)
         if isinstance(message, Shares):
             return  # The stand-in has no file that a gateway needs.
         if isinstance(message, Verify):
@@ -149,6 +161,8 @@ class Gateway(Process):
             self._feed(self.core.hung_up, self.clock, client)
 
     def _die(self, silently: bool) -> None:
+        if silently:
+            self.memo = b""
         self.count_fences()
         for client in list(self.calls):
             self._end(client, "broken")
@@ -193,6 +207,11 @@ class Gateway(Process):
             self.world.reached["stream taken up by another gateway"] += 1
         self._feed(self.core.from_head, self.clock, host, message)
 
+    def _head_linked(self, host: str) -> None:
+        if self._memos.since:
+            self._heads[host].send(Unjournaled(self._memos.since))
+        self._feed(self.core.head_linked, self.clock, host)
+
     def _drained(self, host: str) -> None:
         self._feed(self.core.head_drained, self.clock, host)
 
@@ -206,7 +225,7 @@ class Gateway(Process):
                 self,
                 [address],
                 (hello, host, None),
-                on_open=lambda: self._feed(self.core.head_linked, self.clock, host),
+                on_open=partial(self._head_linked, host),
                 on_message=partial(self._from_head, host),
                 on_close=lambda: self._feed(self.core.head_lost, self.clock, host),
             )
@@ -271,6 +290,7 @@ class Gateway(Process):
                 case do.Drain(host):
                     self.after(0.001, partial(self._drained, host))
                 case do.ToLoader(message):
+                    self._memos.note(self.core.rings.in_force, self.core.drained)
                     self._loader.send(message)
                 case do.Dial(host, address):
                     self._dial(host, address)

@@ -45,6 +45,7 @@ class Keeper:
     def __init__(self, world: World, earlier: "Keeper | None") -> None:
         self.holdings: Holdings[Memory] = Holdings(Memory.abandon)
         self.shelf: Shelf[bytearray] = Shelf()
+        self.memo = b""
         self._world = world
         self._died_at = world.now
         if earlier:
@@ -55,6 +56,8 @@ class Keeper:
             if world.now - earlier._died_at >= ORPHAN_S:
                 self.holdings.drop_inherited()
                 self.shelf.drop_inherited()
+            if self.holdings.kept:
+                self.memo = earlier.memo
 
     def take(self, stage: StageId, size: int) -> tuple[Source, Memory]:
         if kept := self.holdings.claim(stage):

@@ -10,6 +10,7 @@ from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.world import Process, World
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.handshake import Hello
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import Delivery
 from ringserve.rows import ENTRY, PROBE, Table, tenant_id
@@ -41,6 +42,7 @@ class Usage:
         """Each generation and host that has run a client's row."""
         self.on_passed: Callable[[Process, Passed | Text], None] = lambda node, order: None
         self.add: Callable[[Process, Delivery], None] = lambda node, delivery: None
+        self.serves: Callable[[Process, Hello, float], None] = lambda node, hello, since: None
         self.on_rows: Callable[[str, Label, Table], None] = lambda machine, label, table: None
 
     def record(self, machine: str, ring_id: RingId, ring: Ring, index: int, table: Table) -> None:

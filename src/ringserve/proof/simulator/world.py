@@ -77,6 +77,10 @@ class Process:
     def clock(self) -> float:
         return self._booted_s + self.world.now - self.frozen_s
 
+    def follow(self, earlier: "Process") -> None:
+        """Read the same clock as the machine's last process did."""
+        self._booted_s, self.frozen_s = earlier._booted_s, earlier.frozen_s
+
     def after(self, delay_s: float, action: Action) -> None:
         self.world.after(delay_s, lambda: self.do(action))
 
