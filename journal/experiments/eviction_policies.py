@@ -2,7 +2,7 @@
 
     python journal/experiments/eviction_policies.py MOONCAKE_TRACE [POLICY...]
 
-A request pins its blocks while it runs, at 0.18 s a token. Each figure is the rows that are computed
+A request pins its blocks while it runs, at 0.18 s a token. Each figure is the rows computed
 again, as a percentage of those that no cache could save. journal/eviction.md has the results.
 """
 
@@ -188,7 +188,7 @@ def optimum(requests, room):
 
 
 def play(requests, room, policy):
-    """A block stays for as long as some turn claims it. A turn takes over the claims that it hits."""
+    """A block stays for as long as some turn claims it. A turn takes over what it hits."""
     claims, running, idle, random = {}, [], [], Random(0)
     tips = {}
 

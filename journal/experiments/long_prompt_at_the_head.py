@@ -1,4 +1,4 @@
-"""The longest stretches of Python that a prompt of 100,000 tokens costs a head with a full cache."""
+"""The stretches of Python that a prompt of 100,000 tokens costs a head with a full cache."""
 
 import statistics
 import time

@@ -1,4 +1,4 @@
-"""The ring's KV cache: who holds each block, and which prefixes can be reused.
+"""The ring's KV cache on its devices: who holds each block, and which prefixes can be reused.
 
 - A block joins the prefix cache once it is full and its rows have returned. Every stage then has
   it, and nothing writes to it again, so a rewind cannot change it under another session.
@@ -6,12 +6,15 @@
   nothing.
 - Two sessions may compute one prefix at once. Stages link each block to the one before it, so both
   copies are kept, under one digest. Otherwise all that follows the second copy could not be found.
-- Whoever uses a block uses its parent too, and releases the child first. The least recently used
-  block is therefore always a leaf, and no block outlives its parent.
+- Whoever uses a block uses its parent too, and only a block with no child is evicted. So no block
+  outlives its parent. `reuse` says which idle prefix goes first.
+
+Blocks have entries in arrays, and no objects of their own, since the garbage collector would stop
+every stream while it walked a hundred thousand of those.
 """
 
 from bisect import bisect_left
-from collections import Counter, OrderedDict
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
@@ -20,20 +23,21 @@ import numpy as np
 
 from ringserve.head import survey
 from ringserve.head.pool import Numbers, Pool
+from ringserve.head.reuse import Leaves, Reuse, Turn
 from ringserve.head.session import Session
 from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, blocks_for
 
 
-@dataclass(slots=True)
-class _Shared:
-    """A block in the prefix cache."""
+@dataclass(eq=False, slots=True)
+class _Idle:
+    """Consecutive blocks of one sequence that have no user."""
 
-    key: bytes
-    parent: int
-    users: int = 1
-    older: int = 0
-    newer: int = 0
-    """The blocks with one key form a circle, since a request that is repeated leaves thousands."""
+    first: int
+    last: int
+    count: int
+    turn: Turn
+    second: int
+    """When they lost their last user."""
 
 
 class KvCache:
@@ -45,16 +49,23 @@ class KvCache:
         """See `CacheSize`. These leave out the probes' blocks."""
         self.taken = 0
         """How many blocks have ever been given out for new rows."""
-        self.second = 0
-        """The time, by which idle blocks age."""
         self.held = 0
         """Blocks that some session uses. All others are free, or can be evicted."""
-        self._shared: dict[int, _Shared] = {}
-        self._oldest: dict[bytes, int] = {}
-        """Of the blocks that have each key, which is nearly always one."""
-        self._idle: OrderedDict[int, int] = OrderedDict()
-        """Shared blocks with no user and the `second` of their last, least recently used first."""
+        self.reuse = Reuse()
+        self._keys: dict[int, bytes] = {}
+        """Of each block in the prefix cache."""
+        self._by_key: dict[bytes, int] = {}
+        self._twins: dict[bytes, dict[int, None]] = {}
+        """The other blocks with a key, if any. A request that is repeated leaves thousands."""
+        self._parents, self._children, self._users = (
+            np.zeros(blocks, np.int32).data for _ in range(3)
+        )
+        self._idle_from: dict[int, _Idle] = {}
+        self._idle_to: dict[int, _Idle] = {}
+        """By their first blocks, and by their last."""
         self._idle_since: Counter[int] = Counter()
+        self._leaves: Leaves[_Idle] = Leaves(self.reuse)
+        self._victim: _Idle | None = None
         self._serial = 0
 
     @property
@@ -70,32 +81,35 @@ class KvCache:
     def idle_within(self, ages_s: Sequence[float]) -> Iterable[int]:
         """How many blocks have been idle for at most each of these times, and then for any."""
         counts = [0] * (len(ages_s) + 1)
+        second = int(self.reuse.now)
         for since, count in self._idle_since.items():
-            counts[bisect_left(ages_s, self.second - since)] += count
+            counts[bisect_left(ages_s, second - since)] += count
         return accumulate(counts)
 
     def find(self, session: Session) -> list[int]:
         """The session's cached blocks, short of its last row, which must run to give a token."""
-        block = count = 0
+
+        def lacks(index: int) -> bool:
+            return session.digest(index) not in self._by_key
+
         # Safeguard: a prompt's last row always runs
-        while count < session.reusable_rows // BLOCK_ROWS:
-            oldest = self._oldest.get(session.digest(count))
-            if oldest is None:
-                break
-            block = oldest
-            count += 1
+        most = session.reusable_rows // BLOCK_ROWS
+        bound = 1  # It doubles, so that a new prompt need not have all its digests yet.
+        while bound < most and not lacks(bound):
+            bound *= 2
+        count = bisect_left(range(min(bound, most)), True, bound // 2, key=lacks)
+        if not count:
+            return []
+        block = last = self._by_key[session.digest(count - 1)]
+        parents = self._parents
         # Safeguard: a prefix's blocks are those that the stages have linked
-        chain = [block] * count
-        for index in range(count - 1, 0, -1):
-            chain[index - 1] = self._shared[chain[index]].parent
-        return chain
+        return [*reversed([block := parents[block] for _ in range(count - 1)]), last]
 
     def is_used(self, block: int, digest: bytes) -> bool:
-        shared = self._shared.get(block)
-        return shared is not None and shared.users > 0 and shared.key == digest
+        return self._keys.get(block) == digest and self._users[block] > 0
 
     def in_use(self, prefix: list[int]) -> int:
-        return sum(self._shared[block].users > 0 for block in prefix)
+        return bisect_left(prefix, True, key=lambda block: not self._users[block])
 
     def has_room(self, session: Session, prefix: list[int]) -> bool:
         return self.lacking(session, prefix) <= 0
@@ -105,119 +119,168 @@ class KvCache:
 
     def allocate(self, session: Session, prefix: list[int]) -> None:
         """Give the session blocks for all its tokens. The caller has checked `has_room`."""
-        for block in prefix:
-            shared = self._shared[block]
-            if not shared.users:
-                # Safeguard: a block in use is not evicted
-                self._no_longer_idle(self._idle.pop(block))
-                self.held += 1
-            shared.users += 1
-        new = blocks_for(len(session.tokens)) - len(prefix)
-        session.blocks = prefix + [self._take() for _ in range(new)]
+        start = self.in_use(prefix)
+        self.held += len(prefix) - start
+        # Safeguard: a block in use is not evicted
+        while start < len(prefix):
+            start += self._wake(prefix, start)
+        np.asarray(self._users)[np.array(prefix, np.intp)] += 1
+        session.blocks = prefix + self._take(blocks_for(len(session.tokens)) - len(prefix))
         session.shared_blocks = len(prefix)
         session.serial = self._serial = (self._serial + 1) % 2**32
         session.sent = session.returned = len(prefix) * BLOCK_ROWS
         session.tenant.blocks += len(session.blocks)
+        self.reuse.begin(session.turn)
+
+    def _wake(self, prefix: list[int], start: int) -> int:
+        """Take a prefix's blocks from the idle ones that begin at `start`. Return how many."""
+        idle = self._idle_from.pop(prefix[start])
+        count, block, first_left = idle.count, idle.last, 0
+        while start + count > len(prefix) or prefix[start + count - 1] != block:
+            count, block, first_left = count - 1, self._parents[block], block
+        self._no_longer_idle(idle, count)
+        if idle.count:
+            idle.first = first_left
+            self._idle_from[first_left] = idle
+        else:
+            del self._idle_to[idle.last]
+            self._leaves.discard(idle)
+        return count
 
     def grow(self, session: Session) -> bool:
         if self.held == self.pool.size:
             return False
-        session.blocks.append(self._take())
+        session.blocks += self._take(1)
         session.tenant.blocks += 1
         return True
 
     def share(self, session: Session) -> None:
         """Put the session's full, returned blocks in the prefix cache."""
+        blocks = session.blocks
         # Safeguard: only returned rows are shared
         for index in range(session.shared_blocks, session.returned // BLOCK_ROWS):
-            block = session.blocks[index]
-            parent = session.blocks[index - 1] if index else 0
-            self._add(block, _Shared(session.digest(index), parent))
+            self._add(blocks[index], session.digest(index), blocks[index - 1] if index else 0)
             session.shared_blocks += 1
 
-    def _add(self, block: int, shared: _Shared) -> None:
-        self._shared[block] = shared
-        shared.older = block
-        shared.newer = self._oldest.setdefault(shared.key, block)
-        oldest = self._shared[shared.newer]
-        shared.older = oldest.older
-        self._shared[shared.older].newer = oldest.older = block
+    def _add(self, block: int, key: bytes, parent: int, users: int = 1) -> None:
+        self._keys[block], self._parents[block], self._users[block] = key, parent, users
+        self._children[parent] += 1
+        if self._by_key.setdefault(key, block) != block:
+            self._twins.setdefault(key, {})[block] = None
 
     def release(self, session: Session) -> None:
         """Take back the blocks of a session that has no row in flight."""
-        private = session.blocks[session.shared_blocks :]
+        count = session.shared_blocks
+        shared, private = session.blocks[:count], session.blocks[count:]
         self.pool.give_back(private)
-        self.held -= len(private)
-        # Safeguard: a child is evicted before its parent
-        for block in reversed(session.blocks[: session.shared_blocks]):
-            shared = self._shared[block]
-            shared.users -= 1
-            if not shared.users:
-                self._idle[block] = self.second
-                self._idle_since[self.second] += 1
-                self.held -= 1
+        np.asarray(self._users)[np.array(shared, np.intp)] -= 1
+        self.reuse.end(session.turn, session.prompt_digests, session.cached // BLOCK_ROWS)
+        if unused := shared[self.in_use(shared) :]:
+            self._make_idle(unused, session.turn)
+        self.held -= len(private) + len(unused)
         session.tenant.blocks -= len(session.blocks)
         session.blocks = []
         session.shared_blocks = 0
 
+    def _make_idle(self, blocks: list[int], turn: Turn) -> None:
+        idle = _Idle(blocks[0], blocks[-1], len(blocks), turn, int(self.reuse.now))
+        self._idle_from[idle.first] = self._idle_to[idle.last] = idle
+        self._idle_since[idle.second] += idle.count
+        if not self._children[idle.last]:
+            self._leaves.add(idle)
+
     def is_among(self, stamps: survey.Stamps) -> bool:
         """Whether a survey has found every block of the prefix cache as this head left it."""
-        blocks = np.fromiter(self._shared, np.intp, len(self._shared))
+        blocks = np.fromiter(self._keys, np.intp, len(self._keys))
         if blocks.max(initial=-1) >= len(stamps):
             return False
         found = stamps[blocks]
-        shared = self._shared.values()
         # Safeguard: a surveyed block has the same digest
-        same_rows = found["digest"].tobytes() == b"".join([each.key for each in shared])
-        return same_rows and found["parent"].tolist() == [each.parent for each in shared]
+        same_rows = found["digest"].tobytes() == b"".join(self._keys.values())
+        return same_rows and np.array_equal(found["parent"], np.asarray(self._parents)[blocks])
 
     def restore(self, stamps: survey.Stamps) -> int:
         """Make an empty cache's prefixes of what a survey has found. Return how many blocks."""
         stamps = stamps[: blocks_for(PROBE_ROWS) + self.whole_size]
         # Safeguard: a new head restores nothing that the old one keeps
-        blocks = survey.whole_prefixes(stamps, self.pool.withheld)
+        blocks = survey.whole_prefixes(stamps, self.pool.withheld)[::-1]
         found = stamps[blocks]
-        self._idle = OrderedDict.fromkeys(blocks.tolist(), self.second)
-        self._idle_since = Counter(self._idle.values())
-        self.pool.take_these(set(self._idle))
+        self.pool.take_these(set(blocks.tolist()))
         self._serial = int(found["serial"].max(initial=0))
         keys, parents = found["digest"].tolist(), found["parent"].tolist()
-        for block, key, parent in zip(self._idle, keys, parents, strict=True):
-            self._add(block, _Shared(key, parent, 0))
+        for block, key, parent in zip(blocks.tolist(), keys, parents, strict=True):
+            self._add(block, key, parent, 0)
+        runs = np.split(blocks, np.flatnonzero(found["parent"] != np.roll(blocks, 1)))[1:]
+        for number, run in enumerate(runs):
+            self._make_idle(run.tolist(), Turn(self.reuse.now - number / len(runs)))
         return len(blocks)
 
-    def _take(self) -> int:
-        self.held += 1
-        self.taken += 1
-        return self.pool.take() if self.pool.free else self._evict()
+    def _take(self, count: int) -> list[int]:
+        self.held += count
+        self.taken += count
+        blocks = [self.pool.take() for _ in range(min(count, self.pool.free))]
+        return blocks + self._evict(count - len(blocks))
 
     def shrink(self, spare: int) -> Numbers:
         """Give away all but the held blocks and `spare` more. Return what was given away."""
-        self.pool.give_back([self._evict() for _ in range(len(self._idle))])
+        self.pool.give_back(self._evict(self._idle_since.total()))
         return self.pool.keep_only(spare)
 
     def give_up(self, count: int) -> None:
-        """Release so many blocks that no session holds: free ones, and then the longest idle."""
-        self.pool.give_back([self._evict() for _ in range(count - self.pool.free)])
+        """Release so many blocks that no session holds: free ones, and then idle ones."""
+        self.pool.give_back(self._evict(count - self.pool.free))
         self.pool.release(count)
 
-    def _no_longer_idle(self, since: int) -> None:
-        if left := self._idle_since.pop(since) - 1:
-            self._idle_since[since] = left
+    def _no_longer_idle(self, idle: _Idle, count: int) -> None:
+        idle.count -= count
+        if left := self._idle_since.pop(idle.second) - count:
+            self._idle_since[idle.second] = left
 
-    def _evict(self) -> int:
-        block, since = self._idle.popitem(last=False)
-        self._no_longer_idle(since)
-        shared = self._shared.pop(block)
-        if shared.newer == block:
-            # Safeguard: an evicted block is forgotten
-            del self._oldest[shared.key]
-            return block
-        self._shared[shared.older].newer = shared.newer
-        self._shared[shared.newer].older = shared.older
-        if self._oldest[shared.key] == block:
-            self._oldest[shared.key] = shared.newer
-        return block
+    def _evict(self, count: int) -> list[int]:
+        blocks: list[int] = []
+        while len(blocks) < count:
+            if self._victim not in self._leaves:
+                self._victim = self._leaves.worst()
+            assert self._victim
+            blocks += self._shorten(self._victim, count - len(blocks))
+        return blocks
+
+    def _shorten(self, idle: _Idle, most: int) -> list[int]:
+        """Evict up to so many of these blocks, from their end."""
+        keys, by_key, parents, children = self._keys, self._by_key, self._parents, self._children
+        block, gone = idle.last, []
+        for _ in range(min(most, idle.count)):
+            # Safeguard: a child is evicted before its parent
+            if children[block]:
+                break
+            if (key := keys.pop(block)) in self._twins:
+                self._forget_twin(key, block)
+            else:
+                # Safeguard: an evicted block is forgotten
+                del by_key[key]
+            gone.append(block)
+            block = parents[block]
+            children[block] -= 1
+        self._no_longer_idle(idle, len(gone))
+        del self._idle_to[idle.last]
+        self._leaves.discard(idle)
+        if idle.count:
+            idle.last = block
+            self._idle_to[block] = idle
+        else:
+            del self._idle_from[idle.first]
+        if block in self._idle_to and not children[block]:
+            self._leaves.add(self._idle_to[block])
+        return gone
+
+    def _forget_twin(self, key: bytes, block: int) -> None:
+        twins = self._twins[key]
+        if block in twins:
+            del twins[block]
+        else:
+            self._by_key[key] = twins.popitem()[0]
+        if not twins:
+            del self._twins[key]
 
     def check_invariants(self, holders: Iterable[Session]) -> None:
         users: Counter[int] = Counter()
@@ -227,10 +290,11 @@ class KvCache:
             users.update(session.blocks[: session.shared_blocks])
             private += session.blocks[session.shared_blocks :]
         assert len(set(private)) == len(private), "two sessions write to one block"
-        assert self._shared.keys().isdisjoint(private), "a session writes to a shared block"
-        assert all(self._shared[block].users == count for block, count in users.items())
-        assert len(self._shared) == len(users) + len(self._idle)
-        assert len(self._oldest) <= len(self._shared), "a key has outlived its block"
+        assert self._keys.keys().isdisjoint(private), "a session writes to a shared block"
+        assert all(self._users[block] == count for block, count in users.items())
+        idle = self._idle_since.total()
+        assert len(self._keys) == len(users) + idle
+        assert len(self._by_key) <= len(self._keys), "a key has outlived its block"
         assert self.held == len(private) + len(users)
-        assert self.held + self.pool.free + len(self._idle) == self.pool.size, "a block is lost"
-        assert self._idle_since.total() == len(self._idle)
+        assert self.held + self.pool.free + idle == self.pool.size, "a block is lost"
+        assert len(self._idle_from) == len(self._idle_to) <= idle

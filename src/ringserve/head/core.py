@@ -170,7 +170,7 @@ class Head:
             elif heartbeat.survey is not None and heartbeat.taken is not None:
                 self._take_survey(epoch, heartbeat, survey.agreed(heartbeat.survey, stamps), now)
                 epoch.is_surveyed = True
-                epoch.work.tier.surveyed(heartbeat.tier, labels, now)
+                epoch.work.tier.surveyed(heartbeat.tier, labels)
                 epoch.work.quota.surveyed(heartbeat.size)
                 self._serve(epoch, heartbeat)
 
@@ -187,7 +187,7 @@ class Head:
         self._end_service()
         epoch.work = self._begin_service(heartbeat)
         epoch.work.handover.avoid(heartbeat.taken)
-        epoch.work.cache.second = int(now)
+        epoch.work.cache.reuse.now = now
         rows = epoch.work.cache.restore(stamps) * BLOCK_ROWS
         self.notes.append(f"starting from the {rows:,} cached rows that every stage holds")
 

@@ -68,7 +68,6 @@ class Quota:
         self._is_shared |= not self.is_followed
 
     def ask(self, epoch: int, now: float) -> CacheSize:
-        self._cache.second = int(now)
         self._filling.add(self._cache.taken - self._taken, now)
         self._taken = self._cache.taken
         demand = self._demand(self._filling.per_s(now)) if self._is_shared else ()

@@ -19,6 +19,8 @@ from xxhash import xxh3_64_intdigest
 
 from ringserve.backends.answer import Ending
 from ringserve.backends.attachments import attachment
+from ringserve.head import digests
+from ringserve.head.reuse import Turn
 from ringserve.head.states import State
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.ring import Lane
@@ -147,6 +149,7 @@ class Session:
         self.blocks: list[int] = []
         self.shared_blocks = 0
         """How many of `blocks`, from the first, are in the prefix cache."""
+        self.turn = Turn()
         self.spilled_blocks = 0
         """How many of them have been offered to the host tier, or came from it."""
         self.serial = 0
@@ -248,14 +251,15 @@ class Session:
         return len(request.tokens) // self.tokens.itemsize + to_make + BLOCK_ROWS
 
     def digest(self, index: int) -> bytes:
-        """Names the contents of one whole block. It is cryptographic, so it cannot be forged."""
-        digests = self._digests
-        while (known := len(digests) - 1) <= index:
-            tokens = self.tokens[known * BLOCK_ROWS : (known + 1) * BLOCK_ROWS].tobytes()
-            # Safeguard: a block's key has its parent
-            # Safeguard: a block's key has all its tokens
-            digests.append(blake2b(digests[-1] + tokens, digest_size=16).digest())
-        return digests[index + 1]
+        if index + 1 >= len(self._digests):
+            digests.extend(self._digests, self.tokens, index + 1)
+        return self._digests[index + 1]
+
+    @property
+    def prompt_digests(self) -> list[bytes]:
+        """Those of the prompt's blocks that are in the prefix cache."""
+        rows = len(self.request.tokens) // self.tokens.itemsize - self.request.generated
+        return self._digests[1 : 1 + min(rows // BLOCK_ROWS, self.shared_blocks)]
 
     def digests(self, start: int, end: int) -> bytes:
         """Those of some blocks, joined. Block -1 stands for the tenant and its salt."""

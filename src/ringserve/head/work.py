@@ -42,7 +42,7 @@ class Work:
 
     def __init__(self, blocks: int) -> None:
         self.cache = cache = KvCache(blocks)
-        self.tier = Mover()
+        self.tier = Mover(cache.reuse)
         self.capacity = capacity = Capacity()
         self.sessions: dict[int, Session] = {}
         """Those that are not closed."""
@@ -175,7 +175,8 @@ class Work:
         streamed_s = 0 if self.shares.is_urgent else passed_s
         self.allocator.give_turns(silences.owed_turns(self.waiting, limits, served_s), streamed_s)
         self.shares.tick(now)
-        self.tier.tick(now)
+        self.cache.reuse.now = now
+        self.tier.tick()
 
     def check_invariants(self, in_flight: Iterable[Session]) -> None:
         away = set(in_flight) | self.tier.fetching

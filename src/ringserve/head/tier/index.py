@@ -11,17 +11,15 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import pairwise
-from random import Random
 
 import numpy as np
 
+from ringserve.head.digests import DIGEST_BYTES
+from ringserve.head.reuse import Leaves, Reuse, Turn
 from ringserve.protocol.tier import Labels
 
-DIGEST_BYTES = 16
 MAX_RUNS = 1 << 15
 """Bounds the head's memory, however short the prompts are."""
-SAMPLED_LEAVES = 32
-"""The run to evict is the worst of so many."""
 KEPT_SHARE = 0.5
 """Of a tenant's even share of the tier: what no other tenant can push out."""
 
@@ -39,11 +37,14 @@ class Run:
     digests: bytes
     places: "array[int]"
     tenant: int
-    used_at: float
+    turn: Turn
+    """The last that ended in it. A run that loses its last child takes that one's."""
     children: dict[bytes, "Run"] = field(default_factory=dict)
     """By their first digests."""
-    rank: int = -1
-    """Where it is in the list of leaves, if it is one."""
+
+    @property
+    def count(self) -> int:
+        return len(self.places)
 
     @property
     def end(self) -> int:
@@ -55,16 +56,15 @@ class Run:
 
 
 class Index:
-    def __init__(self) -> None:
+    def __init__(self, reuse: Reuse) -> None:
         self.quota = 0
         """How many places may have memory."""
         self.blocks = 0
         self.by_tenant: Counter[int] = Counter()
-        self.now = 0.0
-        self._root = Run(None, 0, b"", array("I"), 0, 0)
+        self._reuse = reuse
+        self._root = Run(None, 0, b"", array("I"), 0, Turn())
         self._runs = 0
-        self._leaves: list[Run] = []
-        self._random = Random(0)
+        self._leaves: Leaves[Run] = Leaves(reuse)
         self._stale = array("I")
         """Free places that may still have memory."""
         self._dropped = array("I")
@@ -74,23 +74,24 @@ class Index:
         """How many of a sequence's first `most` blocks have copies."""
         return self._match(digests, most)[1]
 
-    def places(self, digests: Digests, start: int, most: int) -> "array[int]":
+    def places(self, digests: Digests, start: int, most: int, turn: Turn) -> "array[int]":
         """The places of those blocks, from `start` on."""
         run, end = self._match(digests, most)
-        run.used_at = self.now
+        if end == run.end:
+            run.turn = turn
         found = array("I")
         while run.parent and end > start:
             found[:0] = run.places[max(0, start - run.start) : end - run.start]
             run, end = run.parent, run.start
         return found
 
-    def extend(self, digests: Digests, end: int, tenant: int) -> Run | None:
+    def extend(self, digests: Digests, end: int, tenant: int, turn: Turn) -> Run | None:
         """Find places for the first `end` blocks, as far as there is room. Return the new ones."""
         parent, start = self._match(digests, end)
         parent = self._split(parent, start)
-        parent.used_at = self.now
+        parent.turn = turn
         while start < end and (self.blocks + end - start > self.quota or self._runs >= MAX_RUNS):
-            self._unlist(parent)  # Room must not come from the prefix itself.
+            self._leaves.discard(parent)  # Room must not come from the prefix itself.
             if not self._evict(tenant):
                 break
         count = min(end - start, self.quota - self.blocks)
@@ -98,7 +99,7 @@ class Index:
             self._list(parent)
             return None
         joined = b"".join(map(digests, range(start, start + count)))
-        return self._add(Run(parent, start, joined, self._take(count), tenant, self.now))
+        return self._add(Run(parent, start, joined, self._take(count), tenant, turn))
 
     def forget(self, digests: Digests, index: int) -> None:
         """Give up one block's copy, and so all that follow it."""
@@ -138,9 +139,9 @@ class Index:
             if parent and parent.end == start and digests[first].tobytes() not in parent.children:
                 own = digests[first:end].tobytes(), array("I", places[first:end].tobytes())
                 tenant = int(labels["tenant"][places[first]])
-                used_at = self.now - 1 + int(serials[first]) / (newest + 1)
+                turn = Turn(self._reuse.now - 1 + int(serials[first]) / (newest + 1))
                 by_last[int(digests[end - 1, 0])] = self._add(
-                    Run(parent, start, *own, tenant, used_at)
+                    Run(parent, start, *own, tenant, turn)
                 )
                 is_free[places[first:end]] = False
         self._stale = array("I", np.flatnonzero(is_free).astype(np.uint32).tobytes())
@@ -165,7 +166,7 @@ class Index:
             return run.parent
         count = index - run.start
         digests, run.digests = _cut_at(run.digests, count * DIGEST_BYTES)
-        front = Run(run.parent, run.start, digests, run.places[:count], run.tenant, run.used_at)
+        front = Run(run.parent, run.start, digests, run.places[:count], run.tenant, run.turn)
         run.parent.children[front.digest(front.start)] = front
         run.parent, run.start, run.places = front, index, run.places[count:]
         front.children[run.digest(index)] = run
@@ -175,7 +176,7 @@ class Index:
     def _add(self, run: Run) -> Run:
         assert run.parent
         run.parent.children[run.digest(run.start)] = run
-        self._unlist(run.parent)
+        self._leaves.discard(run.parent)
         self._list(run)
         self._count(run, 1)
         return run
@@ -186,8 +187,8 @@ class Index:
         for run in reversed(runs):
             assert run.parent
             del run.parent.children[run.digest(run.start)]
-            run.parent.used_at = max(run.parent.used_at, run.used_at)
-            self._unlist(run)
+            run.parent.turn = max(run.parent.turn, run.turn, key=lambda turn: turn.ended_at)
+            self._leaves.discard(run)
             self._list(run.parent)
             self._count(run, -1)
             self._stale += run.places
@@ -209,25 +210,14 @@ class Index:
             # Safeguard: a tenant keeps part of the tier
             return self.blocks if run.tenant == taker else max(0, self.by_tenant[run.tenant] - kept)
 
-        some = leaves = self._leaves
-        if len(leaves) > SAMPLED_LEAVES:
-            some = self._random.choices(leaves, k=SAMPLED_LEAVES)
-        candidates = list(filter(spare, some)) or list(filter(spare, leaves))
-        if victim := min(candidates, key=lambda run: run.used_at, default=None):
+        if victim := self._leaves.worst(spare):
             self._split(victim, max(victim.start, victim.end - spare(victim)))
             self._cut([victim])
         return bool(victim)
 
     def _list(self, run: Run) -> None:
-        if run.parent and not run.children and run.rank < 0:
-            run.rank = len(self._leaves)
-            self._leaves.append(run)
-
-    def _unlist(self, run: Run) -> None:
-        if run.rank >= 0:
-            self._leaves[run.rank] = last = self._leaves[-1]
-            last.rank, run.rank = run.rank, -1
-            self._leaves.pop()
+        if run.parent and not run.children:
+            self._leaves.add(run)
 
     def _take(self, count: int) -> "array[int]":
         places = _pop(self._stale, count)

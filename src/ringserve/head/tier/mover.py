@@ -16,6 +16,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
+from ringserve.head.reuse import Reuse
 from ringserve.head.session import Session
 from ringserve.head.tier.index import Index
 from ringserve.protocol.fence import RingId
@@ -66,8 +67,8 @@ class Counts:
 
 
 class Mover:
-    def __init__(self) -> None:
-        self.index = Index()
+    def __init__(self, reuse: Reuse) -> None:
+        self.index = Index(reuse)
         self.counts = Counts()
         self.is_due = False
         """Whether `take_transfers` has some that should wait no longer."""
@@ -89,9 +90,8 @@ class Mover:
     def _may_order(self) -> bool:
         return not self.is_handed_over and len(self._away) + len(self._unsent) < MAX_TRANSFERS
 
-    def surveyed(self, room: TierRoom, labels: Callable[[], Labels], now: float) -> None:
+    def surveyed(self, room: TierRoom, labels: Callable[[], Labels]) -> None:
         """A stage loses its tier whole or not at all, and the others' copies are then of no use."""
-        self.index.now = now
         if not self._is_surveyed:
             self._serial = self.index.restore(labels() if room.least_held else NO_LABELS, room.used)
         elif not room.least_held:
@@ -107,7 +107,7 @@ class Mover:
         if not (self.index.quota and self._may_order):
             return
         tenant = tenant_id(session.request.tenant)
-        if run := self.index.extend(session.digest, session.shared_blocks, tenant):
+        if run := self.index.extend(session.digest, session.shared_blocks, tenant, session.turn):
             self._serial = (self._serial + 1) % 2**32
             piece = Piece(session, run.start, run.end)
             self._order(Direction.SPILL, piece, _moves(piece, run.places, self._serial, tenant))
@@ -115,7 +115,7 @@ class Mover:
     def fetch(self, session: Session) -> None:
         """Bring back what follows the cached prefix of a session that has just got its blocks."""
         start, most = session.shared_blocks, session.reusable_rows // BLOCK_ROWS
-        places = self.index.places(session.digest, start, most)
+        places = self.index.places(session.digest, start, most, session.turn)
         session.spilled_blocks = start + len(places)
         if places:
             piece = Piece(session, start, session.spilled_blocks)
@@ -137,8 +137,7 @@ class Mover:
             unsent[-1].pieces.append(Piece(session, start, start + count))
             moves, start = moves[count:], start + count
 
-    def tick(self, now: float) -> None:
-        self.index.now = now
+    def tick(self) -> None:
         dropped = self.index.shrink(MOST_DROPPED if self._may_order else 0)
         for start in range(0, len(dropped), MAX_MOVES):
             moves = np.zeros(min(MAX_MOVES, len(dropped) - start), MOVE)
