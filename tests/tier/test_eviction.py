@@ -87,6 +87,8 @@ def test_any_order_of_eviction_leaves_only_whole_prefixes():
             assert index >= session.cached // BLOCK_ROWS or contents.get(block) == written
             contents[block] = written
         running.append(session)
+        cached = work.cache._keys.keys()
+        assert all(cached >= set(contents[block][1]) for block in cached)
         while len(running) > random.randrange(4):
             work.close(running.pop(random.randrange(len(running))))
         work.cache.check_invariants(running)

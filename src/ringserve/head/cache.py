@@ -134,6 +134,7 @@ class KvCache:
 
     def _wake(self, prefix: list[int], start: int) -> int:
         """Take a prefix's blocks from the idle ones that begin at `start`. Return how many."""
+        assert prefix[start] in self._idle_from, "a block is used without its parent"
         idle = self._idle_from.pop(prefix[start])
         count, block, first_left = idle.count, idle.last, 0
         while start + count > len(prefix) or prefix[start + count - 1] != block:

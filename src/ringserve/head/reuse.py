@@ -139,10 +139,13 @@ class Leaves(Generic[Leaf]):
             del self._leaves[-1], self._indexes[leaf]
 
     def worst(self, may_go: Callable[[Leaf], object] | None = None) -> Leaf | None:
-        leaves, worth = self._leaves, self._reuse.worth
+        some = leaves = self._leaves
         if len(leaves) > SAMPLED:
             # A short leaf has few rivals, so that the work for each block stays small.
             some = [self._random.choice(leaves)]
             some += self._random.choices(leaves, k=min(SAMPLED, some[0].count) - 1)
-            leaves = list(filter(may_go, some)) or leaves
-        return min(filter(may_go, leaves), key=lambda each: worth(each.turn), default=None)
+        some = list(filter(may_go, some)) or list(filter(may_go, leaves))
+        return min(some, key=self._worth) if len(some) > 1 else next(iter(some), None)
+
+    def _worth(self, leaf: Leaf) -> tuple[float, float]:
+        return self._reuse.worth(leaf.turn)

@@ -55,7 +55,7 @@ class Pipeline:
         """These two are from the last heartbeat to pass this host."""
         self.may_keep: int | None = None
         """For the next one, from a later placement."""
-        self.transfers = Transfers(out, self._transferred)
+        self.transfers = Transfers(member, self.slots, out)
         self._shared = shared
         self._buffers = shared.buffers
         self._links = links
@@ -258,17 +258,10 @@ class Pipeline:
             self.transfers.take(transfer, [queue.stage for queue in self.queues.values()], now)
 
     def receive_transfer(self, transfer: Transfer, now: float) -> None:
-        if head := self.member.head:
-            head.transferred(transfer)
-            self.slots[0].dispatch(now)
+        if self.member.head:
+            self.transfers.returned(transfer, now)
         else:
             self.take_transfer(transfer, now)
-
-    def _transferred(self, transfer: Transfer, now: float) -> None:
-        if len(self.member.hosts) == 1:
-            self.receive_transfer(transfer, now)
-        else:
-            self._out.append(ToPeer(self.member.next_host, transfer))
 
     def check_invariants(self) -> None:
         for index, queue in self.queues.items():

@@ -9,14 +9,14 @@
 
 import math
 from collections import deque
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
 
 from msgspec.structs import replace
 
-from ringserve.host.agent.instructions import Instruction, MoveBlocks, WakeAt
-from ringserve.host.agent.slot import TIMER_ERROR_S
+from ringserve.host.agent.instructions import Instruction, MoveBlocks, ToPeer, WakeAt
+from ringserve.host.agent.membership import Membership
+from ringserve.host.agent.slot import TIMER_ERROR_S, DeviceSlot
 from ringserve.host.agent.supervisor import Supervisor
 from ringserve.host.stage.messages import Move, Moved
 from ringserve.protocol.tier import MOVE, Direction, Transfer
@@ -38,9 +38,12 @@ class _Visit:
 
 
 class Transfers:
-    def __init__(self, out: list[Instruction], pass_on: Callable[[Transfer, float], None]) -> None:
+    def __init__(
+        self, member: Membership, slots: dict[int, DeviceSlot], out: list[Instruction]
+    ) -> None:
         self._out = out
-        self._pass_on = pass_on
+        self._member = member
+        self._slots = slots
         self._visits: deque[_Visit] = deque()
         self._newest = -1
         self._wake_at = math.inf
@@ -80,6 +83,18 @@ class Transfers:
                 self._sleep_until(part.due_at, now)
             elif stage.loaded and not stage.on_moved:
                 self._give(stage, visit)
+
+    def returned(self, transfer: Transfer, now: float) -> None:
+        """Take one that has been all the way round."""
+        assert self._member.head
+        self._member.head.transferred(transfer)
+        self._slots[0].dispatch(now)
+
+    def _pass_on(self, transfer: Transfer, now: float) -> None:
+        if len(self._member.hosts) == 1:
+            self.returned(transfer, now)
+        else:
+            self._out.append(ToPeer(self._member.next_host, transfer))
 
     def _sleep_until(self, time: float, now: float) -> None:
         if not now < self._wake_at <= time:
