@@ -1,5 +1,6 @@
 """What the fault tests share. The models are slow but light, so the tests mostly sleep."""
 
+import os
 import re
 import socket
 import urllib.error
@@ -8,6 +9,7 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from itertools import pairwise
+from pathlib import Path
 from random import Random
 
 from msgspec.structs import replace as replace_field
@@ -74,6 +76,21 @@ def in_background(work, *arguments, **keywords):
     future = pool.submit(work, *arguments, **keywords)
     pool.shutdown(wait=False)
     return future
+
+
+def kill_stage(run, index, generation=1):
+    """Return once another process has its place."""
+    [old] = [stage for stage in run.stages(generation) if stage.index == index]
+    run.cluster.signal_stage(old)
+    wait_for(
+        lambda: any(s.index == index and s.pid != old.pid for s in run.stages(generation)),
+        "the stage to start again",
+    )
+
+
+def memory_files(process, name):
+    files = Path(f"/proc/{process.pid}/fd").iterdir()
+    return list({f.stat().st_ino: f for f in files if name in os.readlink(f)}.values())
 
 
 def http_status(url):

@@ -5,7 +5,6 @@ Most tests delete the weights' file first, so a stage that is ready again cannot
 
 import os
 import signal
-from pathlib import Path
 
 import pytest
 
@@ -15,7 +14,16 @@ from ringserve.proof.processes import alive, send_signal, title
 from ringserve.proof.sickness import noted, unkillable
 from ringserve.proof.watch import settle
 from tests.backends.test_registry import OWN_MEMORY, install
-from tests.faults.scenario import BRISK, EAST, STREAMS, completion, in_background, slow_to_start
+from tests.faults.scenario import (
+    BRISK,
+    EAST,
+    STREAMS,
+    completion,
+    in_background,
+    kill_stage,
+    memory_files,
+    slow_to_start,
+)
 
 LONG = 400
 """Tokens of a prompt whose replay would stand out from a rewind."""
@@ -27,21 +35,6 @@ def titled(cluster, host, word):
 
 def pids(run, host=None):
     return {stage.index: stage.pid for stage in run.stages(host=host)}
-
-
-def kill_stage(run, index, generation=1):
-    """Return once another process has its place."""
-    [old] = [stage for stage in run.stages(generation) if stage.index == index]
-    run.cluster.signal_stage(old)
-    wait_for(
-        lambda: any(s.index == index and s.pid != old.pid for s in run.stages(generation)),
-        "the stage to start again",
-    )
-
-
-def memory_files(process, name):
-    files = Path(f"/proc/{process.pid}/fd").iterdir()
-    return list({f.stat().st_ino: f for f in files if name in os.readlink(f)}.values())
 
 
 def kept(cluster, host, name):

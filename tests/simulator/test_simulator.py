@@ -91,6 +91,10 @@ MUST_BE_REACHED = [
     "rows repeated",
     "session overloaded",
     "cache resized",
+    "blocks fetched from host memory",
+    "blocks that could not move",
+    "fault in a fetch",
+    "host memory full",
     "device shared by borrowing",
     "stage started from shared weights",
 ]

@@ -34,6 +34,8 @@ class Need(Struct):
     staged_bytes: int = 0
     """Of host memory, for weights that wait: a standby's always, and others' during a reload."""
     mirror_bytes: int = 0
+    host_cache_bytes: int = 0
+    """The most that the cache's second tier takes. It uses only memory that is spare."""
     devices: dict[str, int] = {}
     standby: bool = False
     counted: bool = False
@@ -112,6 +114,7 @@ def _running(plan: Plan, footprints: Footprints, host: str, stages: list[Stage])
     for number, each in enumerate(filter(None, (footprints(host, stage) for stage in stages))):
         size = each.weight_bytes + cache_blocks(plan.limits.cache_rows) * each.block_bytes
         need.counted = each.memory == "counted"
+        need.host_cache_bytes += plan.limits.tier_blocks * each.block_bytes
         # Weights that run in host memory are staged where they will run.
         if plan.reload.strategy == "swap" or each.memory != "host":
             need.staged_bytes += each.weight_bytes
@@ -175,9 +178,10 @@ def lines(found: Mapping[str, Need], plan: Plan, pin: Pin) -> list[str]:
         peak = min(peak, pin.sizes.device_bytes) if pin.sizes else peak
         waiting = (need.staged_bytes + need.mirror_bytes) * (2 if need.standby else 1)
         peaks = peak, waiting + generations * need.needs_bytes
-        rows.append((host, *map(_size, (*sizes, *peaks, need.available_bytes))))
+        spare = need.available_bytes, need.host_cache_bytes
+        rows.append((host, *map(_size, (*sizes, *peaks, *spare))))
     header = ("HOST", "A DEVICE", "STAGES IN RAM", "STAGED", "MIRROR", "DEVICE PEAK", "RAM PEAK")
-    found_lines = table((*header, "RAM FREE NOW"), rows)
+    found_lines = table((*header, "RAM FREE NOW", "HOST CACHE, IF SPARE"), rows)
     if any(need.counted for need in found.values()):
         return ["Memory that a real model of this size would take:", *found_lines]
     return found_lines

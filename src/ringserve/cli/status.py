@@ -169,7 +169,7 @@ def _rings(rings: list[RingRow], stages: list[StageRow], everything: bool) -> li
         work = (
             f"{row.tokens_per_s:,.0f}",
             f"{row.lap_s * 1000:.0f} ms" if row.running else "",
-            f"{row.cache_used:.0%}" + (f" ({row.cache_lent:.0%} lent)" if row.cache_lent else ""),
+            _cache(row),
             f"{row.capacity_used:.0%}",
             row.bottleneck,
         )
@@ -235,6 +235,12 @@ def _standbys(row: RingRow) -> str:
         host + (staging(*row.staged[host]) if host in row.staged else "") for host in row.standby
     )
     return hosts + (f", cache {row.mirrored:.0%} mirrored" if row.mirrored else "")
+
+
+def _cache(row: RingRow) -> str:
+    lent = f" ({row.cache_lent:.0%} lent)" if row.cache_lent else ""
+    in_host = 100 * row.host_cache.rows // max(1, row.host_cache.rows, row.host_cache.room_rows)
+    return f"{row.cache_used:.0%}{lent}" + (f", host {in_host}%" if in_host else "")
 
 
 def _stages(stages: list[StageRow], everything: bool) -> list[str]:

@@ -125,6 +125,7 @@ def _ring(review: Review, ring: LiveRing) -> RingRow:
             lap_s=report.lap_s,
             cache_used=report.cache_used,
             mirrored=report.mirrored,
+            host_cache=report.host_cache,
             tokens_per_s=report.tokens_per_s,
             capacity_used=report.capacity_used,
             bottleneck=symptoms.bottleneck(ring, report),

@@ -16,6 +16,7 @@ from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Pin
 from ringserve.protocol.control import DeviceStatus, LinkSpeed, Load, Verified
 from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.tier import TierUse
 
 LoadState = Literal["placing", "serving", "draining", "retired", "failed"]
 Phase = Literal["fetching", "staging", "placing", "draining"]
@@ -373,6 +374,7 @@ class RingRow(Struct, frozen=True):
     """The share of the running sessions' cache that the standby holds."""
     cache_lent: float = 0
     """The share of the plan's `cache_rows` whose memory another generation has for now."""
+    host_cache: TierUse = TierUse()
 
 
 class TrafficRow(Struct, frozen=True):

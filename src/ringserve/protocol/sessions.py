@@ -15,6 +15,7 @@ from msgspec import Meta, Struct
 from ringserve.backends.answer import Options
 from ringserve.backends.choices import Choices, Made
 from ringserve.protocol.fence import Refused, RingId
+from ringserve.protocol.tier import TierUse
 
 RETURN_S = 2.0
 """After a ring's recovery, its streams are back from their gateways within this long."""
@@ -253,6 +254,7 @@ class RingReport(Struct, frozen=True, tag=True):
     """The rows that those still lack."""
     mirrored: float = 0
     """The share of the running sessions' cache that the standby holds a copy of."""
+    host_cache: TierUse = TierUse()
     closed: bool = False
     """It starts no answer for a gateway that has not heard of a drain or a rest."""
     drained_s: float = 0

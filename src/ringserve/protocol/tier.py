@@ -53,6 +53,18 @@ class Transfer(Struct, frozen=True, tag=True):
     """The moves that some stage so far could not make, by their index."""
 
 
+class TierUse(Struct, frozen=True):
+    """A ring's tier as its head sees it. The last three count from the start of its cache."""
+
+    rows: int = 0
+    room_rows: int = 0
+    """`host_cache_rows`, or as much of that as every host grants now."""
+    spilled_rows: int = 0
+    fetched_rows: int = 0
+    failed_rows: int = 0
+    """Those that did not come back when they were fetched, and were computed again."""
+
+
 class TierRoom(Struct, frozen=True, array_like=True):
     """What a heartbeat gathers about the tiers of a ring's stages, in blocks."""
 

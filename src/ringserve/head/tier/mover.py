@@ -28,6 +28,7 @@ from ringserve.protocol.tier import (
     Labels,
     Moves,
     TierRoom,
+    TierUse,
     Transfer,
 )
 from ringserve.rows import BLOCK_ROWS, tenant_id
@@ -56,20 +57,10 @@ class _Order:
     number: int = 0
 
 
-@dataclass(slots=True)
-class Counts:
-    """Of rows."""
-
-    spilled: int = 0
-    fetched: int = 0
-    failed: int = 0
-    """Those that did not come back when they were fetched."""
-
-
 class Mover:
     def __init__(self, reuse: Reuse) -> None:
         self.index = Index(reuse)
-        self.counts = Counts()
+        self._spilled = self._fetched = self._failed = 0
         self.is_due = False
         """Whether `take_transfers` has some that should wait no longer."""
         self.is_handed_over = False
@@ -85,6 +76,11 @@ class Mover:
     def fetching(self) -> set[Session]:
         fetches = (e for e in (*self._away, *self._unsent) if e.direction is Direction.FETCH)
         return {piece.session for order in fetches for piece in order.pieces}
+
+    @property
+    def use(self) -> TierUse:
+        blocks = self.index.blocks, self.index.quota, self._spilled, self._fetched, self._failed
+        return TierUse(*(each * BLOCK_ROWS for each in blocks))
 
     @property
     def _may_order(self) -> bool:
@@ -178,10 +174,10 @@ class Mover:
                     self.index.forget(piece.session.digest, piece.start + sound)
                 if order.direction is Direction.FETCH:
                     fetched.append((piece, piece.start + sound))
-                    self.counts.fetched += sound * BLOCK_ROWS
-                    self.counts.failed += (count - sound) * BLOCK_ROWS
+                    self._fetched += sound
+                    self._failed += count - sound
                 else:
-                    self.counts.spilled += sound * BLOCK_ROWS
+                    self._spilled += sound
         return fetched
 
 

@@ -58,7 +58,9 @@ class Host:
         return [stage.tier for slot in self.slots.values() for stage in slot.stages]
 
     def divide_memory(self) -> None:
-        grant(self.tiers, self.memory)
+        """An earlier agent's stages hold an unknown amount, until each has said how much."""
+        stages = (stage for slot in self.slots.values() for stage in slot.stages)
+        grant(self.tiers, self.memory, may_grow=all(e.memory.blocks is not None for e in stages))
 
     def usual(self, load: Load, ring: Ring, index: int) -> Usual:
         """Other weights of the same shape and settings cost the same, so a past outlasts them."""

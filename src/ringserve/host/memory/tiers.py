@@ -59,22 +59,22 @@ class Holding:
         return TierRoom(min(room.quota, self.granted), least_held, max(room.used, self.used))
 
 
-def grant(holdings: Sequence[Holding], memory: HostMemory) -> None:
+def grant(holdings: Sequence[Holding], memory: HostMemory, *, may_grow: bool = True) -> None:
     tiers = [each for each in holdings if each.size.places]
     if counted := [each for each in tiers if each.size.is_counted]:
         next_weights = sum(each.size.reserved_bytes for each in counted)
-        _divide(COUNTED_BYTES - max(memory.staged_bytes(), next_weights), counted)
+        _divide(COUNTED_BYTES - max(memory.staged_bytes(), next_weights), counted, may_grow)
     if real := [each for each in tiers if not each.size.is_counted]:
         available, total = memory.available_and_total()
         reserved = int(SPARE_SHARE * total) + sum(each.size.reserved_bytes for each in real)
-        _divide(held_bytes(real) + available - reserved, real)
+        _divide(held_bytes(real) + available - reserved, real, may_grow)
 
 
 def held_bytes(holdings: Sequence[Holding]) -> int:
     return sum(each.held * each.size.block_bytes for each in holdings)
 
 
-def _divide(room_bytes: int, tiers: Sequence[Holding]) -> None:
+def _divide(room_bytes: int, tiers: Sequence[Holding], may_grow: bool) -> None:
     caches = []
     for each in tiers:
         wanted = each.held + int(HEADROOM * each.size.places) + 1
@@ -82,7 +82,7 @@ def _divide(room_bytes: int, tiers: Sequence[Holding]) -> None:
         caches.append(Cache((min(wanted, even), wanted), each.size.block_bytes, each.size.places))
     shares = list(zip(tiers, split(room_bytes, caches), strict=True))
     asked = sum(max(0, share - each.held) * each.size.block_bytes for each, share in shares)
-    free = min(asked, max(0, room_bytes - held_bytes(tiers)))
+    free = min(asked, max(0, room_bytes - held_bytes(tiers))) if may_grow else 0
     for each, share in shares:
         # Safeguard: a tier grows only into free memory
         each.granted = min(share, each.held + max(0, share - each.held) * free // max(1, asked))

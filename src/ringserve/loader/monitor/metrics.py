@@ -39,6 +39,11 @@ RING: Gauges[RingRow] = {
     "wait_seconds": ("How long a new prompt would wait.", lambda ring: ring.wait_s),
     "token_gap_seconds": ("The recent gap between tokens.", lambda ring: ring.lap_s),
     "cache_used_ratio": ("The cache that is held or reserved.", lambda ring: ring.cache_used),
+    "host_cache_rows": ("Cached rows in host memory.", lambda ring: ring.host_cache.rows),
+    "host_cache_room_rows": ("The most for which there is room.", lambda r: r.host_cache.room_rows),
+    "host_cache_spilled_rows": ("Copied there so far.", lambda ring: ring.host_cache.spilled_rows),
+    "host_cache_fetched_rows": ("Copied back so far.", lambda ring: ring.host_cache.fetched_rows),
+    "host_cache_failed_rows": ("Lost or damaged so far.", lambda ring: ring.host_cache.failed_rows),
     "tokens_per_second": ("The recent rate of answer tokens.", lambda ring: ring.tokens_per_s),
     "capacity_used_ratio": ("1 is where latency aims begin to fail.", lambda r: r.capacity_used),
     "placement": ("How many times its stages have moved.", lambda ring: ring.placement),
@@ -58,7 +63,7 @@ NODE: Gauges[NodeRow] = {
     "connected": ("1 while the loader hears from the node.", lambda node: node.connected),
     "drained": ("1 while it is out for maintenance.", lambda node: node.drained),
     "device_bytes": ("What its fullest device holds.", lambda node: node.device_bytes),
-    "host_bytes": ("Staged weights and mirrors in host memory.", lambda node: node.host_bytes),
+    "host_bytes": ("Staged weights, mirrors and host caches.", lambda node: node.host_bytes),
 }
 
 

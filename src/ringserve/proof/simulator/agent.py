@@ -15,9 +15,10 @@ from ringserve.host.agent.core import TICK_S, AgentCore
 from ringserve.host.agent.link import Transmit
 from ringserve.host.agent.supervisor import wanted
 from ringserve.host.keeper.holdings import ADOPT_S, StageId, WeightsId
+from ringserve.host.memory.tiers import COUNTED_BYTES
 from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
-from ringserve.host.stage.messages import Ready, Source, StageMessage
+from ringserve.host.stage.messages import Moved, Ready, Source, StageMessage
 from ringserve.host.stage.seals import PROBE_BLOCKS
 from ringserve.host.stage.tier import labels_in, tier_bytes
 from ringserve.proof.simulator.data_plane import SimDataPlane, SimPool
@@ -234,6 +235,8 @@ class Agent(Process):
                 self.keeper.holdings.ready(
                     order.stage_id, memory, layout, stage.listed.pid, order.copy
                 )
+            elif isinstance(message, Moved):
+                self._require_host_room()
             self._from_stage(lambda: self.core.stage_said(ring, index, message, self.clock))
 
         def hold(count: int) -> int:
@@ -290,6 +293,12 @@ class Agent(Process):
             held = held_bytes(there, sizes)
             self.world.reached["device shared by borrowing"] += len(there) > 1
             self.world.require(held <= sizes.device_bytes, f"{slot} of {self.name} is overfull")
+
+    def _require_host_room(self) -> None:
+        tiers = [stage.tier for stage in self.stages.values() if stage.tier]
+        held = sum(each.state.held * each.size.block_bytes for each in tiers)
+        self.world.reached["host memory full"] += held > 0.9 * COUNTED_BYTES
+        self.world.require(held <= COUNTED_BYTES, f"the memory of {self.name} is overfull")
 
     def short_of_room(self) -> RingId | None:
         """A ring that has less than its whole cache here."""

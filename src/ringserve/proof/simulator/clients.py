@@ -2,14 +2,19 @@
 
 from collections.abc import Callable
 from functools import partial
+from random import Random
 
 from ringserve.proof.history import Exchange
-from ringserve.proof.mix import Mix
+from ringserve.proof.mix import Mix, text
 from ringserve.proof.oracle import Body
 from ringserve.proof.simulator.gateway import Call, Gateway
 from ringserve.proof.simulator.world import World
 
 MAX_MESSAGES = 6
+RETURNING_SHARE = 0.25
+CONTEXTS = 6
+CONTEXT_WORDS = 66
+"""In that share of runs, most prompts start with one of these, which together outgrow a device."""
 Messages = list[dict[str, str]]
 
 
@@ -23,15 +28,21 @@ class Clients:
         self._gateways = gateways
         self._names = names
         self._mix = mix
+        draw = Random(f"contexts {world.seed}")
+        count = CONTEXTS * (draw.random() < RETURNING_SHARE)
+        self._contexts = [text(draw, CONTEXT_WORDS) for _ in range(count)]
 
     def start(self, per_s: float) -> None:
         random = self._world.random
         if not self.stopped:
             for _ in range(random.choice([1] * 15 + [8])):
-                self._ask(
-                    random.choice("ab"), random.choice(self._names), self._mix.opening(random)
-                )
+                self._ask(random.choice("ab"), random.choice(self._names), self._opening())
             self._world.after(random.expovariate(per_s), partial(self.start, per_s))
+
+    def _opening(self) -> Messages:
+        if self._contexts and self._world.chance(0.8):
+            return [{"role": "user", "content": self._world.random.choice(self._contexts)}]
+        return self._mix.opening(self._world.random)
 
     def ask_once(self, model: str, then: Callable[[Exchange], None]) -> None:
         """Send each gateway one plain request."""

@@ -19,7 +19,7 @@ CACHE_ROWS = 400
 CONTEXT_TOKENS = 96
 LAYER_WEIGHTS = (2, 5, 9)
 """In blocks of the layer's cache. The largest leaves two generations room for one request each."""
-PLACE_BYTES = COUNTED_BYTES // 600
+PLACE_BYTES = COUNTED_BYTES // 300
 """Of one layer's block in host memory, so that two generations' tiers must share their host's."""
 
 

@@ -60,6 +60,7 @@ class Faults:
             "kill of a stage": lambda: self._kill_stage(self._stage()),
             "stages that outlive SIGKILL": self._wedge_stages,
             "ambush of a stage": self._ambush_stage,
+            "ambush of a fetch": self._ambush_fetch,
             "kill of an agent": self._kill_agent,
             "kill of a gateway": self._kill_gateway,
             "ambush of a gateway": self._ambush_gateway,
@@ -238,6 +239,25 @@ class Faults:
 
         if victim := self._stage():
             victim[0].stages[victim[1]].after_notice = partial(strike, victim)
+
+    def _ambush_fetch(self) -> None:
+        """Strike as blocks come back from a host's memory."""
+
+        def strike(agent: Agent, victim: Victim) -> None:
+            kinds: list[tuple[str, Callable[[], Injected]]] = [
+                ("kill of a stage", partial(self._kill_stage, victim)),
+                ("pause of a stage", partial(self._pause_stage, victim)),
+                ("kill of an agent", partial(self._kill_agent, host=agent.name)),
+                ("reset", self._reset),
+            ]
+            if not self.stopped and victim[1] in agent.stages:
+                self._world.reached["fault in a fetch"] += 1
+                agent.keeper.flip(agent.stages[victim[1]].spilled, self._random.choice([0, 100]))
+                self._strike(*self._random.choice(kinds))
+
+        agent = self._agent()
+        for key, stage in agent.stages.items():
+            stage.before_move = partial(strike, agent, (agent, key))
 
     def _kill(self, process: Process, *, loses_disk: bool = False) -> bool:
         was_alive = process.alive

@@ -87,7 +87,7 @@ class Keeper:
             self._damage(kept.note.id, kept.memory)
         for held in self.shelf.kept.values():
             if self._world.chance(DAMAGE_SHARE / 10):
-                self._flip(held.memory)
+                self.flip(held.memory)
 
     def read_more(
         self,
@@ -119,9 +119,9 @@ class Keeper:
             parts = [memoryview(memory.weights), memoryview(memory.cache), contents]
             # Weights are mapped read-only, so no stage's end may disturb one that shares them.
             [victim] = self._world.random.choices(parts, [not memory.shares_weights, 3, 6])
-            self._flip(victim, self._world.random.choice([1, 30, 300]))
+            self.flip(victim, self._world.random.choice([1, 30, 300]))
 
-    def _flip(self, memory: bytearray | memoryview, bits: int = 1) -> None:
+    def flip(self, memory: bytearray | memoryview, bits: int = 1) -> None:
         """Aim at bytes that are in use, since most of a cache is empty."""
         random = self._world.random
         if len(in_use := np.flatnonzero(np.frombuffer(memory, np.uint8))):

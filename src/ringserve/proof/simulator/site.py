@@ -16,6 +16,7 @@ from ringserve.proof.simulator.usage import Usage
 from ringserve.proof.simulator.world import Action, World
 from ringserve.protocol.cluster import Role
 from ringserve.protocol.control import Join, Load
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import WIRE_VERSION, Hello, Purpose
 from ringserve.weights.choices import Miss
 
@@ -34,6 +35,8 @@ class Site:
     loaders: list[str]
     layer_s: float
     """What a turn costs for each layer. A row adds a hundredth of that."""
+    computed: set[tuple[RingId, int, bytes]] = field(default_factory=set)
+    """The bytes of every whole block that each stage has made."""
     sizes: Sizes | None = None
     """If the devices have a limit."""
     stages: dict[StageProcess, None] = field(default_factory=dict)

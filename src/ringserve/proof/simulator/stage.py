@@ -10,13 +10,14 @@ from ringserve.backends.interface import DamagedError, Layout, ModelError, Numbe
 from ringserve.backends.registry import backend_named
 from ringserve.host.agent.instructions import SetLease, StartStage
 from ringserve.host.stage import weights
-from ringserve.host.stage.blocks import Blocks
+from ringserve.host.stage.blocks import Blocks, Touched
 from ringserve.host.stage.core import StageCore, StepError
 from ringserve.host.stage.flags import PATIENCE_S, Outcome
 from ringserve.host.stage.messages import (
     Done,
     Failed,
     Held,
+    Move,
     Moved,
     NearlyDone,
     NotStarted,
@@ -33,6 +34,7 @@ from ringserve.proof.simulator.flags import Flags
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import Action, Process
 from ringserve.protocol.fence import written_name
+from ringserve.protocol.tier import Direction
 from ringserve.rows import Rows, Table
 
 POLL_S = 0.1
@@ -79,6 +81,8 @@ class Stage(Process):
         super().__init__(site.world, employer.agent.machine)
         order = employer.order
         self.after_notice: Action | None = None
+        self.before_move: Action | None = None
+        self.tier: Tier | None = None
         self.blocks = blocks
         self.spilled = spilled
         self.failed = False
@@ -157,13 +161,18 @@ class Stage(Process):
         check_weights = weights.checker(memoryview(self._packed))
         places, copy_s = order.load.plan.limits.tier_blocks, self.world.random.choice([0, 0.02])
         size = TierSize(places, len(self._placed.layers) * PLACE_BYTES, 0, True, copy_s)
-        tier = Tier(self.spilled, size, self.blocks, self._relink, scribble) if places else None
-        core = StageCore(self._id, self._layers, check_weights, self.blocks, self, tier)
+        if places:
+            self.tier = Tier(self.spilled, size, self.blocks, self._relink, scribble)
+        core = StageCore(self._id, self._layers, check_weights, self.blocks, self, self.tier)
         self._loop = core.serve(order.blocks - held).__await__()
         self._wake()
 
     def _relink(self, blocks: Numbers, parents: Numbers) -> None:
+        """Whatever passed its checksum must be what this stage of this generation computed."""
         self.world.reached["blocks fetched from host memory"] += bool(len(blocks))
+        for data in self.blocks.memory.read(blocks):
+            is_own = (self._id, self.listed.index, data.tobytes()) in self._site.computed
+            self.world.require(is_own, f"{self.listed} fetched a block that it never computed")
 
     def _wake(self) -> None:
         """Every wait checks its own condition again, so a wake-up for no reason is harmless."""
@@ -175,6 +184,9 @@ class Stage(Process):
 
     def take(self, step: Order) -> None:
         self._steps.append(step)
+        if isinstance(step, Move) and step.direction is Direction.FETCH and self.before_move:
+            self.after(self.world.random.choice([0, 0.0002]), self.before_move)
+            self.before_move = None
         self.after(0.0001, self._wake)
 
     async def _wait(self, seconds: float, enough: Callable[[], bool] = lambda: False) -> None:
@@ -238,6 +250,8 @@ class Stage(Process):
         return self._employer.pool.attachment(buffer, rows, size)
 
     def record(self, table: Table) -> None:
+        for data in self.blocks.memory.read(Touched.by(table).filled):
+            self._site.computed.add((self._id, self.listed.index, data.tobytes()))
         self._site.usage.record(
             self.machine, self._id, self._employer.order.ring, self._employer.order.index, table
         )
