@@ -49,9 +49,9 @@ def cached_tokens(run):
 
 
 @pytest.fixture
-def run(cluster, start):
+def run(cluster, start, request):
     """A ring under load, with one long prompt in its cache."""
-    run = start(cluster.plan(EAST, stand_in=BRISK))
+    run = start(cluster.plan(EAST, stand_in=BRISK, limits=getattr(request, "param", {})))
     assert cached_tokens(run) == 0
     run.load_up(12, STREAMS)
     return run
@@ -106,6 +106,7 @@ def test_sigterm_leaves_no_process_even_of_an_earlier_agent(cluster, run):
 
 @pytest.mark.parametrize("victim", ["stage", "agent"])
 @pytest.mark.parametrize("memory", ["cache", "weights"])
+@pytest.mark.parametrize("run", [{"host_cache_rows": 0}], ids=["no tier"], indirect=True)
 def test_damaged_memory_costs_a_replay_and_no_answer(cluster, run, victim, memory):
     [stage] = run.stages(host="h2")
     [keeper] = titled(cluster, "h2", "keeper")

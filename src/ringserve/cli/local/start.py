@@ -215,6 +215,8 @@ def _digests(plan: Plan, pin: Pin) -> Iterator[str]:
             del ring["standby"]
     limits = plan_fields["limits"]
     del limits["lost_s"]
+    if plan.limits.host_cache_rows is None:
+        del limits["host_cache_rows"]
 
     def digest(**more_limits: float) -> str:
         fields = plan_fields | {"limits": limits | more_limits}, pin_fields
