@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from ringserve.loader import generations, records
 from ringserve.loader import intent as intents
 from ringserve.loader.assignments import Assignments
+from ringserve.loader.core import Loader
 from ringserve.loader.intent import Intent, Target
 from ringserve.loader.journal import Journal
 from ringserve.loader.state import State
@@ -46,6 +47,11 @@ def test_the_largest_plan_can_be_reloaded_and_what_would_not_fit_is_refused():
             assert len(msgpack.encode(signed)) < MAX_MESSAGE_BYTES
             assert SIGNER.believed(signed) == assignment
     assert generation > 2
+
+
+@pytest.fixture(autouse=True)
+def unaudited(monkeypatch):
+    monkeypatch.setattr(World, "loader_class", Loader)
 
 
 def calls(work, *arguments):

@@ -11,10 +11,11 @@ from ringserve.backends.features import RULES
 from ringserve.backends.interface import Pin
 from ringserve.host.health.links import links
 from ringserve.loader import marks
-from ringserve.loader.core import TICK_S, Close, Commit, Loader
+from ringserve.loader.core import TICK_S, Close, Commit
 from ringserve.loader.records import Entry
 from ringserve.loader.state import State
 from ringserve.proof.plans import ring
+from ringserve.proof.simulator.audit import AuditedLoader
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol import control, operator, signing
 from ringserve.protocol.control import RingState
@@ -134,6 +135,8 @@ class Node:
 
 
 class World:
+    loader_class = AuditedLoader
+
     def __init__(self, hosts="h1 h2 h3 h4", gateways="g1", signer=SIGNER):
         self.nodes = {name: Node("agent", name) for name in hosts.split()}
         self.nodes |= {name: Node("gateway", name) for name in gateways.split()}
@@ -159,7 +162,7 @@ class World:
 
     def restart(self):
         self.term = next_term(self.term, self._chance)
-        self.core = Loader(
+        self.core = self.loader_class(
             "l",
             self.signer,
             self.term,

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import gc
 import logging
 import os
 from functools import partial
@@ -60,6 +61,8 @@ def run(args: argparse.Namespace) -> None:
     identity.cluster.tls("loader", server=True)  # Without its credential it must not take the lead.
     state_dir = options.state_dir(args, "loader")
     store = location(args)
+    gc.freeze()
+    gc.set_threshold(20_000)  # Each full collection visits every link and every status.
     node = LoaderNode(identity, store, LedgerProcess(identity, store))
     listener = bind(args.listen)
     page = bind(args.monitor)

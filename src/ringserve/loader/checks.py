@@ -81,8 +81,6 @@ class LoadChecks:
         self.limit_s = placement_s(live.load.plan, live.load.pin)
         self.can_fail = not live.within(RingState.SERVING) if live.held else intent.pending
         """Whether an error ends the change. If not, only its command fails, and it is retried."""
-        tried_at = -math.inf if self.can_fail else review.tried_at.get(live.generation, -math.inf)
-        self._tried_s = review.now - tried_at
         self.waits: list[str] = []
         self.errors: dict[RingId | None, str] = {}
         """By the ring at fault, if it is one ring."""
@@ -90,6 +88,11 @@ class LoadChecks:
     @property
     def error(self) -> str:
         return next(iter(self.errors.values()), "")
+
+    @property
+    def _tried_s(self) -> float:
+        tried_at = self.review.tried_at.get(self.live.generation, -math.inf)
+        return math.inf if self.can_fail else self.review.now - tried_at
 
     def ring(self, seen: Seen) -> LiveRing:
         return self.live.rings[seen.id.ring]

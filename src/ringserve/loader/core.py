@@ -6,44 +6,50 @@ checks the term and appends the new entries. Everything that the review wants to
 that had been replaced when it was asked. One commit is under way at a time, and whatever happens
 meanwhile shares the next. If a commit fails, drop every link and this core.
 
+A review looks at everything, but runs only if something can have changed: see `_is_review_due`.
+
 A new leader commands nothing until the nodes' marks have shown that its store is no old copy: see
 `marks`. It believes only what a loader has signed, and turns away a node that has other news.
 """
 
+from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cache
-from typing import assert_never
 
 import msgspec
 from msgspec.structs import replace
 
+from ringserve.host.health.slowness import SAMPLE_S
 from ringserve.loader import (
     adoption,
     amendments,
+    commands,
     drains,
     loads,
-    maintenance,
     marks,
     moves,
-    placements,
     records,
     recovery,
     retirement,
     rollout,
     runs,
     summary,
+    suspects,
 )
-from ringserve.loader.assignments import Assignments, differs
+from ringserve.loader.assigner import Assigner
 from ringserve.loader.fleet import UNSIGNED, Fleet, Node
+from ringserve.loader.instructions import Close as Close
+from ringserve.loader.instructions import Commit as Commit
+from ringserve.loader.instructions import Send as Send
 from ringserve.loader.journal import Journal
 from ringserve.loader.outlook import Outlook
-from ringserve.loader.records import Entry
 from ringserve.loader.review import Review
 from ringserve.loader.shares import Sharing
 from ringserve.loader.state import State
 from ringserve.protocol import control, operator
 from ringserve.protocol.control import SILENT_S, STATUS_S
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.marks import Mark, Marked, Part
 from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
@@ -53,7 +59,7 @@ from ringserve.system.errors import RingserveError
 TICK_S = 0.02
 """How often to call `tick` when there is no news."""
 REVIEW_S = 0.1
-"""The most time between reviews. Each commit also shows the standbys that the leader is alive."""
+"""The most time between commits, each of which also shows the standbys that the leader is alive."""
 LISTEN_S = 2.0
 QUIET_S = 0.6
 """Listening goes on while nodes arrive at shorter intervals than this."""
@@ -87,28 +93,6 @@ _NOT_OF_LOADS = (
     "disk_full",
 )
 """The kinds of problem that a halted loader can tell of. Its loads may be out of date."""
-
-
-@dataclass(frozen=True)
-class Commit:
-    """If the store's term is still `held_term`: set it to `term`, append, and call `committed`."""
-
-    held_term: int
-    term: int
-    entries: tuple[Entry, ...]
-    snapshot: bytes | None
-    """The state after `entries`, when one is due."""
-
-
-@dataclass(frozen=True)
-class Send:
-    link: int
-    message: object
-
-
-@dataclass(frozen=True)
-class Close:
-    link: int
 
 
 @dataclass
@@ -150,7 +134,10 @@ class Loader:
         self.fleet = Fleet()
         self.sharing = Sharing()
         self._review = Review(self._journal, self.fleet, now)
-        self._nodes: dict[int, Node] = {}
+        self._nodes = OrderedDict[int, Node]()
+        """By link. The one that has been silent for longest comes first."""
+        self._asking: dict[int, Node] = {}
+        self._recovering: tuple[RingId, ...] = ()
         self._requests: dict[int, _Request] = {}
         self._outlooks: dict[int, Outlook] = {}
         self.marks = marks.Marks(self._journal, self.fleet)
@@ -161,8 +148,11 @@ class Loader:
         """The ledger's count in the last mark that went to every node at once."""
         self._to_announce = 0
         self._shown_marks = False
-        self._assigned = 0
-        self._review_gap_s = 0.0
+        self._assigner = Assigner()
+        self._beat_gap_s = 0.0
+        self._beat_at = self._ticked_at = self._judged_at = now
+        self._awake_s = 0.0
+        """A clock that stands still while this loader does, and so can hear nobody."""
         self._unsnapshotted = replayed
         self._committing = False
         self._news = True
@@ -179,14 +169,14 @@ class Loader:
         if not node and unsigned_at is not None and now - unsigned_at < DOUBT_S / 2:
             return f"{hello.role} {hello.name} {UNSIGNED}"
         # Safeguard: one process has a node's name
-        if node and node.hello.incarnation != hello.incarnation and now - node.heard_at < SILENT_S:
+        if node and node.hello.incarnation != hello.incarnation and self._silent_s(node) < SILENT_S:
             self.fleet.rivals[hello.role, hello.name] = now
             return f"another {hello.role} named {hello.name} is running"
         return None
 
     def node_connected(self, now: float, link: int, hello: Hello, source: str = "") -> None:
         role: records.NodeRole = "agent" if hello.role == "agent" else "gateway"
-        self._nodes[link] = Node(link, role, hello, now, source)
+        self._nodes[link] = Node(link, role, hello, now, source, self._awake_s)
 
     def peer_closed(self, hello: Hello) -> None:
         """The other end has closed a link of any purpose, which was neither reset nor silent."""
@@ -195,9 +185,10 @@ class Loader:
 
     def disconnected(self, now: float, link: int) -> None:
         self._requests.pop(link, None)
+        self._asking.pop(link, None)
         if (node := self._nodes.pop(link, None)) and node.joined:
             del self.fleet.nodes[node.role][node.hello.name]
-            if node.role == "agent" and now - node.heard_at <= SILENT_S:
+            if node.role == "agent" and self._silent_s(node) <= SILENT_S:
                 self.fleet.hung_up_at[node.name] = now
                 if node.restarting:
                     self.fleet.restarting.add(node.name)
@@ -212,7 +203,8 @@ class Loader:
         node = self._nodes.get(link)
         if node is None:
             return
-        node.heard_at = now
+        node.heard_at, node.heard_awake_s = now, self._awake_s
+        self._nodes.move_to_end(link)
         if node.role == "agent":
             self.fleet.closed.discard(node.name)
         self._journal.unix_time = now + self._unix_offset
@@ -231,6 +223,7 @@ class Loader:
             self._close(now, link)
         else:
             self._news |= node.hear(message)
+            self._asking[link] = node
             if node.role == "agent" and node.has(0):
                 self.fleet.caught_up.add(node.hello.name)
 
@@ -243,7 +236,7 @@ class Loader:
         if signer is not self._signer:
             # Safeguard: a rotation signs every assignment again
             self._signer = signer
-            self._assigned = 0
+            self._assigner, self._news = Assigner(), True
 
     @property
     def wants_review(self) -> bool:
@@ -251,16 +244,18 @@ class Loader:
         return self._news and not self._committing
 
     def tick(self, now: float) -> None:
+        self._awake_s += min(now - self._ticked_at, STATUS_S / 2)
+        self._ticked_at = now
         if self._committing:
             self._apologise(now)
-        elif self._news or now - self._review.now >= REVIEW_S:
+        elif self._news or now - self._beat_at >= REVIEW_S:
             self._decide(now)
 
     def committed(self, now: float) -> None:
         self._committing = False
         self.durable = self._mark
         is_acting = self.sure and not self._listening
-        self.runs_known_at = self.unix_time(self._review.now) if is_acting else 0
+        self.runs_known_at = self.unix_time(self._beat_at) if is_acting else 0
         # Marks are made as they leave, so that a node's last one is its newest.
         mark = cache(self.signed_mark)
         for link, message in self._review.messages:
@@ -399,30 +394,19 @@ class Loader:
     def _listen(self, now: float) -> None:
         state = self._journal.state
         self._expected = state.nodes()
-        self._listening = True
+        self._listening, self._listening_since = True, now
         has_a_past = self._expected or state.halted
         self._listen_until = now + (LISTEN_S if has_a_past else QUIET_S)
         self._listen_limit = now + (MAX_LISTEN_S if has_a_past else QUIET_S)
 
-    def _decide(self, now: float) -> None:
-        # Time in which this loader or its store stood still is not held against anyone.
-        # A store that is always this slow has not stood still, or no timer would ever run out.
-        usual_s = min(max(1.5 * self._review_gap_s, SILENT_S / 2), SILENT_S)
-        self._review_gap_s = now - self._review.now
-        stalled = self._review_gap_s > usual_s and not self._listening
-        for link in [link for link, node in self._nodes.items() if now - node.heard_at > SILENT_S]:
-            self._close(now, link)
-        self.fleet.unsigned = {k: at for k, at in self.fleet.unsigned.items() if now - at < DOUBT_S}
+    def _review_all(self, now: float, *, stalled: bool) -> None:
         if stalled:
             self._listen(now)
         elif self._listening:
-            present = all(name in self.fleet.nodes[role] for role, name in self._expected)
+            present = all(self._has_reported(*node) for node in self._expected)
             over = now >= min(self._listen_until, self._listen_limit)
             self._listening = not (over or (present and self._expected))
-        journal = self._journal
-        review = self._review
-        journal.unix_time = now + self._unix_offset
-        review.begin(now, keep_timers=not stalled)
+        self._review.begin(now, keep_timers=not stalled)
         self._news = False
         # Safeguard: a new leader listens first
         if self._listening:
@@ -432,6 +416,30 @@ class Loader:
             self._shown_marks = self._shown_marks or not self.marks.awaited()
             # Safeguard: only a loader that is sure commands
             self._act() if self.sure else self._hold()
+
+    def _has_reported(self, role: records.NodeRole, name: str) -> bool:
+        node = self.fleet.nodes[role].get(name)
+        return node is not None and node.heard_at >= self._listening_since
+
+    def _silent_s(self, node: Node) -> float:
+        # Safeguard: a loader's own stall is no node's silence
+        return self._awake_s - node.heard_awake_s
+
+    def _decide(self, now: float) -> None:
+        # Time in which this loader or its store stood still is not held against anyone.
+        # A store that is always this slow has not stood still, or no timer would ever run out.
+        usual_s = min(max(1.5 * self._beat_gap_s, SILENT_S / 2), SILENT_S)
+        self._beat_gap_s, self._beat_at = now - self._beat_at, now
+        stalled = self._beat_gap_s > usual_s and not self._listening
+        while self._nodes and self._silent_s(node := next(iter(self._nodes.values()))) > SILENT_S:
+            self._close(now, node.link)
+        self.fleet.unsigned = {k: at for k, at in self.fleet.unsigned.items() if now - at < DOUBT_S}
+        journal = self._journal
+        journal.unix_time = now + self._unix_offset
+        if stalled or self._is_review_due(now):
+            self._review_all(now, stalled=stalled)
+        if self.sure and not self._listening:
+            self._confirm_nodes(now)
         self._mark = self.marks.newest()
         self._unsnapshotted += len(journal.unsaved)
         snapshot = None
@@ -450,6 +458,7 @@ class Loader:
         retirement.confirm(review)
         drains.note_absences(review)
         drains.note_idle_rings(review)
+        self._judge_hosts()
         moves.advance(review)
         self._reconcile()
         reconciled = self.state.sequence
@@ -459,19 +468,37 @@ class Loader:
             self._reconcile()
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
-        nodes = self.fleet.joined()
-        fresh = review.state.sequence != self._assigned
-        if due := [node for node in nodes if fresh or node.sent is None]:
-            self._assign(due)
-        review.messages[:0] = self.sharing.due(review)
-        recovering = moves.recovering(review)
-        unix_time = self.unix_time(review.now)
-        for node in nodes:
+        review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)
+        self._recovering = moves.recovering(review)
+
+    def _judge_hosts(self) -> None:
+        review = self._review
+        # The judges always read the clock. That matters only once they have something to follow.
+        timed, timers = review.timed, review.timers
+        suspects.find(review)
+        self._judged_at = review.now
+        review.timed = timed or review.timers > timers or any(review.suspicions.values())
+
+    def _is_review_due(self, now: float) -> bool:
+        """A review that changed nothing and read no clock would only repeat itself, until news."""
+        review = self._review
+        has_news = self._news or self._journal.unassigned or self._requests
+        if has_news or review.timed or self._listening or not self.sure:
+            return True
+        review.now = now
+        if now - self._judged_at >= SAMPLE_S:
+            self._judge_hosts()
+        return review.timed
+
+    def _confirm_nodes(self, now: float) -> None:
+        unix_time = self.unix_time(now)
+        for node in self._asking.values():
             if node.asked_at is not None:
-                rings = recovering if node.role == "gateway" else ()
+                rings = self._recovering if node.role == "gateway" else ()
                 current = control.Current(node.asked_at, rings, unix_time)
-                review.messages.append((node.link, current))
+                self._review.messages.append((node.link, current))
                 node.asked_at = None
+        self._asking.clear()
 
     def _reconcile(self) -> None:
         self._outlooks = rollout.advance(self._review)
@@ -495,23 +522,8 @@ class Loader:
                 reply = Failure(str(error))
             self._tell(link, request, reply)
 
-    def _assign(self, nodes: list[Node]) -> None:
-        state = self._journal.state
-        term = self._journal.term
-        assignments = Assignments(state, term, self._signer.signers)
-        self._assigned = state.sequence
-        due = []
-        for node in nodes:
-            assignment = assignments.of(node.role, node.hello.name)
-            node.compared_at = state.sequence
-            if differs(node.sent, assignment):
-                node.sent = node.known = assignment
-                node.first_sent = node.first_sent or state.sequence
-                due.append((node.link, self._signer.sign(assignment)))
-        self._review.messages[:0] = due
-
     def _tell(self, link: int, request: _Request, reply: LoaderToOperator) -> None:
-        now = self._review.now
+        now = self._beat_at
         if not isinstance(reply, Progress):
             request.answered = True
         elif now - request.told_at < STATUS_S / 2:
@@ -522,7 +534,7 @@ class Loader:
 
     def _apologise(self, now: float) -> None:
         for link, request in self._requests.items():
-            if now - max(request.told_at, self._review.now) >= STATUS_S:
+            if now - max(request.told_at, self._beat_at) >= STATUS_S:
                 request.told_at = now
                 self.out.append(Send(link, Progress("the loader is waiting for its store")))
 
@@ -562,50 +574,14 @@ class Loader:
         self._shown_marks = True
         for node in self.fleet.joined():
             node.first_sent = 0
+        self._assigner = Assigner()
         return Progress("")  # The answer leaves with the first assignments.
 
     def _handle(self, link: int, request: OperatorToLoader, begun: bool) -> LoaderToOperator:
-        review = self._review
-        match request:
-            case operator.Save():
-                return loads.save(review, request, link)
-            case operator.Rollback():
-                return loads.roll_back(review, request)
-            case operator.Amend():
-                return amendments.amend(review, request, link, self._requests[link].amended, begun)
-            case operator.Replace():
-                return placements.replace_host(review, request, link, begun)
-            case operator.Wait():
-                return loads.wait(review, request, self._outlooks)
-            case operator.Share():
-                return loads.share(review, request, begun)
-            case operator.Promote():
-                return loads.promote(review, request, link)
-            case operator.Abort():
-                return loads.abort(review, request)
-            case operator.Unload():
-                return loads.unload(review, request)
-            case operator.GetLoad():
-                return loads.fetch(review.state, request)
-            case operator.Drain():
-                return maintenance.drain(review, request, link, begun)
-            case operator.Undrain():
-                return maintenance.undrain(review, request, begun)
-            case operator.Forget():
-                return maintenance.forget(review, request)
-            case operator.AcceptGap():
-                return maintenance.accept_gap(review, request)
-            case operator.Slow():
-                return maintenance.slow(review, request, begun)
-            case operator.CheckHosts():
-                return maintenance.check_hosts(review, request, link)
-            case operator.GetOffer():
-                return recovery.offer(review, request)
-            case operator.Recover():
-                return self._recover(request, begun)
-            case operator.GetStatus():
-                return self.status()
-            case operator.GetHistory():
-                return summary.history(review.state)
-            case _:
-                assert_never(request)
+        if isinstance(request, operator.Recover):
+            return self._recover(request, begun)
+        if isinstance(request, operator.GetStatus):
+            return self.status()
+        if isinstance(request, operator.Wait):
+            return loads.wait(self._review, request, self._outlooks)
+        return commands.handle(self._review, request, link, begun, self._requests[link].amended)

@@ -55,7 +55,11 @@ class Node:
     heard_at: float
     source: str = ""
     """The IP address that it dialled from."""
+    heard_awake_s: float = 0
+    """`heard_at`, on a clock that leaves out the loader's own stalls."""
     joined: bool = False
+    news: object = None
+    """All of its last status that a decision may rest on, unless that also runs a timer."""
     known: Assignment | None = None
     """The signed part of what it last joined with, or what it has been sent since."""
     told_retired: tuple[tuple[int, int], ...] = ()
@@ -114,7 +118,10 @@ class Node:
 
     @property
     def fetching_news(self) -> object:
-        return [(g, self.has_fetched(g), each.has_folder) for g, each in self.fetching.items()]
+        return [
+            (g, each.done_bytes == each.total_bytes, each.has_folder, bool(each.error))
+            for g, each in self.fetching.items()
+        ]
 
     def _note_fetches(self) -> None:
         before, self.fetched = self.fetched, {}
@@ -140,7 +147,6 @@ class Node:
 
     def hear(self, status: AgentStatus | GatewayStatus) -> bool:
         """Take in a status, and say whether it could change a decision."""
-        before = self._news()
         self.sequence = status.sequence
         self.asked_at = status.asked_at
         if isinstance(status, AgentStatus):
@@ -166,14 +172,16 @@ class Node:
         self.unreachable = status.unreachable
         self.fetching = {each.generation: each for each in status.fetching}
         self._note_fetches()
-        return self._news() != before
+        before, self.news = self.news, self._news()
+        return self.news != before
 
     def _news(self) -> object:
-        states = [stage.state for stage in self.stages.values()]
-        health = [report.healthy for report in self.reports.values()]
+        states = [(at, stage.state) for at, stage in self.stages.items()]
+        health = [(at, report.healthy) for at, report in self.reports.items()]
         heard = [each.state for each in self.neighbours.values()]
-        of_gateway = self.drained, self.unready, self.trials
-        return self.sequence, states, health, heard, self.staged, self.fetching_news, of_gateway
+        of_agent = states, health, heard, self.staged, self.problem
+        of_gateway = self.drained, self.unready, self.trials, self.healthy
+        return self.sequence, self.fetching_news, of_agent, of_gateway
 
 
 class Fleet:

@@ -17,12 +17,15 @@ class Journal:
         self.term = term
         self.unix_time = unix_time
         self.unsaved: list[Entry] = []
+        self.unassigned: list[Record] = []
+        """What has been written since assignments were last made."""
 
     def write(self, record: Record, *, after: int = 0) -> None:
         """Apply a record now. The core lets nothing that follows from it out until it is saved."""
         entry = Entry(max(self.state.sequence, after) + 1, self.unix_time, record)
         self.state.apply(entry)
         self.unsaved.append(entry)
+        self.unassigned.append(record)
 
     def move(self, rings: Iterable[LiveRing], state: RingState) -> None:
         """Bring rings forward to `state`. A ring that never served has nothing to drain."""

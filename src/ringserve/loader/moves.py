@@ -40,8 +40,7 @@ BROKEN_S = 1.0
 
 
 def advance(review: Review) -> None:
-    """Begin, finish or call off every move that is due."""
-    suspects.find(review)
+    """Begin, finish or call off every move that is due, after `suspects.find`."""
     state = review.state
     # If a standby has room for only some, it goes to the load that is to take the requests.
     for live in sorted(

@@ -51,7 +51,9 @@ class Review:
         self.journal = journal
         self.state = journal.state
         self.fleet = fleet
-        self.now = now
+        self._now = now
+        self.timed = False
+        """This review has read the clock, so a later one may decide otherwise with no news."""
         self.started_at = now
         self.messages: list[tuple[int, object]] = []
         """For each link, what to send once this review's entries are durable."""
@@ -75,12 +77,26 @@ class Review:
         self._asked: set[Hashable] = set()
         self._questions = 0
 
+    @property
+    def now(self) -> float:
+        # Safeguard: a review that waits for a time is made again
+        self.timed = True
+        return self._now
+
+    @now.setter
+    def now(self, now: float) -> None:
+        self._now = now
+
+    @property
+    def timers(self) -> int:
+        return len(self._since)
+
     def begin(self, now: float, *, keep_timers: bool) -> None:
-        self.now = now
+        self._now, self.timed = now, False
         self._before = self._since if keep_timers else {}
         self._since = {}
         for node in self.fleet.joined():
-            for purpose in [p for p in node.questions if p not in self._asked]:
+            for purpose in set(node.questions) - self._asked if node.questions else ():
                 del node.questions[purpose]
         self._asked = set()
         self.move_progress = {}

@@ -21,6 +21,8 @@ from ringserve.protocol.weights import Route, Share, Shares
 
 NEIGHBOURS = 3
 """How many hosts of its chain a node knows on each side."""
+HOLDERS = 16
+"""How many hosts with the model's folder a node is told of, unless those have failed it."""
 
 
 def layers_by_host(state: State, live: LiveLoad) -> dict[str, set[int]]:
@@ -43,10 +45,11 @@ class _Chains:
         agents = review.fleet.agents
         self._load = live.load
         self._private_url = review.private_urls.get(live.load.plan.model, "")
-        self._holders = holders(review, live.generation)
         self._layers = {
             host: frozenset(layers) for host, layers in layers_by_host(review.state, live).items()
         }
+        # A host with a folder and no stages is there to be the source.
+        self._holders = sorted(holders(review, live.generation), key=self._layers.__contains__)
         running = {host for ring in live.rings.values() for host in ring.hosts}
         # A host that a ring is moving to comes last, behind the one whose layers it takes.
         standbys = {host for ring in live.rings.values() for host in ring.ring.standby} - running
@@ -71,10 +74,16 @@ class _Chains:
         layers = self._layers.get(node.name) if is_host else frozenset[int]()
         if layers is None:
             return self.offer()
+        if node.has_fetched(load.generation):
+            # It needs no routes now, and each host that comes or goes would change them.
+            for told in node.shares.shares:
+                if (told.generation, told.pin, told.layers) == (load.generation, load.pin, layers):
+                    return told
         rank = self._ranks[node.name] if is_host else len(self._order)
         routes = {each: self._route(self._chains[each], rank) for each in self._audiences[layers]}
         # Where all have the folder, a list of them all for each would be most of what is sent.
-        known = () if node.has_fetched(load.generation) else self._holders
+        report = node.fetching.get(load.generation)
+        known = self._holders if report and report.error else self._holders[:HOLDERS]
         others = tuple(host for host in known if not (is_host and host == node.name))
         return Share(
             load.generation, load.plan.model, load.pin, layers, routes, others, self._private_url
@@ -107,6 +116,7 @@ class Sharing:
         self.own = Shares()
         """What this loader offers, from the folders on its own machine."""
         self._basis: object = None
+        self._addresses: dict[str, str] = {}
 
     def due(self, review: Review) -> list[tuple[int, object]]:
         state, nodes = review.state, review.fleet.joined()
@@ -117,6 +127,8 @@ class Sharing:
         self._basis = basis
         kept = [live.load for live in (*state.live.values(), *filter(None, _ways_back(state)))]
         keep = frozenset(e.pin.inventory.digest() for e in kept if e.pin.inventory is not UNSET)
+        before, self._addresses = self._addresses, dict(state.agents)
+        has_moved = not before.items() <= self._addresses.items()
         for model in review.private_urls.keys() - {load.plan.model for load in kept}:
             del review.private_urls[model]
         chains = [
@@ -128,9 +140,12 @@ class Sharing:
         messages: list[tuple[int, object]] = []
         for node in nodes:
             shares = tuple(each.share(node) for each in chains)
+            if (shares, keep) == (node.shares.shares, node.shares.keep) and not has_moved:
+                continue
             routes = {route for share in shares for route in share.routes.values()}
             hosts = {host for route in routes for host in route.ahead + route.behind}
             hosts.update(*(share.holders for share in shares))
+            hosts = {host for host in hosts if host in state.agents}
             message = Shares(shares, {host: state.agents[host] for host in sorted(hosts)}, keep)
             if message != node.shares:
                 node.shares = message

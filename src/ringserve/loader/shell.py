@@ -38,9 +38,10 @@ RESIGN_S = 1.0
 REPLAY_S = 600.0
 REREAD_S = 0.5
 INSPECT_STORE_S = 5.0
-REST_FACTOR = 9
-"""News ends the wait for a tick, but only after this many times what the last tick took. So a large
-fleet's news is still gathered into few reviews."""
+REST_FACTOR = 3
+MAX_REST_S = 0.4
+"""News ends the wait for a tick, but only after this many times the CPU time of the last one. So a
+large fleet's news is gathered into few reviews, which leave most of the time to its links."""
 FROM_NODE: dict[str, msgspec.msgpack.Decoder[Any]] = {
     "agent": msgspec.msgpack.Decoder(AgentToLoader),
     "gateway": msgspec.msgpack.Decoder(GatewayToLoader),
@@ -105,12 +106,12 @@ class Leadership:
 
     async def _tick(self) -> NoReturn:
         while True:
-            began = clock.now()
+            began = time.thread_time()
             self._news.clear()
             self.core.key_problems = self._keys.problems()
             self.core.tick(clock.now())
             self._obey()
-            rest_s = min(REST_FACTOR * (clock.now() - began), TICK_S)
+            rest_s = min(REST_FACTOR * (time.thread_time() - began), MAX_REST_S)
             await asyncio.sleep(rest_s)
             timer = asyncio.get_running_loop().call_later(TICK_S - rest_s, self._news.set)
             await self._news.wait()

@@ -126,6 +126,11 @@ class Standbys:
         """False for a standby that stays silent, has failed to read a slice, or has stalled."""
         live = self._live
         agent = self._review.fleet.agents.get(host)
+        if agent:
+            staged = agent.staged.get(live.generation)
+            is_reading = staged and staged.ready < staged.total and not staged.error
+            if agent.has(live.sequence) and not is_reading:
+                return False
         fetched = sum(each.done_bytes for each in agent.fetching.values()) if agent else 0
         read = sum(each.ready for each in agent.staged.values()) if agent else 0
         stalled_s = self._review.stalled_s(("staging", live.generation, host), (fetched, read))
@@ -133,12 +138,7 @@ class Standbys:
         # Safeguard: a hopeless standby holds no load up
         if stalled_s >= placement_s(live.load.plan, live.load.pin):
             return False
-        if not agent:
-            return host in self._review.state.agents and absent_s < BRIEF_ABSENCE_S
-        if not agent.has(live.sequence):
-            return True
-        staged = agent.staged.get(live.generation)
-        return bool(staged and staged.ready < staged.total and not staged.error)
+        return host in self._review.state.agents and absent_s < BRIEF_ABSENCE_S
 
     def _verify(self, agent: Node) -> None:
         review = self._review
@@ -149,7 +149,10 @@ class Standbys:
         if links.failed_dial:
             self._checks.failed_dials[agent.name] = links.failed_dial
         failure = agent.standby_failures.get(load.generation)
-        if failure and review.now - failure.at < RETRY_FAILED_S:
+        if failure and review.now - failure.at >= RETRY_FAILED_S:
+            del agent.standby_failures[load.generation]
+            failure = None
+        if failure:
             self._checks.faults[agent.name] = failure.error
         elif answer is None:
             self._checks.verifying.append(agent.name)

@@ -14,6 +14,7 @@ from ringserve.loader.keys import named_gateways
 from ringserve.loader.records import Entry, Halted, LoadSaved, Record
 from ringserve.loader.state import State
 from ringserve.proof.history import LoadCommand
+from ringserve.proof.simulator.audit import AuditedLoader
 from ringserve.proof.simulator.network import End
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Action, Process
@@ -139,7 +140,7 @@ class Store(Process):
 class Loader(Process):
     def __init__(self, site: Site, name: str, store: Store) -> None:
         super().__init__(site.world, name)
-        self.core: core.Loader | None = None
+        self.core: AuditedLoader | None = None
         self._site = site
         self._store = store
         self._standby = Standby()
@@ -188,7 +189,7 @@ class Loader(Process):
             state.apply(_ENTRY.decode(entry))
         term = journal.lead.term
         unix_time = EPOCH_S + self.world.now
-        self.core = core.Loader(self.machine, SIGNER, term, state, self.clock, unix_time)
+        self.core = AuditedLoader(self.machine, SIGNER, term, state, self.clock, unix_time)
         self.core.marks.chance = self.world.random
         self.core.counted("keys", journal.key_commits)
         self._asked_for.clear()
@@ -269,7 +270,9 @@ class Loader(Process):
     def _tick(self) -> None:
         if self.core:
             self._ask_for_logs(self.core)
+            audits = self.core.audits
             self.core.tick(self.clock)
+            self.world.reached["skipped review audited"] += self.core.audits - audits
             self.core.check_invariants()
             self._obey(self.core)
 

@@ -1,0 +1,49 @@
+"""Which module carries out each of an operator's requests."""
+
+from ringserve.loader import amendments, loads, maintenance, placements, recovery, summary
+from ringserve.loader.review import Review
+from ringserve.protocol import operator
+from ringserve.protocol.operator import LoaderToOperator, OperatorToLoader
+
+
+def handle(
+    review: Review, request: OperatorToLoader, link: int, begun: bool, amended: int
+) -> LoaderToOperator:
+    """Each review calls this again, until the answer is no longer `Progress`."""
+    match request:
+        case operator.Save():
+            return loads.save(review, request, link)
+        case operator.Rollback():
+            return loads.roll_back(review, request)
+        case operator.Amend():
+            return amendments.amend(review, request, link, amended, begun)
+        case operator.Replace():
+            return placements.replace_host(review, request, link, begun)
+        case operator.Share():
+            return loads.share(review, request, begun)
+        case operator.Promote():
+            return loads.promote(review, request, link)
+        case operator.Abort():
+            return loads.abort(review, request)
+        case operator.Unload():
+            return loads.unload(review, request)
+        case operator.GetLoad():
+            return loads.fetch(review.state, request)
+        case operator.Drain():
+            return maintenance.drain(review, request, link, begun)
+        case operator.Undrain():
+            return maintenance.undrain(review, request, begun)
+        case operator.Forget():
+            return maintenance.forget(review, request)
+        case operator.AcceptGap():
+            return maintenance.accept_gap(review, request)
+        case operator.Slow():
+            return maintenance.slow(review, request, begun)
+        case operator.CheckHosts():
+            return maintenance.check_hosts(review, request, link)
+        case operator.GetOffer():
+            return recovery.offer(review, request)
+        case operator.GetHistory():
+            return summary.history(review.state)
+        case _:
+            raise AssertionError(f"the core answers {request} itself")

@@ -1,0 +1,41 @@
+"""Checks that a loader, which skips work that nothing calls for, decides as if it did all of it."""
+
+from ringserve.loader.assignments import Assignments, differs
+from ringserve.loader.core import Loader
+
+
+class AuditedLoader(Loader):
+    audits = 0
+    _is_auditing = False
+
+    def _is_review_due(self, now: float) -> bool:
+        is_due = super()._is_review_due(now)
+        if not (is_due or self._review.timed):
+            self._review_in_vain(now)
+        return is_due
+
+    def _review_in_vain(self, now: float) -> None:
+        review = self._review
+        before = self.state.sequence, [*review.messages], self._outlooks, self._recovering
+        self._is_auditing = True
+        review.begin(now, keep_timers=True)
+        self._act()
+        self._is_auditing = False
+        after = self.state.sequence, review.messages, self._outlooks, self._recovering
+        assert after == before, f"a review was skipped, which turns {before} into {after}"
+        assert not review.timed, "a review was skipped, which starts a timer"
+        self.audits += 1
+
+    def _judge_hosts(self) -> None:
+        """Judges keep samples, so an audit must not ask them."""
+        if not self._is_auditing:
+            super()._judge_hosts()
+
+    def _act(self) -> None:
+        sequence, had_records = self.state.sequence, bool(self._journal.unassigned)
+        super()._act()
+        if had_records or self.state.sequence != sequence:
+            assignments = Assignments(self.state, self.term, self._signer.signers)
+            for node in self.fleet.joined():
+                due = assignments.of(node.role, node.name)
+                assert not differs(node.sent, due), f"{node} was not sent its new assignment"

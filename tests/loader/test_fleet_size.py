@@ -1,0 +1,82 @@
+"""The loader's work follows what has changed, and its own stall costs no node its link."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from ringserve.loader import rollout
+from ringserve.loader.assignments import Assignments
+from ringserve.loader.core import Loader
+from ringserve.protocol.control import SILENT_S
+from ringserve.protocol.operator import Settled, Wait
+from tests.loader.world import Node, World, plan
+
+
+@pytest.fixture
+def unaudited(monkeypatch):
+    monkeypatch.setattr(World, "loader_class", Loader)
+
+
+def stall(world, seconds):
+    """As after a pause, the loader's timer runs before it has read any link."""
+    world.now += seconds
+    for node in world.nodes.values():
+        node.ran_at = world.now
+    world.core.tick(world.now)
+
+
+def test_a_loader_that_stalled_drops_nobody_and_its_load_goes_on():
+    world = World()
+    world.load(plan("a"))
+    saved = world.save(plan("b", place_s=2))
+    links = [node.link for node in world.nodes.values()]
+    stall(world, 60)
+    assert world.core.objection(world.now, world.hello(Node("agent", "h1", incarnation=2)))
+    assert isinstance(world.ask(Wait(saved.generation)), Settled)
+    assert [node.link for node in world.nodes.values()] == links
+
+
+def test_a_host_that_died_during_the_stall_is_dropped_soon_after():
+    world = World()
+    world.load(plan("a"))
+    world.set_up(False, "h1")
+    stall(world, 60)
+    world.run(SILENT_S)
+    assert "h1" not in world.core.fleet.agents
+
+
+def test_a_fleet_at_rest_is_not_reconciled_until_a_host_is_lost(monkeypatch, unaudited):
+    world = World("h1 h2 h3 h4 s1")
+    world.load(plan("a", standby="s1"))
+    world["g1"].answering = tuple(ring.id for ring in world.core.state.rings())
+    world.run(2)
+    monkeypatch.setattr(rollout, "advance", advance := Mock(wraps=rollout.advance))
+    world.run(10)
+    assert not advance.called
+    world.set_up(False, "h2")
+    world.run(10)
+    assert (1, "east", "s1") in world.placed()
+
+
+def test_a_deadline_passes_with_no_news_and_no_command(unaudited):
+    world = World()
+    world.load(plan("a"))
+    world["h1"].slow_models = {"b"}
+    world["g1"].answering = tuple(ring.id for ring in world.core.state.rings())
+    world.save(plan("b", place_s=5))
+    world.run(10)
+    assert world.core.state.load(2).failed
+
+
+def test_a_step_of_a_rollout_works_out_only_its_own_hosts_assignments(monkeypatch, unaudited):
+    def for_each_host(count):
+        rings = {f"r{number}": f"h{number}" for number in range(count)}
+        world = World(" ".join(rings.values()))
+        world.load(plan("a", rings))
+        worked_out.clear()
+        assert isinstance(world.load(plan("b", rings, rings_at_a_time=1)), Settled)
+        return len(worked_out) / count
+
+    worked_out, work_out = [], Assignments._agent
+    monkeypatch.setattr(Assignments, "_agent", lambda *a: worked_out.append(a) or work_out(*a))
+    assert for_each_host(16) < 1.2 * for_each_host(4)
