@@ -4,7 +4,7 @@
   the cache of their next owner. Batches in flight are kept in `epoch`.
 - One rule decides every preemption: a session takes blocks only from those with a weaker `Right`,
   the weakest first. Among equals, the newest session of the tenant that holds most gives way.
-- A preempted session gives up its blocks, waits, and is computed again. No answer is dropped.
+- A preempted session gives up its blocks, waits, and is fetched or computed again.
 """
 
 import sys

@@ -1,0 +1,1 @@
+# Evicting by what will be used

@@ -1,0 +1,1 @@
+# A tier of the cache in host memory
