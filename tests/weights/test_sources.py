@@ -122,6 +122,7 @@ def test_credentials_are_used_and_never_shown(web, plan, tmp_path, form):
     [
         (f"https://me:12/{SECRET}@127.0.0.1/v7", "malformed"),
         (f"https://me:{SECRET}#@127.0.0.1/v7", "malformed"),
+        *((f"{start}me:{SECRET}@127.0.0.1/v7", "malformed") for start in ("", "https:/", "s3//")),
         (f"ftp://me:{SECRET}@127.0.0.1/v7", "starts with https://"),
         pytest.param(f"https://127.0.0.1/v7?token={SECRET * 300}", "1 to 4000", id="too long"),
     ],

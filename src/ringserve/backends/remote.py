@@ -51,7 +51,8 @@ class MissingError(ModelError):
 
 
 def is_url(text: str) -> bool:
-    return bool(re.match(r"[A-Za-z][A-Za-z0-9+.-]*://", text))
+    """One with a password counts even if its scheme is mistyped, or an error would quote it."""
+    return bool(re.match(r"\s*([A-Za-z][A-Za-z0-9+.-]*://|(\w+(:/|//))?[^/:]+:[^/]*@)", text))
 
 
 def public(model: str) -> str:
@@ -68,7 +69,10 @@ def _split(text: str) -> SplitResult:
         # A bare / or ? in a password would put the rest of it where nothing hides it.
         if url.hostname and url.port != 0 and "@" not in url.path + url.query + url.fragment:
             return url
-    raise ModelError("the model's URL is malformed; write /, ?, # and @ within a part as %XX")
+    raise ModelError(
+        "the model's URL is malformed; start it with https://, s3:// or gs://, "
+        "and write /, ?, # and @ within a part as %XX"
+    )
 
 
 class Source:
