@@ -20,6 +20,7 @@ from ringserve.backends.folder import INDEX, WEIGHTS, open_tensors
 from ringserve.backends.interface import ModelError
 from ringserve.backends.llama.backend import Llama
 from ringserve.backends.registry import resolve_model
+from ringserve.protocol.plan.file import outline_plan
 from tests.backends.models import tiny_model
 
 NOBODY = 65534
@@ -277,3 +278,11 @@ def test_weights_that_may_not_be_read_are_not_called_missing(tmp_path, monkeypat
         (tmp_path / private).chmod(0o700)
     assert f"Permission denied; {private} has the mode 0000" in str(caught.value)
     assert "chmod" in str(caught.value)
+
+
+def test_sizing_a_model_by_name_fetches_only_its_configuration(hub, tmp_path):
+    hub.folder = tiny_model(tmp_path / "repository", shards=3)
+    stages = '[[rings]]\nname = "r"\nstages = [{host = "h", layers = "0-2"}]'
+    (tmp_path / "plan.toml").write_text(f'name = "m"\nmodel = "team/tuned"\n{stages}')
+    assert outline_plan(tmp_path / "plan.toml")[1].layers == 3
+    assert [path.name for path in tmp_path.glob("cache/*/snapshots/*/*")] == ["config.json"]

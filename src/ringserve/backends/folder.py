@@ -76,6 +76,13 @@ def _cure(path: Path, error: OSError) -> str:
     return ""
 
 
+def has_only_config(folder: Path) -> bool:
+    """Whether a folder has config.json, and no weights in any format."""
+    weights = (path for path in folder.glob("*") if path.name.endswith(_OTHER_WEIGHTS))
+    shards = (folder / shard for shard in set(read_index(folder).values()))
+    return is_present(folder / CONFIG) and not any(weights) and not any(map(is_present, shards))
+
+
 def lack_of_weights(names: Iterable[str]) -> str:
     """Say why a folder with these files has no weights that can be loaded."""
     problem = f"it has neither {WEIGHTS} nor {INDEX}"

@@ -11,7 +11,7 @@ from collections.abc import Collection
 from fnmatch import fnmatchcase
 from pathlib import Path
 
-from ringserve.backends.folder import INDEX, WEIGHTS, lack_of_weights, read_index
+from ringserve.backends.folder import CONFIG, INDEX, WEIGHTS, lack_of_weights, read_index
 from ringserve.backends.interface import ModelError
 
 NEEDS_EXTRA = 'install the llama or the torch extra: pip install ".[llama]"'
@@ -28,13 +28,13 @@ def is_name(text: str, base: Path) -> bool:
     )
 
 
-def download(text: str, base: Path) -> Path:
+def download(text: str, base: Path, *, config_only: bool = False) -> Path:
     """Return the snapshot's folder. Its path holds the commit, so its files never change."""
     os.environ.setdefault("HF_HUB_DISABLE_TELEMETRY", "1")
     problem = f"there is no folder {base / text}, and {text} cannot be fetched from Hugging Face"
     name, _, revision = text.partition("@")
     try:
-        return _snapshot(name, revision or None).absolute()
+        return _snapshot(name, revision or None, config_only).absolute()
     except ImportError as error:
         raise ModelError(f"{problem} until you {NEEDS_EXTRA}") from error
     except ModelError as error:
@@ -54,7 +54,7 @@ def _matches(file: str, patterns: list[str]) -> bool:
     return any(fnmatchcase(file, pattern) for pattern in patterns)
 
 
-def _snapshot(name: str, revision: str | None) -> Path:
+def _snapshot(name: str, revision: str | None, config_only: bool) -> Path:
     from huggingface_hub import constants, model_info, snapshot_download
 
     if constants.HF_HUB_OFFLINE:
@@ -76,6 +76,8 @@ def _snapshot(name: str, revision: str | None) -> Path:
             )
         return folder
 
+    if config_only:
+        return fetch([CONFIG])
     if not listed & {WEIGHTS, INDEX}:
         raise ModelError(lack_of_weights(listed))
     small = [f for f in listed if _matches(f, _SMALL_FILES) and not _matches(f, _NESTED)]

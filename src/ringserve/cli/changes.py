@@ -90,6 +90,12 @@ def given_plan(
     args: argparse.Namespace, *, patient: bool = False, amends: bool = False
 ) -> tuple[Plan, Pin]:
     plan, pin = read_plan(args.plan, args.manifest)
+    return on_given_hosts(args, plan, patient=patient, amends=amends), pin
+
+
+def on_given_hosts(
+    args: argparse.Namespace, plan: Plan, *, patient: bool = False, amends: bool = False
+) -> Plan:
     if args.keep_hosts:
         client = Client(args.cluster, patient=patient)
         # An amendment changes the newest load, which may be a canary on hosts of its own.
@@ -97,7 +103,7 @@ def given_plan(
         if found.load is None:
             raise RingserveError(f"{plan.name} has not been loaded, so there are no hosts to keep")
         plan = on_running_hosts(plan, found.load.plan)
-    return plan, pin
+    return plan
 
 
 def running_load(

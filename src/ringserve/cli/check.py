@@ -16,8 +16,9 @@ from ringserve.protocol.cluster import SETTINGS_FILE
 from ringserve.protocol.control import Load
 from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostsChecked
 from ringserve.protocol.plan import diff
+from ringserve.protocol.plan.file import lacks_weights, outline_plan
 from ringserve.protocol.plan.fit import Placed, check_fit
-from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.plan.schema import Plan, Stage
 from ringserve.protocol.plan.values import PlanError
 from ringserve.system.errors import RingserveError
 
@@ -48,6 +49,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="also have hosts and gateways check their files, devices and memory, and time links",
     )
+    parser.add_argument(
+        "--config-only",
+        action="store_true",
+        help="size the plan from the model's config.json, and read or download no weights",
+    )
     parser.add_argument("--all", action="store_true", help="list every stage and difference")
     options.add_cluster(parser)
     options.add_json(parser)
@@ -56,32 +62,41 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    plan, pin = changes.given_plan(args)
+    plan, pin, footprints = _read(args)
     check = CheckHosts(plan, pin, args.beside, args.replace)
     checked = Client(args.cluster).call(check, HostsChecked) if args.hosts else None
     comparison = _compare(args.cluster, plan, pin, replace=args.replace)
+    footprints = memory.reported(checked.memory) if checked else footprints
+    sizes = {
+        stage: memory.stage_need(Placed(ring, pin, plan.limits), taken)
+        for ring in plan.rings
+        for stage in ring.stages
+        if (taken := footprints(stage.host, stage))
+    }
     stages = [
         {"ring": ring.name, "index": index, "host": stage.host, "layers": stage.layers_text}
         | ({"device": stage.device} if stage.device else {})
+        | (asdict(sizes[stage]) if stage in sizes else {})
         for ring in plan.rings
         for index, stage in enumerate(ring.stages)
     ]
     result = {"name": plan.name, "model": plan.model, "layers": pin.layers, "stages": stages}
     result |= {"standby": {ring.name: ring.standby for ring in plan.rings if ring.standby}}
-    result |= asdict(comparison)
+    result |= asdict(comparison) | {"config_only": pin.is_outline}
     standbys = [f"Standby of {r.name}: {listed(r.standby)}" for r in plan.rings if r.standby]
+    verdict = "is sized from config.json alone" if pin.is_outline else "is valid"
     lines = [
-        f"{args.plan} is valid: {plan.name}, {count(pin.layers, 'layer')} from {plan.model}",
+        f"{args.plan} {verdict}: {plan.name}, {count(pin.layers, 'layer')} from {plan.model}",
         f"{count(len(plan.rings), 'ring')}, {count(len(stages), 'stage')} on "
         f"{count(len({stage['host'] for stage in stages}), 'host')}",
         "",
-        *_placement(plan, args.all or len(stages) <= MAX_ROWS),
+        *_placement(plan, sizes, args.all or len(stages) <= MAX_ROWS),
         *_cut(standbys, args.all),
         "",
         comparison.summary,
         *(f"  {line}" for line in _cut(comparison.differences, args.all)),
     ]
-    needs = _needs(plan, pin, checked, has_weights=not args.manifest)
+    needs = memory.needs(plan, footprints, checked.memory if checked else {})
     error = _obstacles(checked, _shortfall(needs, plan, pin, comparison)) if checked else ""
     error = error or comparison.misfit
     if comparison.differences and (comparison.outage_cause or not error):
@@ -93,7 +108,7 @@ def run(args: argparse.Namespace) -> None:
     result |= {"memory": needs, "borrowing": loans, "goodput": forecasts}
     sections = [
         _cut(memory.lines(needs, plan, pin), args.all),
-        _cut(list(memory.loan_lines(loans, plan)), args.all),
+        _cut(list(memory.loan_lines(loans, plan, pin)), args.all),
         [OVERLAP_FITS] if comparison.outage_s and memory.overlap_fits(needs) else [],
         [basis, *_cut(predictions.goodput_table(forecasts), args.all)],
     ]
@@ -125,16 +140,20 @@ def _obstacles(checked: HostsChecked, shortfall: str) -> str:
     return "; ".join(filter(None, (*obstacles, checked.refusal, shortfall)))
 
 
-def _needs(
-    plan: Plan, pin: Pin, checked: HostsChecked | None, *, has_weights: bool
-) -> dict[str, memory.Need]:
-    if checked:
-        return memory.needs(plan, memory.reported(checked.memory), checked.memory)
+def _read(args: argparse.Namespace) -> tuple[Plan, Pin, memory.Footprints]:
+    """Also return what this machine can tell of each stage's memory."""
+    needs_digests = args.hosts or args.manifest
+    if args.config_only and needs_digests:
+        raise RingserveError("--config-only goes with neither --hosts nor --manifest")
+    if args.config_only or (not needs_digests and lacks_weights(args.plan)):
+        plan, pin, known = outline_plan(args.plan)
+        return changes.on_given_hosts(args, plan), pin, lambda _, s: known.get((s.layers, s.device))
+    plan, pin = changes.given_plan(args)
     folder = Path((pin.inventory and pin.inventory.copy) or plan.model)
-    if not (has_weights and folder.is_dir()):
-        return {}
+    if args.manifest or not folder.is_dir():
+        return plan, pin, lambda *_: None
     here = cache(partial(footprint, folder, pin))
-    return memory.needs(plan, lambda _, stage: here(stage.layers, stage.device), {})
+    return plan, pin, lambda _, stage: here(stage.layers, stage.device)
 
 
 def _shortfall(needs: dict[str, memory.Need], plan: Plan, pin: Pin, comparison: Comparison) -> str:
@@ -163,6 +182,10 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
         comparison = _as_a_new_model(plan, found.models, replace=replace)
         comparison.misfit = _misfit(plan, pin, None, others)
         return comparison
+    if pin.is_outline:
+        summary = f"Without its weights, it is not compared with generation {load.generation}."
+        misfit = _misfit(plan, pin, load, others)
+        return Comparison(summary, load.generation, outage=None, misfit=misfit)
     differences = list(diff.differences(load.plan, load.pin, plan, pin))
     moves = [
         f"Ring {ring.name} has moved, and runs as placement {placement} on {listed(ring.hosts)}."
@@ -212,12 +235,15 @@ def _as_a_new_model(plan: Plan, live: tuple[str, ...], *, replace: bool) -> Comp
     return Comparison(summary, advice=[beside])
 
 
-def _placement(plan: Plan, each_stage: bool) -> list[str]:
+def _placement(plan: Plan, sizes: dict[Stage, memory.StageNeed], each_stage: bool) -> list[str]:
+    def cells(stage: Stage) -> list[str]:
+        return sizes[stage].cells if stage in sizes else ["", "", ""]
+
     if each_stage:
         return table(
-            ("RING", "STAGE", "HOST", "LAYERS", "DEVICE"),
+            ("RING", "STAGE", "HOST", "LAYERS", "DEVICE", "WEIGHTS", "CACHE", "OVERLAP NEEDS"),
             (
-                (ring.name, index, stage.host, stage.layers_text, stage.device)
+                (ring.name, index, stage.host, stage.layers_text, stage.device, *cells(stage))
                 for ring in plan.rings
                 for index, stage in enumerate(ring.stages)
             ),

@@ -12,7 +12,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping
 
 from msgspec import Struct
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Pin
@@ -50,6 +50,24 @@ class Need(Struct):
         return self.needs_bytes + self.staged_bytes + self.mirror_bytes
 
 
+class StageNeed(Struct):
+    weight_bytes: int
+    cache_bytes: int
+    overlap_bytes: int
+    """The least for an overlap reload: two sets of weights, and a cache for one request in each."""
+
+    @property
+    def cells(self) -> list[str]:
+        """In the unit of `device_gb`."""
+        return [f"{size / 1e9:.4g} GB" for size in astuple(self)]
+
+
+def stage_need(placed: Placed, taken: Footprint) -> StageNeed:
+    cache_bytes = cache_blocks(placed.limits.cache_rows) * taken.block_bytes
+    least = taken.weight_bytes + placed.least_blocks * taken.block_bytes
+    return StageNeed(taken.weight_bytes, cache_bytes, 2 * least)
+
+
 class Loan(Struct):
     """What an overlap reload to other weights of the same shape takes from one ring's cache."""
 
@@ -73,7 +91,10 @@ def loans(plan: Plan, pin: Pin) -> dict[str, Loan]:
     return found
 
 
-def loan_lines(found: Mapping[str, Loan], plan: Plan) -> Iterator[str]:
+def loan_lines(found: Mapping[str, Loan], plan: Plan, pin: Pin) -> Iterator[str]:
+    if pin.sizes and not found:
+        size = f"device_gb = {pin.sizes.device_bytes / 1e9:g}"
+        yield f"A reload by {plan.reload.strategy} fits in {size}, with whole caches."
     for ring, loan in found.items():
         if loan.fits:
             yield (

@@ -4,15 +4,24 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from datetime import UTC, datetime
 from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
 from ringserve.backends import hub
-from ringserve.backends.folder import digest
+from ringserve.backends.folder import CONFIG, digest, has_only_config
+from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Pin
 from ringserve.backends.pieces import MANIFEST, take_inventory
-from ringserve.backends.registry import backend_for, backend_named, renewed, resolve_model
+from ringserve.backends.registry import (
+    backend_for,
+    backend_named,
+    footprint,
+    renewed,
+    resolve_model,
+)
 from ringserve.backends.remote import MissingError, Source, is_url, public
 from ringserve.protocol.plan import manifest
 from ringserve.protocol.plan.fit import check_fit
@@ -133,14 +142,53 @@ def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]
             model = _read_manifest(manifest_path, written)
         else:
             model = _published_manifest(written) or _pin_model(path, written)
-        plan = replace(written, model=model.folder, settings=model.settings)
-        pin = model.pin
-        check_depth(plan, pin.layers)
+        return _completed(document, written, model), model.pin
+
+
+def lacks_weights(path: Path) -> bool:
+    """Whether the plan names a folder with no weights, which `outline_plan` can size."""
+    with naming(path):
+        model, base = parse_plan(parse_toml(read_file(path))).model, path.absolute().parent
+        if is_url(model) or hub.is_name(model, base):
+            return False
+        folder = resolve_model(model, base)
+        return has_only_config(folder) and bool(backend_for(folder).outline(folder, {}))
+
+
+def outline_plan(path: Path) -> tuple[Plan, Pin, dict[tuple[range, str], Footprint]]:
+    """Read a plan and only its model's config.json. Give what each slice takes on its device."""
+    with naming(path), TemporaryDirectory() as scratch:
+        document = parse_toml(read_file(path))
+        written, base = parse_plan(document), path.absolute().parent
+        if is_url(written.model):
+            folder = Path(scratch)
+            (folder / CONFIG).write_bytes(Source(written.model).read(CONFIG))
+        elif hub.is_name(written.model, base):
+            folder = hub.download(written.model, base, config_only=True)
+        else:
+            folder = resolve_model(written.model, base)
+        backend, name = backend_for(folder), public(written.model)
+        settings = own_settings(written.settings, backend.settings_table)
+        if not (pin := backend.outline(folder, settings)):
+            raise PlanError(f"the back end of {name} cannot size it from {CONFIG} alone")
+        model = Manifest(model=name, folder=name, settings=settings, pin=pin)
+        plan = _completed(document, written, model)
+        slices = {(stage.layers, stage.device) for ring in plan.rings for stage in ring.stages}
+        return plan, pin, {each: footprint(folder, pin, *each) for each in slices}
+
+
+def _completed(document: dict[str, Any], written: Plan, model: Manifest) -> Plan:
+    """Check all of a plan that depends on its model, and fill in the defaults that do."""
+    plan, pin = replace(written, model=model.folder, settings=model.settings), model.pin
+    check_depth(plan, pin.layers)
+    for ring in plan.rings:
+        for index, stage in enumerate(ring.stages):
+            with naming(f"ring {ring.name}, stage {index}"):
+                backend_named(pin.backend).check_device_name(stage.device)
     if pin.cache_rows and "cache_rows" not in document.get("limits", {}):
         # The default suits the stand-in. With a real model's rows it would outgrow a host's memory.
         longest = min(plan.limits.context_tokens, pin.context_tokens or plan.limits.context_tokens)
         rows = max(longest, min(plan.limits.cache_rows, pin.cache_rows))
         plan = replace(plan, limits=replace(plan.limits, cache_rows=rows))
-    with naming(path):
-        check_fit(plan, pin)
-    return plan, pin
+    check_fit(plan, pin)
+    return plan

@@ -26,6 +26,12 @@ class Placed(NamedTuple):
     pin: Pin
     limits: Limits
 
+    @property
+    def least_blocks(self) -> int:
+        """The cache for one request of the longest context."""
+        longest = min(self.limits.context_tokens, self.pin.context_tokens or 2**32)
+        return cache_blocks(min(self.limits.cache_rows, longest))
+
 
 class Fit(NamedTuple):
     """What some stages need of their one device, in bytes."""
@@ -59,15 +65,15 @@ def fit(index: int, rings: Sequence[Placed]) -> Fit | None:
         return None
     weights: list[tuple[object, int]] = []
     whole = least = first_block = 0
-    for ring, pin, limits in rings:
+    for placed in rings:
+        ring, pin, limits = placed
         layers = ring.stages[index].layers
         # A plan with no `device_gb` has no sizes either, and is taken to be like the others.
         weight_bytes, block = (pin.sizes or sized[0]).of(layers)
         if (copy := ((pin.digests, pin.arithmetic, layers), weight_bytes)) not in weights:
             weights.append(copy)
-        longest = min(limits.cache_rows, limits.context_tokens, pin.context_tokens or 2**32)
         whole += cache_blocks(limits.cache_rows) * block
-        least += cache_blocks(longest) * block
+        least += placed.least_blocks * block
         first_block = first_block or block
     device = min(each.device_bytes for each in sized)
     held = sum(size for _, size in weights)
