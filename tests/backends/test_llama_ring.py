@@ -19,7 +19,7 @@ from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.trial import Trial
 from ringserve.proof.watch import settle
-from tests.backends.models import real_model, tiny_model
+from tests.backends.models import QWEN3_MOE_FP8, real_model, tiny_model
 
 STREAMS = 64
 PATIENT = {"queue_s": 600, "stall_s": 600}
@@ -107,12 +107,18 @@ def test_hosts_with_other_arithmetic_refuse_the_load_and_the_old_one_serves_on(
     assert httpx.get(f"{cluster.gateways[0]}/health", timeout=120).is_success
 
 
-@pytest.mark.parametrize("engine", ["native", "torch"])
-def test_a_cache_that_outlived_its_processes_gives_the_same_penalties(cluster, monkeypatch, engine):
+@pytest.mark.parametrize(
+    ("engine", "kind"),
+    [("native", {}), ("torch", {}), ("native", QWEN3_MOE_FP8)],
+    ids=["native", "torch", "experts"],
+)
+def test_a_cache_that_outlived_its_processes_gives_the_same_penalties(
+    cluster, monkeypatch, engine, kind
+):
     if engine == "torch":
         pytest.importorskip("torch")
     monkeypatch.setenv(CHOICE, engine)
-    cluster.up(cluster.plan(ring("r", "h1 h2", 3), model=tiny_model(cluster.root / "tiny")))
+    cluster.up(cluster.plan(ring("r", "h1 h2", 3), model=tiny_model(cluster.root / "tiny", **kind)))
     body = {"model": "m", "prompt": list(range(5, 105)), "max_tokens": 40, "ignore_eos": True}
     body |= {"seed": 1, "repetition_penalty": 2, "frequency_penalty": 1}
 

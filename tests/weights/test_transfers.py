@@ -27,7 +27,7 @@ from ringserve.weights.depot import Depot, Place
 from ringserve.weights.messages import Setup
 from ringserve.weights.pipe import Pipe, invitation
 from ringserve.weights.window import WINDOW_BYTES, DownloadWindow, mark_as_bulk
-from tests.backends.models import tiny_model
+from tests.backends.models import QWEN3_MOE_FP8, tiny_model
 from tests.weights.sources import Web
 
 LAYER = 1_000_000
@@ -201,10 +201,14 @@ async def test_a_bad_source_is_named_and_its_bytes_reach_nobody(tmp_path, web, h
         assert not lacks(await hosts.fetch("b", web.model, web.pin, [3]), web.pin, [3])
 
 
-@pytest.mark.parametrize("knows_parts", [True, False], ids=["llama", "plug-in"])
+@pytest.mark.parametrize(
+    ("knows_parts", "kind"),
+    [(True, {}), (True, QWEN3_MOE_FP8), (False, {})],
+    ids=["llama", "experts", "plug-in"],
+)
 @in_a_loop
-async def test_a_real_models_shares_suffice_for_its_back_end(tmp_path, web, knows_parts):
-    tiny_model(model := web.folder / "tiny", shards=2)
+async def test_a_real_models_shares_suffice_for_its_back_end(tmp_path, web, knows_parts, kind):
+    tiny_model(model := web.folder / "tiny", shards=2, **kind)
     pin, backend = pinned(model, knows_parts=knows_parts), backend_for(model)
     url, last = f"{web.url}/tiny", range(pin.layers - 1, pin.layers)
     shutil.copytree(model, tmp_path / "h" / "tiny")
