@@ -109,6 +109,8 @@ class Books:
     """Those that have a usage log."""
     _may_lack: bool = False
     """A log is gone that no run is left to speak for."""
+    _written_off: bool = False
+    """A node's gap was accepted. If a power loss had taken those rows, no log has them."""
     _sent: dict[tuple[int, int], Delivery] = field(default_factory=dict)
     """By gateway's run and client."""
 
@@ -297,6 +299,7 @@ class Books:
         world.reached["usage incomplete" if gaps else "usage complete"] += 1
         # Once every log has been read again, a loss of the store has cost nothing.
         is_rebuilt = are_all_back and not self._may_lack and all(g.cause == LOST for g in gaps)
+        is_rebuilt &= not (self._written_off and self._boots)
         world.reached["usage rebuilt from the logs"] += bool(gaps and is_rebuilt)
         if not gaps or is_rebuilt:
             self._check_rows(lines)
@@ -304,6 +307,7 @@ class Books:
         for gap in gaps:
             if not gap.accepted and self._random.random() < ACCEPT_CHANCE:
                 world.reached["usage gap accepted"] += 1
+                self._written_off |= gap.cause != LOST
                 Ledger(self._db).accept(gap.id, self._now)
         since = self._now - self._random.choice([1, 3, 10, 1000])
         until = self._random.uniform(since, self._now)
