@@ -182,10 +182,10 @@ def test_a_standby_whose_address_was_lost_is_sent_no_mirror_until_it_joins():
     world["h3"].up = False
     world.lose_journal()
     world.recover()
-    assert world["h1"].known.loads[0].mirrors == {}
+    assert world["h1"].known.loads[0].mirrored_to == {}
     world["h3"].up = True
     world.run(1)
-    assert world["h1"].known.loads[0].mirrors == {"east": "h3"}
+    assert world["h1"].known.loads[0].mirrored_to == {"east": ("h3",)}
 
 
 def test_a_load_on_a_copy_that_went_unnoticed_is_not_stopped_unasked():

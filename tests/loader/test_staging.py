@@ -24,19 +24,31 @@ def staged(world, host):
 
 
 def mirrors(world):
-    return {each.load.generation: each.mirrors for each in world["h1"].known.loads if each.mirrors}
+    loads = (each for each in world["h1"].known.loads if each.mirrored_to)
+    return {each.load.generation: " ".join(each.mirrored_to["east"]) for each in loads}
 
 
-def test_an_idle_standby_stages_the_whole_ring_and_the_first_has_the_mirror():
+def test_each_idle_standby_stages_the_whole_ring_and_has_a_mirror():
     world = loaded("h9 h7 h8")
     assert staged(world, "h7") == staged(world, "h8") == {1: SLICES}
     assert staged(world, "h1") == {}
-    assert mirrors(world) == {1: {"east": "h7"}}
+    assert mirrors(world) == {1: "h7 h8"}
     assert "h7" in world["h1"].known.addresses and "h1" in world["h7"].known.addresses
     world.ask(Replace("h2", "h7"))
-    assert (staged(world, "h7"), mirrors(world)) == ({}, {1: {"east": "h8"}})
+    assert (staged(world, "h7"), mirrors(world)) == ({}, {1: "h8"})
     world.ask(Drain(("h8",)))
     assert (staged(world, "h8"), mirrors(world)) == ({}, {})
+
+
+def test_a_host_that_was_given_up_stages_and_has_a_mirror_as_soon_as_it_is_back():
+    world = loaded()
+    world["h2"].up = False
+    world.run(10)
+    assert mirrors(world) == {}
+    world["h2"].up = True
+    world.run(2)
+    assert world.status().rings[0].standby == ()
+    assert (staged(world, "h2"), mirrors(world)) == ({1: SLICES}, {1: "h2"})
 
 
 def test_an_amendment_turns_the_mirror_off():
@@ -56,7 +68,7 @@ def test_a_standby_covers_both_generations_of_a_change_and_never_a_third():
     world.run(5)
     assert world.states() == {1: "draining", 2: "serving"}
     assert list(staged(world, "h7")) == [2, 1], "what serves is read first"
-    assert mirrors(world) == {1: {"east": "h7"}, 2: {"east": "h7"}}
+    assert mirrors(world) == {1: "h7", 2: "h7"}
     begin(world, plan("c", EAST, "h7"))
     assert list(staged(world, "h7")) == [2, 3]
     world["g1"].busy = False

@@ -1,9 +1,18 @@
 """The head's choice of blocks for its standby, on a model ring."""
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
-from ringserve.head.mirroring import FULL_RING, HOST_SHARE, KEEP_S, STANDBY_SHARE, Mirror, Room
+from ringserve.head.mirroring import (
+    FULL_RING,
+    HOST_SHARE,
+    KEEP_S,
+    STANDBY_SHARE,
+    Mirror,
+    Mirrors,
+    Room,
+)
 from ringserve.protocol.mirror import PLACED
 from ringserve.rows import BLOCK_ROWS
 from tests.head.effort import lines_run
@@ -17,20 +26,21 @@ class Standby:
 
     def __init__(self, blocks_per_s, places=10_000):
         self.ring = Pipeline(4)
-        self.mirror = Mirror(self.ring.head.work.cache)
+        self.mirror = Mirror(self.ring.head.work.cache, "h7")
         self.image = {}
         self.copies = 0
         self.link_use = self.ring_use = 0
         self.answer = {"ring_bytes": RING_BYTES, "host_bytes": HOST_BYTES}
         self._link = blocks_per_s * RING_BYTES / STANDBY_SHARE
         self._places = places
+        self.recompute_s = lambda start, end: end - start
 
     def run(self, seconds):
         before = self.copies
         for _ in range(round(seconds / TICK_S)):
             self.ring.run(TICK_S)
             sessions = self.ring.head.work.sessions.values()
-            room = Room(self._places, self._link, self.link_use, self.ring_use)
+            room = Room(self._places, self._link, self.link_use, self.ring_use, self.recompute_s)
             order = self.mirror.order(sessions, room, self.ring.now)
             for block, place in np.frombuffer(order.blocks, PLACED).tolist():
                 self.image[place] = block, self.ring.seals.stamps["digest"][block].tobytes()
@@ -137,3 +147,42 @@ def test_a_shared_prefix_is_walked_once_after_a_loss():
     standby.answer["fingerprint"] = 1
     assert lines_run(lambda: standby.run(1), within="mirror") < 100 * 500
     assert all(standby.rows_of(request) >= 8000 for request in requests)
+
+
+def test_a_long_context_goes_before_a_somewhat_longer_answer():
+    standby = Standby(blocks_per_s=20)
+    standby.recompute_s = lambda start, end: (end - start) * (1 + (start + end) / 16_000)
+    short, long = standby.ask(1600, 1400), standby.ask(8000, 1000)
+    standby.ring.run(5)
+    standby.run(4)
+    assert standby.rows_of(long) >= 1100 and standby.rows_of(short) == 0
+
+
+def test_a_context_that_rests_gives_up_its_places_from_its_end():
+    standby = Standby(blocks_per_s=400, places=150)
+    for first in 0, 2000:
+        standby.ask(list(range(first, first + 1600)), 30)
+        standby.run(4)
+    standby.ring_use = FULL_RING
+    again = standby.ask(list(range(1601)), 3000)
+    standby.run(1)
+    assert standby.rows_of(again) >= 45 * BLOCK_ROWS
+
+
+@pytest.mark.parametrize(
+    ("link_use", "dead", "shares"),
+    [(0, "", [1, 1]), (0, "h7", [0, 1]), (0.45, "", [1, 0]), (0.45, "h7", [0, 1])],
+)
+def test_each_standby_gets_what_the_earlier_ones_leave_of_a_hosts_link(link_use, dead, shares):
+    ring = Pipeline(4)
+    ring.ask(8000, 3000, options={"ignore_eos": True})
+    ring.run(5)
+    mirrors, copies = Mirrors(ring.head.work.cache), {"h7": 0, "h8": 0}
+    room = Room(10_000, 20 * RING_BYTES / STANDBY_SHARE, link_use, 0, lambda start, end: end)
+    for _ in range(round(5 / TICK_S)):
+        ring.run(TICK_S)
+        for order in mirrors.orders(list(copies), ring.head.work.sessions.values(), room, ring.now):
+            copies[order.standby] += len(order.blocks) // PLACED.itemsize
+            answer = replace(order, ring_bytes=RING_BYTES, host_bytes=HOST_BYTES)
+            mirrors.answered([replace(answer, ready=order.standby != dead)])
+    assert [count / 100 for count in copies.values()] == pytest.approx(shares, abs=0.1)

@@ -46,7 +46,7 @@ def images():
 
 def copy(filer, blocks, *placed):
     """Return the bytes that crossed."""
-    records = list(records_of(Copy(1, np.array(list(placed), PLACED).tobytes()), {1: blocks}))
+    records = list(records_of(Copy("h7", 1, np.array(list(placed), PLACED).tobytes()), {1: blocks}))
     for record in records:
         filer.destination(record.kind, record.ticket, len(record.body))[:] = record.body
         filer.received(record)

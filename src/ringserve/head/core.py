@@ -142,8 +142,8 @@ class Head:
     ) -> None:
         """`stamps` and `labels` are the first stage's, if the heartbeat has a survey."""
         self._answered_at = now
-        if heartbeat.copy and self._service:
-            self._service.mirror.answered(heartbeat.copy)
+        if heartbeat.copies and self._service:
+            self._service.mirrors.answered(heartbeat.copies)
         # Safeguard: a heartbeat from before a loss opens nothing
         if heartbeat.id[1] <= self._stale_heartbeats:
             return
@@ -284,11 +284,11 @@ class Head:
             quota.ask(epoch.number, now) if epoch.is_surveyed else quota.ask_for_all(epoch.number)
         )
 
-    def copy_order(self, now: float) -> Copy | None:
-        """What the next heartbeat should have the hosts copy to the standby."""
+    def copy_orders(self, standbys: list[str], now: float) -> tuple[Copy, ...]:
+        """What the next heartbeat should have the hosts copy to the standbys."""
         epoch = self.epoch
         if not (self._service and epoch and epoch.costs) or self._handed_over:
-            return None
+            return ()
         row_s = epoch.costs.slowest_link_row_s
         plan = epoch.work.capacity.plan
         room = Room(
@@ -296,8 +296,9 @@ class Head:
             self._row_bytes / row_s if row_s else 0,
             row_s * (self._totals.tokens.per_s(now) + self._totals.prompt_rows.per_s(now)),
             plan.prefill_rows_per_s / max(1, plan.fullest.prefill_rows_per_s) if plan else 0,
+            epoch.work.capacity.recompute_s,
         )
-        return self._service.mirror.order(epoch.work.sessions.values(), room, now)
+        return self._service.mirrors.orders(standbys, epoch.work.sessions.values(), room, now)
 
     def take_transfers(self) -> Sequence[Transfer]:
         epoch = self.epoch

@@ -43,7 +43,7 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
         bottleneck=most_used.bottleneck,
         link_bytes_per_s=tuple((i, row_bytes / s) for i, s in link_rows_s if s),
         free_cache_rows=work.quota.free_rows,
-        mirrored=service.mirror.share(work.sessions.values()),
+        mirrored=service.mirrors.share(work.sessions.values()),
         host_cache=work.tier.use,
         resumable=service.holding.is_needed,
         slow_stages=costs.slow_stages,

@@ -14,7 +14,7 @@ from ringserve.head.admission import Admission
 from ringserve.head.epoch import Flight
 from ringserve.head.group import Group
 from ringserve.head.holding import Holding
-from ringserve.head.mirroring import Mirror
+from ringserve.head.mirroring import Mirrors
 from ringserve.head.schedule.costs import RingCosts
 from ringserve.head.schedule.planner import Rate
 from ringserve.head.session import Session
@@ -77,7 +77,7 @@ class Service:
         self.work = work
         self.totals = totals
         self.holding = Holding()
-        self.mirror = Mirror(work.cache)
+        self.mirrors = Mirrors(work.cache)
         self.costs: RingCosts | None = None
         """None until the stages have been timed."""
         self.conversations: OrderedDict[int, int] = OrderedDict()

@@ -55,11 +55,12 @@ class Assigner:
         if hosts_before is None or rings is None or not rings <= hosts_before.keys():
             return set(state.agents)
         restaged = {h for h in staged | staged_before if staged.get(h) != staged_before.get(h)}
-        # What a standby stages decides whether its rings have a mirror.
+        # What a standby or a returned host stages decides whether its rings have a mirror.
+        has_returned = not restaged.isdisjoint(state.given_up)
         rings.update(
             (ring.id.generation, ring.id.ring)
             for ring in state.rings()
-            if not restaged.isdisjoint(ring.ring.standby)
+            if has_returned or not restaged.isdisjoint(ring.ring.standby)
         )
         # Safeguard: a ring's step reaches its hosts
         return restaged.union(*(hosts_before[ring] for ring in rings))

@@ -56,7 +56,7 @@ class Assignments:
         retired = {(r.id.generation, r.id.ring) for r in own if r.state == RingState.RETIRED}
         tombstones = replace(state.tombstones, rings=self._unplaced_tombstones | retired)
         hosts = [other for ring in rings if ring.state.has_stages for other in ring.all_hosts]
-        hosts += filter(None, map(self._mirror, rings))
+        hosts += (other for ring in rings for other in self._mirrors(ring))
         hosts += (other for ring in rings if len(ring.hosts) == 1 for other in ring.ring.standby)
         staged = tuple(self._staging.get(host, ()))
         hosts += (other for each in staged for ring in each.rings for other in ring.hosts)
@@ -70,21 +70,8 @@ class Assignments:
         )
         return replace(assignment, slowdowns=slowdowns)
 
-    def _mirror(self, ring: LiveRing) -> str | None:
-        """The first standby that is idle, and so stages the ring's generation.
-
-        One that several rings share has no mirror, since its link and memory suffice for one.
-        """
-        live = self._state.live[ring.id.generation]
-        if ring.state.has_stages and live.load.plan.limits.mirror_rows:
-            for host in ring.ring.standby:
-                staged = (
-                    (each.load.generation, each.rings) for each in self._staging.get(host, ())
-                )
-                named = (live.generation, (ring.ring,)) in staged
-                if named and self._state.agents.get(host) and host not in ring.hosts:
-                    return host
-        return None
+    def _mirrors(self, ring: LiveRing) -> tuple[str, ...]:
+        return staging.mirrors(self._state, self._staging, ring)
 
     def _assignment(
         self, rings: list[LiveRing], hosts: list[str], tombstones: Tombstones, agent: str | None
@@ -100,8 +87,8 @@ class Assignments:
                 assigned = replace(assigned, outgoing=outgoing, rolled_back=rolled_back)
                 if agent:
                     incoming = {ring.id.ring: to for ring in own if (to := ring.incoming)}
-                    mirrors = {ring.id.ring: at for ring in own if (at := self._mirror(ring))}
-                    assigned = replace(assigned, incoming=incoming, mirrors=mirrors)
+                    mirrors = {ring.id.ring: on for ring in own if (on := self._mirrors(ring))}
+                    assigned = replace(assigned, incoming=incoming, mirrored_to=mirrors)
                 else:
                     on_trial = frozenset(ring.id.ring for ring in own if state.on_trial(ring))
                     assigned = replace(assigned, on_trial=on_trial)

@@ -2,6 +2,7 @@
 
 - A host of a ring that waits for its turn stages its own slices, until their stages start.
 - An idle standby stages every slice of the rings that name it, since it may get any of them.
+- So does a host that was given up and has come back, since a second loss may need it at any time.
 - A large model and a mirror of its cache fill a host's memory. So a standby stages one model only,
   and at most two of its generations: the old and the new one of a reload.
 """
@@ -9,6 +10,7 @@
 from msgspec.structs import replace
 
 from ringserve.loader.live import LiveLoad, LiveRing
+from ringserve.loader.standbys import returning
 from ringserve.loader.state import State
 from ringserve.protocol.control import RingState, Staging
 from ringserve.protocol.plan.schema import Stage
@@ -26,7 +28,7 @@ def by_host(state: State) -> dict[str, list[Staging]]:
         busy |= state.hosts_of_others(live.lineage)
         named: dict[str, list[LiveRing]] = {}
         for ring in rings:
-            for host in ring.ring.standby:
+            for host in _candidates(state, ring):
                 if host not in busy and lineages.setdefault(host, live.lineage) == live.lineage:
                     named.setdefault(host, []).append(ring)
         for host, own in named.items():
@@ -42,6 +44,31 @@ def by_host(state: State) -> dict[str, list[Staging]]:
             stages = [stage for ring in own for stage in ring.ring.stages if stage.host == host]
             found.setdefault(host, []).insert(0, _staging(live, own, stages))
     return found
+
+
+def mirrors(state: State, staged: dict[str, list[Staging]], ring: LiveRing) -> tuple[str, ...]:
+    """The hosts that stage this ring and no other. A host's link and memory suffice for one."""
+    load = state.live[ring.id.generation].load
+    return tuple(
+        host
+        for host in _candidates(state, ring)
+        if ring.state.has_stages and load.plan.limits.mirror_rows
+        if state.agents.get(host) and host not in ring.hosts
+        for each in staged.get(host, ())
+        if (each.load.generation, each.rings) == (load.generation, (ring.ring,))
+    )
+
+
+def _candidates(state: State, ring: LiveRing) -> tuple[str, ...]:
+    """The ring's standbys, and the hosts that are about to be, unless others have use for them."""
+    limits = state.live[ring.id.generation].load.plan.limits
+    if not (limits.spare_after_s and (hosts := returning(state, ring))):
+        return ring.ring.standby
+    taken: set[str] = set()
+    for each in state.rings():
+        taken.update(each.hosts, each.outgoing.hosts if each.outgoing else ())
+        taken.update(each.ring.standby if each.lineage != ring.lineage else ())
+    return (*ring.ring.standby, *(host for host in hosts if host not in taken))
 
 
 def _claim(state: State, live: LiveLoad) -> tuple[bool, bool, int]:

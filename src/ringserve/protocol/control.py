@@ -85,8 +85,8 @@ class AssignedLoad(Struct, frozen=True):
     and takes no new ones, until the move's tombstone retires it."""
     on_trial: frozenset[str] = frozenset()
     """For a gateway: the rings through which it is to send a chat of its own. See `Trial`."""
-    mirrors: dict[str, str] = {}
-    """For an agent: the standby that holds a mirror of each ring's KV cache."""
+    mirrored_to: dict[str, tuple[str, ...]] = {}
+    """For an agent: the standbys that hold a mirror of each ring's KV cache."""
     rolled_back: bool = False
     """A rollback of its model has served since, so it takes no new request."""
 

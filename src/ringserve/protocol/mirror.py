@@ -16,6 +16,7 @@ Size = Annotated[int, Meta(ge=1, le=1 << 30)]
 class Copy(Struct, frozen=True, array_like=True):
     """The head's order to copy some blocks. It rides on a heartbeat, and gathers an answer."""
 
+    standby: str
     number: int
     blocks: Annotated[bytes, Meta(max_length=MAX_ORDER_BLOCKS * PLACED.itemsize)] = b""
     """`PLACED` records."""

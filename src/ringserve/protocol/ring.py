@@ -186,8 +186,8 @@ class Heartbeat(Struct, frozen=True, tag=True):
     sequence slots that it may still use."""
     taken: bytes | None = b""
     """The union of what earlier placements keep of this one's stages. None means everything."""
-    copy: Copy | None = None
-    """For the ring's mirror."""
+    copies: tuple[Copy, ...] = ()
+    """For the ring's mirrors."""
     claims: tuple[Claim, ...] = ()
     """From the head of a placement that drains."""
     drainers: tuple[Claim, ...] = ()

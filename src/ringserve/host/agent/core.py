@@ -200,12 +200,14 @@ class AgentCore:
                 self._leave(member)
         self._keep_stages(stages, now)
         standbys = {
-            each.load.ring_id(ring).unplaced: Standby(host, known.addresses[host])
+            each.load.ring_id(ring).unplaced: tuple(
+                Standby(host, known.addresses[host]) for host in hosts
+            )
             for each in known.loads
-            for ring, host in each.mirrors.items()
+            for ring, hosts in each.mirrored_to.items()
         }
         for ring_id, hosted in self.rings.items():
-            hosted.standby = standbys.get(ring_id)
+            hosted.standbys = standbys.get(ring_id, ())
         # Safeguard: the assignment is stored
         # Safeguard: the assignment is acknowledged once stored
         self.out.append(do.Store(known))

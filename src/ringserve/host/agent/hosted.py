@@ -28,7 +28,7 @@ from ringserve.host.agent.supervisor import Event, State, Supervisor
 from ringserve.host.health.slowness import Usual
 from ringserve.host.memory.device import Device, Usable
 from ringserve.host.memory.tiers import Holding, HostMemory, grant
-from ringserve.host.mirror.feed import Feed, Standby
+from ringserve.host.mirror.feed import Feeds, Standby
 from ringserve.host.stage.messages import Failed, Held, Moved, Ready, Resized
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId, written_name
@@ -84,9 +84,9 @@ class HostedRing:
         """For each placement of which this host is a member."""
         self.buffers = Buffers(lambda buffer: host.out.append(Free(ring, buffer)))
         self._shared = Shared(self.buffers)
-        self.standby: Standby | None = None
-        """Where the ring's mirror is, if it has one."""
-        self.mirror = Feed(ring, host.incarnation, host.out)
+        self.standbys: tuple[Standby, ...] = ()
+        """Where the ring's mirrors are."""
+        self.mirrors = Feeds(ring, host.incarnation, host.out)
         self._host = host
         self.row_bytes = row_bytes
 
@@ -192,7 +192,7 @@ class HostedRing:
 
     def _aim_mirror(self) -> None:
         loaded = tuple(index for index, stage in self.stages.items() if stage.loaded)
-        self.mirror.aim(self.standby, loaded)
+        self.mirrors.aim(self.standbys, loaded)
 
     def _lose_stage(self, index: int, how: str, now: float) -> None:
         self._aim_mirror()  # The copier must let go of memory that the stage may not get back.
@@ -289,7 +289,7 @@ class HostedRing:
             ready=heartbeat.ready and linked and all(stage.loaded for stage in stages),
             busy=heartbeat.busy or busy,
             flight_fingerprint=self._mix(heartbeat.flight_fingerprint, pipeline.flight_losses),
-            copy=heartbeat.copy and self.mirror.take(heartbeat.copy),
+            copies=heartbeat.copies and self.mirrors.take(heartbeat.copies),
             survey=self._surveyed(heartbeat.survey, pipeline),
             # Safeguard: a heartbeat gathers the highest epoch
             highest_epoch=max(heartbeat.highest_epoch, pipeline.epoch),

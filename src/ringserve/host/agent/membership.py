@@ -52,7 +52,7 @@ def hosts_to_ask(ring: Ring, host: str) -> tuple[str, ...]:
 class Hosted(Protocol):
     """What a membership needs of the ring's stages on this host. See `HostedRing`."""
 
-    standby: Standby | None
+    standbys: tuple[Standby, ...]
 
     def inspect(self, heartbeat: Heartbeat, now: float) -> Heartbeat | None: ...
     def publish_lease(self) -> None: ...
@@ -147,8 +147,8 @@ class Membership:
             heartbeat = Heartbeat(self.id, self.head.next_heartbeat(), self._returned, keeps=keeps)
             heartbeat = replace(heartbeat, claims=self.head.claims(), leaves=self.head.leaves())
             heartbeat = replace(heartbeat, size=self.head.cache_size(now), tier=ANY_ROOM)
-            if self._hosted.standby:
-                heartbeat = replace(heartbeat, copy=self.head.copy_order(now))
+            if standbys := [each.host for each in self._hosted.standbys]:
+                heartbeat = replace(heartbeat, copies=self.head.copy_orders(standbys, now))
             if self.head.wants_survey:
                 heartbeat = replace(heartbeat, survey=survey.begin(self._hosted.stamps(0)))
             self._forward(heartbeat, now)

@@ -1,6 +1,8 @@
-"""One host's part in a ring's mirror: it passes the head's orders on, and answers for its link."""
+"""One host's part in a ring's mirrors: it passes the head's orders on, and answers them."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
@@ -22,10 +24,10 @@ class Standby(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class MirrorTo:
-    """Keep a link to this standby for these stages' caches, or none. Answer with `Feed.linked`."""
+    """Keep a link to this standby for these stages' caches, if any. Answer with `Feed.linked`."""
 
     ring: RingId
-    standby: Standby | None
+    standby: Standby
     stages: tuple[int, ...] = ()
 
 
@@ -40,23 +42,42 @@ class CopyBlocks:
 MirrorOrder = MirrorTo | CopyBlocks
 
 
-class Feed:
-    """For the stages of one ring."""
+class Feeds(dict[str, "Feed"]):
+    """The feeds of one ring's stages, by standby."""
 
     def __init__(self, ring: RingId, incarnation: int, out: list[Any]) -> None:
+        self._new = partial(Feed, ring, incarnation, out)
+
+    def aim(self, standbys: Iterable[Standby], stages: tuple[int, ...]) -> None:
+        """Say where the mirrors are, and which stages have a cache to copy."""
+        wanted = {standby.host: standby for standby in standbys}
+        self.update((host, self._new(each)) for host, each in wanted.items() if host not in self)
+        for host, feed in self.items():
+            feed.aim(wanted.get(host), stages)
+
+    def take(self, orders: Iterable[Copy]) -> tuple[Copy, ...]:
+        return tuple(
+            self[order.standby].take(order)
+            if order.standby in self
+            else replace(order, ready=False)
+            for order in orders
+        )
+
+
+class Feed:
+    """The link from one ring's stages to one standby."""
+
+    def __init__(self, ring: RingId, incarnation: int, out: list[Any], standby: Standby) -> None:
         self._ring = ring
         self._incarnation = incarnation
         self._out = out
-        self._aim = MirrorTo(ring, None)
+        self._aim = MirrorTo(ring, standby)
         self._block_bytes = 0
         self._losses = 0
         self._unsent = 0
 
     def aim(self, standby: Standby | None, stages: tuple[int, ...]) -> None:
-        """Say where the mirror is, and which stages have a cache to copy."""
-        aim = MirrorTo(self._ring, standby, stages)
-        if not (standby and stages):
-            aim = MirrorTo(self._ring, None)
+        aim = MirrorTo(self._ring, standby or self._aim.standby, stages if standby else ())
         if aim != self._aim:
             self._aim = aim
             self._out.append(aim)

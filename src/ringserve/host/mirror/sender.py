@@ -1,7 +1,7 @@
 """The body of the process that sends one host's blocks of one ring to the standby.
 
 It reads the stages' caches while they run, and takes no lock: a block that is being written fails
-its checksum later. It runs at the lowest priority, and spreads each order over its time.
+its checksum later. It runs at a low priority, and spreads each order over its time.
 """
 
 import os
@@ -24,13 +24,15 @@ from ringserve.protocol.handshake import LENGTH, frame
 from ringserve.protocol.mirror import PLACED, Copy, Mirrored
 from ringserve.system import clock
 
+NICENESS = 5
+"""At the lowest priority, a busy host would have no mirror at all."""
 _ORDER = msgspec.msgpack.Decoder(Copy)
 _ZEROS = memoryview(bytes(MAX_RECORD_BYTES))
 
 
 def main(job: SendBlocks, channel: socket.socket, descriptors: Sequence[int]) -> None:
     """The descriptors are each stage's cache, and then the link's sockets."""
-    os.nice(19)
+    os.nice(NICENESS)
     stages = {
         index: map_blocks(descriptor, layout, blocks)
         for (index, blocks, layout), descriptor in zip(job.stages, descriptors, strict=False)

@@ -51,20 +51,22 @@ class Mirrors:
         self._children = children
         self._door = door
         self._tasks = tasks
-        self._dialling: dict[RingId, asyncio.Task[None]] = {}
-        self._senders: dict[RingId, Child] = {}
+        self._dialling: dict[tuple[RingId, str], asyncio.Task[None]] = {}
+        self._senders: dict[tuple[RingId, str], Child] = {}
+        """Both are by ring and standby."""
 
     def carry_out(self, order: MirrorOrder) -> None:
         if isinstance(order, CopyBlocks):
-            if sender := self._senders.get(order.ring):
+            if sender := self._senders.get((order.ring, order.order.standby)):
                 sender.send(order.order)
             return
-        self._senders.pop(order.ring, None)
-        if task := self._dialling.pop(order.ring, None):
+        key = order.ring, order.standby.host
+        self._senders.pop(key, None)
+        if task := self._dialling.pop(key, None):
             task.cancel()
-        if order.standby:
+        if order.stages:
             linking = self._stay_linked(order, *order.standby)
-            self._dialling[order.ring] = self._tasks.create_task(linking)
+            self._dialling[key] = self._tasks.create_task(linking)
 
     async def _stay_linked(self, aim: MirrorTo, host: str, address: str) -> None:
         while True:
@@ -77,7 +79,8 @@ class Mirrors:
 
     async def _send(self, aim: MirrorTo, link: Link, stack: ExitStack) -> None:
         ring = aim.ring
-        feed = self._core.rings[ring].mirror
+        key = ring, aim.standby.host
+        feed = self._core.rings[ring].mirrors[aim.standby.host]
         found = ((index, self._stages.blocks(ring, index)) for index in aim.stages)
         # A back end with no planes keeps its cache to itself.
         stages = {index: blocks for index, blocks in found if blocks and blocks.planes}
@@ -93,20 +96,20 @@ class Mirrors:
         caches = [self._stages.cache_descriptor(ring, index) for index in stages]
 
         def said(message: StageMessage) -> None:
-            if isinstance(message, Ready) and self._senders.get(ring) is sender:
+            if isinstance(message, Ready) and self._senders.get(key) is sender:
                 feed.sent()
 
         shared = *caches, *(sock.fileno() for sock in sockets)
         job = SendBlocks(secret, layouts)
         sender = self._children.spawn(job, shared, lambda pid: None, said, link.abort)
-        self._senders[ring] = sender
+        self._senders[key] = sender
         feed.linked(offer.block_bytes)
         try:
             await link.receive(_ANYTHING)
         finally:
             sender.kill()
-            if self._senders.get(ring) is sender:
-                del self._senders[ring]
+            if self._senders.get(key) is sender:
+                del self._senders[key]
                 feed.linked(0)
 
     async def receive(self, link: Link) -> None:

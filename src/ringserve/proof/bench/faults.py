@@ -30,6 +30,7 @@ IN_A_RELOAD = ("lose-host-staging", "lose-host-placing", "lose-host-draining")
 LOSSES = ("lose-host", *IN_A_RELOAD)
 OF_GATEWAYS = ("kill-gateway", "lose-gateway")
 SCENARIOS = {
+    "lose-host-long": scenarios.LONG_CONTEXTS,
     "lose-rack": scenarios.RACK,
     "lose-second-host": scenarios.SECOND_HOST,
     "lose-control-plane": scenarios.CONTROL_PLANE,

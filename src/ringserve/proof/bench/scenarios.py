@@ -44,6 +44,8 @@ def _reboot_the_first(cluster: LocalCluster, hosts: Sequence[str]) -> None:
     time.sleep(BACK_FOR_S)
 
 
+# A mirror takes minutes to fill.
+LONG_CONTEXTS = Scenario(lose, defaults={"agents": 60, "warm": 180})
 RACK = Scenario(lose, victims=(-1, 0), standbys=2)
 SECOND_HOST = Scenario(
     lambda cluster, hosts: lose(cluster, hosts[1:]),

@@ -30,8 +30,8 @@ class SimMirrors:
         self._name = name
         self._core = core
         self._blocks_of = blocks_of
-        self._aims: dict[RingId, MirrorTo] = {}
-        self._links: dict[RingId, tuple[dict[int, Blocks], Filer]] = {}
+        self._aims: dict[tuple[RingId, str], MirrorTo] = {}
+        self._links: dict[tuple[RingId, str], tuple[dict[int, Blocks], Filer]] = {}
 
     def restore(self, ring: RingId, index: int, blocks: Blocks, most: int) -> int:
         """Return how many blocks were put back."""
@@ -44,27 +44,29 @@ class SimMirrors:
 
     def carry_out(self, order: MirrorOrder) -> None:
         if isinstance(order, MirrorTo):
-            self._links.pop(order.ring, None)
-            self._aims[order.ring] = order
+            self._links.pop((order.ring, order.standby.host), None)
+            self._aims[order.ring, order.standby.host] = order
             self._dial(order)
-        elif link := self._links.get(order.ring):
+        elif link := self._links.get((order.ring, order.order.standby)):
             delay_s = self._site.world.random.uniform(0, 2 * order.order.within_s)
             self._agent.after(delay_s, lambda: self._copy(order, link))
 
     def _dial(self, aim: MirrorTo) -> None:
-        if self._aims[aim.ring] is not aim or not aim.standby:
+        host = aim.standby.host
+        if self._aims[aim.ring, host] is not aim or not aim.stages:
             return
         stages = {index: kept for index in aim.stages if (kept := self._blocks_of(aim.ring, index))}
         images = self._site.images.get(aim.standby.address)
         offer = offer_of(aim.ring, stages)
         if images and (filer := images.open(self._name, offer)):
-            self._links[aim.ring] = stages, filer
-            self._core.rings[aim.ring].mirror.linked(offer.block_bytes)
+            self._links[aim.ring, host] = stages, filer
+            self._core.rings[aim.ring].mirrors[host].linked(offer.block_bytes)
         else:
             self._agent.after(REDIAL_S, lambda: self._dial(aim))
 
     def _copy(self, order: CopyBlocks, link: tuple[dict[int, Blocks], Filer]) -> None:
-        if self._links.get(order.ring) is not link:
+        host = order.order.standby
+        if self._links.get((order.ring, host)) is not link:
             return
         world = self._site.world
         stages, filer = link
@@ -74,8 +76,8 @@ class SimMirrors:
             if world.chance(0.02):
                 body[world.random.randrange(len(body))] ^= 1 << world.random.randrange(8)
             filer.received(record)
-        feed = self._core.rings[order.ring].mirror
+        feed = self._core.rings[order.ring].mirrors[host]
         feed.sent()
         if world.chance(0.02):
             feed.linked(0)
-            self.carry_out(self._aims[order.ring])
+            self.carry_out(self._aims[order.ring, host])
