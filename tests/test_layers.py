@@ -17,6 +17,8 @@ LAYERS = (
 SHELLS = {
     "gateway": "key_keeper key_log parse_pool metrics reply shell site tenants",
     "gateway/api": "",
+    "gateway/api/anthropic": "",
+    "gateway/api/responses": "",
     "head": "",
     "head/schedule": "",
     "host/agent": "children data_plane keeping pool sender_process shell stages verify",

@@ -135,7 +135,7 @@ def test_a_chat_that_a_template_takes_as_it_is_stays_so(tmp_path):
 def test_a_chat_that_no_form_fits_is_refused_with_the_template_s_reason(tmp_path):
     model = scripted(tmp_path, ["<:>"], template=STRICT)
     with pytest.raises(ApiError, match="turns must alternate"):
-        prompt(model, [*HI, say("system", "Late."), *HI])
+        prompt(model, [*HI, say("function", "Late."), *HI])
 
 
 @pytest.mark.parametrize(

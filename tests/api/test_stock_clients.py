@@ -112,6 +112,7 @@ def test_a_loop_of_messages_thinks_calls_and_answers_and_any_cut_can_be_sent_bac
     messages = clients(served.gateways[0])[1].messages
     answer = messages.create(**THINKING, messages=HI)
     assert (answer.content[0].thinking, answer.content[1].text) == ("perhaps 7", "12")
+    assert answer._request_id == answer.id
     count = messages.count_tokens(**ASK, messages=HI, thinking={"type": "adaptive"}).input_tokens
     assert count == answer.usage.input_tokens + answer.usage.cache_read_input_tokens
 
@@ -130,6 +131,20 @@ def test_a_loop_of_messages_thinks_calls_and_answers_and_any_cut_can_be_sent_bac
     for cut in cuts:
         again = messages.create(**ask, messages=[*HI, {"role": "assistant", "content": cut}, *HI])
         assert again.stop_reason == "tool_use"
+
+
+@pytest.mark.parametrize("stream", [False, True])
+def test_anthropic_s_tool_runner_does_without_the_thread_that_it_asks_for(served, stream):
+    cities = []
+
+    @anthropic.beta_tool
+    def f(city: str) -> str:
+        cities.append(city)
+        return "Rain"
+
+    messages = clients(served.gateways[0])[1].beta.messages
+    answer = messages.tool_runner(**THINKING, messages=HI, tools=[f], stream=stream).until_done()
+    assert (cities, answer.content[0].text) == (["Oslo"], "It rains.")
 
 
 def test_each_client_parses_an_answer_under_its_schema(served):
@@ -172,7 +187,7 @@ def test_each_client_gets_its_own_errors(served):
     ask = {"model": "m", "messages": HI, "max_tokens": 1}
     with pytest.raises(anthropic.AuthenticationError) as refusal:
         clients(served.gateways[0], "wrong")[1].messages.create(**ask)
-    assert refusal.value.body["type"] == "error"
+    assert refusal.value.body["type"] == "error" and refusal.value.request_id
     assert refusal.value.body["error"]["type"] == "authentication_error"
     with pytest.raises(anthropic.NotFoundError, match="not_found_error"):
         theirs.messages.count_tokens(model="other", messages=HI)

@@ -210,6 +210,20 @@ def test_a_message_has_thinking_only_if_it_asks_and_its_prompt_is_the_template_s
     assert send(scripted(tmp_path / "switch", script, template=template)) == ("/off", ["text"])
 
 
+def test_a_last_message_of_the_assistant_is_continued(tmp_path):
+    model = scripted(tmp_path, ["<:>"])
+    ask = read("messages", messages=[said("user", text("Hi")), said("assistant", text("It is"))])
+    assert model.tokenizer.decode(tokenize(ask, model.tokenizer)).endswith("assistant<:>It is")
+
+
+def test_a_late_system_message_is_the_user_s_where_the_template_takes_none(tmp_path):
+    strict = "{{ raise_exception('') if messages[1:] | selectattr('role', 'eq', 'system') | list }}"
+    model = scripted(tmp_path, ["<:>"], template=strict + CALLING_TEMPLATES["hermes"])
+    turns = [said("developer", text("B")), said("user", text("C")), said("developer", text("D"))]
+    ids = tokenize(read("responses", instructions="A", input=turns), model.tokenizer)
+    assert "system<:>A\n\nB<|end|><|start|>user<:>C\n\nD<|end|>" in model.tokenizer.decode(ids)
+
+
 def test_the_model_is_told_that_a_tool_failed():
     failed = {"type": "tool_result", "tool_use_id": "a", "content": "No city", "is_error": True}
     [message] = read("messages", messages=[said("user", failed)]).extras.chat.messages

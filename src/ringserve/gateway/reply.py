@@ -7,6 +7,7 @@ piece is billed when the connection takes it, so what is dropped from here was n
 import struct
 from collections.abc import Callable
 from dataclasses import dataclass
+from itertools import groupby, islice
 
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
@@ -29,6 +30,8 @@ BEHIND_BYTES = 256 << 10
 SEPARATE_PIECES = 512
 """So many wait as events of their own, and are billed one by one. Any more are joined."""
 JOINED_BYTES = 64
+JOINED_PIECES = 32
+"""So many pieces of a body go as one if they add no token, as where it repeats the request."""
 _HEADER = struct.Struct("=IIIB")
 
 
@@ -175,9 +178,13 @@ class Reply:
         body, held = self._writer.whole(text)
         self.connection.begin_response(JSON + _names(self.heading.id), len(body))
         ends = range(BODY_PIECE_BYTES, len(body), BODY_PIECE_BYTES)
-        for end, tokens in zip(ends, held, strict=False):
-            self._waiting.add(_Piece(body[end - BODY_PIECE_BYTES : end], tokens))
-        self._waiting.add(_Piece(body[len(ends) * BODY_PIECE_BYTES :], text.tokens, text.finish))
+        start = 0
+        for tokens, alike in groupby(islice(held, len(ends))):
+            while count := len(list(islice(alike, JOINED_PIECES))):
+                end = start + count * BODY_PIECE_BYTES
+                self._waiting.add(_Piece(body[start:end], tokens))
+                start = end
+        self._waiting.add(_Piece(body[start:], text.tokens, text.finish))
 
     def _write_chunk(self, text: str, tokens: int, finish: int, notes: bytes) -> None:
         data = self._writer.chunk(text, tokens, finish, notes)
@@ -199,7 +206,4 @@ class Reply:
 
 
 def _names(name: CompletionId) -> bytes:
-    return b"Ringserve-Generation: %d\r\nX-Request-Id: %b\r\n" % (
-        name.generation,
-        str(name).encode(),
-    )
+    return b"Ringserve-Generation: %d\r\n" % name.generation + APIS[name.endpoint].naming(str(name))

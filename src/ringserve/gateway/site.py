@@ -323,7 +323,7 @@ class Site:
         account.error = error.code
         if tenant:
             self._log(error, {"tenant": tenant, "request": name})
-        _send_error(connection, error, b"%bX-Request-Id: %b\r\n" % (headers, name.encode()))
+        _send_error(connection, error, headers + api_at(connection.current.target).naming(name))
 
     def _log(self, error: ApiError, about: dict[str, object]) -> None:
         now = clock.now()

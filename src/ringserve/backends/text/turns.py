@@ -6,10 +6,13 @@ types again, breaks each of these rules. Some also have no place for text beside
 """
 
 from collections.abc import Callable
+from functools import partial
+from itertools import takewhile
 from typing import Any
 
 _Message = dict[str, Any]
 Form = Callable[[list[_Message]], list[_Message]]
+_INSTRUCTING = ("system", "developer")
 
 
 def alternating(messages: list[_Message]) -> list[_Message]:
@@ -50,13 +53,19 @@ def apart(messages: list[_Message], prompted: bool = False) -> list[_Message]:
     return turns
 
 
-FORMS: tuple[Form, ...] = (
-    list,
-    apart,
+def _told_by_user(form: Form, messages: list[_Message]) -> list[_Message]:
+    """Coding agents add system messages in mid-chat, but many templates take them only first."""
+    first = len(list(takewhile(lambda message: message["role"] in _INSTRUCTING, messages)))
+    later = [m | {"role": "user"} if m["role"] in _INSTRUCTING else m for m in messages[first:]]
+    return form(messages[:first] + later)
+
+
+_STRICT: tuple[Form, ...] = (
     alternating,
     lambda messages: apart(alternating(messages)),
     lambda messages: apart(alternating(messages), prompted=True),
 )
+FORMS: tuple[Form, ...] = (list, apart, *_STRICT, *(partial(_told_by_user, f) for f in _STRICT))
 """The chat as it is, and then with more and more changes."""
 
 

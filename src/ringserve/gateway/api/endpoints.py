@@ -29,6 +29,11 @@ class Api:
     """The error as the data of a stream's last event."""
     numbered: bool = False
     """Each event of a stream has a `sequence_number`."""
+    id_headers: bytes = b"X-Request-Id: %(id)b\r\n"
+
+    def naming(self, request: str) -> bytes:
+        """The headers that give a request's id."""
+        return self.id_headers % {b"id": request.encode()}
 
     def error_event(self, error: ApiError) -> bytes:
         return b"event: error\ndata: %b\n\n" % self.error_data(error)
@@ -54,6 +59,7 @@ APIS: dict[Endpoint, Api] = {
         anthropic.MessagesEncoder,
         anthropic.error_body,
         anthropic.error_body,
+        id_headers=b"X-Request-Id: %(id)b\r\nRequest-Id: %(id)b\r\n",
     ),
 }
 

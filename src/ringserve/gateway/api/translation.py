@@ -13,6 +13,7 @@ from msgspec.structs import astuple, replace
 from ringserve.gateway.api.constraints import MAX_TOOLS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.fields import (
+    NEUTRAL,
     check_neutral,
     check_other_fields,
     invalid,
@@ -34,7 +35,10 @@ from ringserve.gateway.api.request import (
 STORED = "needs stored state, and ringserve keeps none; send the whole conversation in each request"
 
 _SETTINGS = len(Settings.__struct_fields__)
-_CHAT_ONLY = dict.fromkeys(SUPPORTED, ()) | {"n": (1,), "logprobs": (False,), "top_logprobs": (0,)}
+_CHAT_ONLY = dict.fromkeys(SUPPORTED - NEUTRAL.keys(), ()) | {
+    "logprobs": (False,),
+    "top_logprobs": (0,),
+}
 _decode_fields = Decoder(dict[str, Raw]).decode
 
 
@@ -127,6 +131,7 @@ def translated(chat: ChatBody, labels: dict[str, Raw], translation: Translation)
         ask,
         session=label_hash(labels, "session_id"),
         translation=translation,
+        # Safeguard: a resend keeps to its API
         extras_hash=ask.extras_hash + translation.endpoint.encode(),
     )
 

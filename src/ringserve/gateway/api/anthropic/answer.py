@@ -108,4 +108,6 @@ def error_body(error: ApiError) -> bytes:
     lead = "prompt is too long: " if error.code == "context_length_exceeded" else ""
     kind = _ERROR_TYPES.get(error.status, "invalid_request_error")
     fields = {"type": kind, "message": f"{lead}{error}", "param": error.param, "code": error.code}
-    return encode({"type": "error", "error": fields})
+    # Anthropic's tool runner asks for a stored thread by default, and does without after this code.
+    details = {"details": {"error_code": "thread_unsupported_request"}}
+    return encode({"type": "error", "error": fields | (details if error.param == "thread" else {})})

@@ -108,7 +108,8 @@ class _Body(Settings):
 
 
 _NAMES = {
-    r"messages.*|continue_final_message": "messages",
+    r"messages.*": "messages",
+    r"continue_final_message": "messages[-1].role",
     r"stop": "stop_sequences",
     r"reasoning_effort": "output_config.effort",
     r"response_format.*": "output_config.format",
@@ -144,7 +145,7 @@ def parse(data: bytes | bytearray, *, to_count: bool = False) -> Ask:
         _set_thinking(chat, body)
         last = turns.messages[-1]
         if last.role == "assistant" and last.content and not last.tool_calls:
-            raise unsupported("messages", "ends with the assistant's message")
+            chat.continue_final_message = True
         return translated(chat, labels, _TRANSLATION)
 
 
