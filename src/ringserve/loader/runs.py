@@ -1,6 +1,7 @@
 """The journal's list of runs, on which the completeness of usage rests.
 
-- A run is journaled when it joins, so before its first assignment.
+- A run is journaled when it joins, so before its first assignment. One that begins from a memo is
+  awaited by the ledger meanwhile: see `Scribe.begin_unjournaled`.
 - An agent's run is idle while no ring can give it rows. Nothing is missing from such a time. One
   that is out of touch gets no assignment, and so stays idle.
 - A run leaves the journal once the ledger awaits no more of its log.

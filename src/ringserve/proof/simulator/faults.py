@@ -27,12 +27,13 @@ MOVE_WRITES = 5
 """The most records that one move journals."""
 LOST_JOURNAL = "old or lost journal"
 LOST_HOST = "lost host"
+NO_LOADER = "restarts with no loader"
 LOST_S = 26
 """Long enough for a standby to take over, and then for the host to wake 20 s late."""
 
 IN_ROLLOUTS = (
     "pause", "pause of a gateway", "kill of a loader", "other weights", "unload", "drain",
-    "amend", LOST_HOST,
+    "amend", LOST_HOST, NO_LOADER,
 )  # fmt: skip
 
 Victim = tuple[Agent, tuple[RingId, int]]
@@ -65,7 +66,7 @@ class Faults:
             "kill of a gateway": self._kill_gateway,
             "ambush of a gateway": self._ambush_gateway,
             "kill of a loader": self._kill_loader,
-            "restarts with no loader": self._restart_with_no_loader,
+            NO_LOADER: self._restart_with_no_loader,
             "cut": partial(self._cut, both_ways=True),
             "one-way cut": partial(self._cut, both_ways=False),
             "cut from the other hosts": self._cut_from_hosts,
@@ -154,7 +155,9 @@ class Faults:
                     world.history.append(Fault(began_at, world.now, kind, role, name))
 
             self._active[heal] = None
-            world.after(LOST_S if kind == LOST_HOST else self._random.choice(LENGTHS_S), heal)
+            world.after(
+                LOST_S if kind in (LOST_HOST, NO_LOADER) else self._random.choice(LENGTHS_S), heal
+            )
 
     def heal_all(self) -> None:
         self.stopped = True
