@@ -144,7 +144,7 @@ def _record_traffic(args: argparse.Namespace) -> None:
     with closing(
         Traffic(args.traffic, args.name, events, seed=args.seed, api_keys=keys)
     ) as traffic:
-        traffic.start_clients(args.clients, Mix())
+        traffic.start_clients(args.clients, Mix(several=0.05))
         _sleep(args.seconds)
         with suppress(KeyboardInterrupt):
             traffic.finish()

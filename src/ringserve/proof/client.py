@@ -65,6 +65,7 @@ class _Message(msgspec.Struct, gc=False):
 class _Choice(msgspec.Struct, gc=False):
     delta: _Message | None = None
     message: _Message | None = None
+    index: int = 0
     text: str | None = None
     finish_reason: str | None = None
 
@@ -147,16 +148,16 @@ class Call:
         if event.error:
             self.end(failure, event.error.code or "")
             return
-        choice = event.choices[0] if event.choices else _Choice()
-        message = choice.delta or choice.message
-        text = (message.reasoning or "") + (message.content or "") if message else choice.text
         tokens = None
         if usage := event.usage:
             cached = usage.prompt_tokens_details.cached_tokens
             tokens = (usage.prompt_tokens, cached, usage.completion_tokens)
         generation = _number(event.system_fingerprint.removeprefix("generation-"))
-        chunk = Chunk(self.heard_at, text or "", generation, event.id, choice.finish_reason, tokens)
-        self.chunks.append(chunk)
+        for choice in event.choices or (_Choice(),):
+            message = choice.delta or choice.message
+            text = (message.reasoning or "") + (message.content or "") if message else choice.text
+            said = text or "", generation, event.id, choice.finish_reason, tokens, choice.index
+            self.chunks.append(Chunk(self.heard_at, *said))
 
 
 def _number(text: str) -> int | None:

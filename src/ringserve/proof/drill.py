@@ -38,7 +38,7 @@ AUDIT_S = 5.0
 RECOVER_S = 1.0
 LONGEST_ANSWER_S = 180
 SOAK_RELOADS = 16
-SOAK_MIX = Mix(keyed=0.01, pause_s=0.2)
+SOAK_MIX = Mix(keyed=0.01, pause_s=0.2, several=0.05)
 """Few keys, since each is kept for a day."""
 SOAK_BOUNDS = {"RINGSERVE_CONVERSATIONS": "2048", "RINGSERVE_USAGE_LOG_GIB": "0.00025"}
 """The nodes' environment. With the default bounds, these would take days to level off."""
@@ -96,7 +96,7 @@ class Drill:
             for agent in cluster.role("agent"):
                 cluster.relay(agent)
             settle(cluster, self._load_s)
-        self.trial.traffic.start_clients(clients, Mix())
+        self.trial.traffic.start_clients(clients, Mix(several=0.05))
         began_at = now()
         sampled_at = 0.0
         threading.Thread(target=self._audit, daemon=True).start()

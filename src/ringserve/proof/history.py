@@ -32,7 +32,7 @@ class Header(Struct, frozen=True, tag=True):
 
 
 class Chunk(Struct, frozen=True, array_like=True):
-    """One event of a stream, or the whole of an unstreamed answer."""
+    """One event of a stream, or one choice of an unstreamed answer."""
 
     at: float
     text: str
@@ -41,6 +41,7 @@ class Chunk(Struct, frozen=True, array_like=True):
     finish_reason: str | None = None
     tokens: tuple[int, int, int] | None = None
     """The usage that it stated: prompt, cached and completion tokens."""
+    choice: int = 0
 
 
 Outcome = Literal["complete", "refused", "error", "cut", "broken", "hung_up", "hung"]
@@ -76,7 +77,8 @@ class Exchange(Struct, frozen=True, tag=True):
 
     @property
     def text(self) -> str:
-        return "".join(chunk.text for chunk in self.chunks)
+        """Of its first choice."""
+        return "".join(chunk.text for chunk in self.chunks if not chunk.choice)
 
     @property
     def completion(self) -> str | None:

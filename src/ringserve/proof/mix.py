@@ -26,6 +26,8 @@ class Mix:
     """With stop strings, or an end that the model may choose."""
     plain: float = 0.1
     """For `/v1/completions`."""
+    several: float = 0
+    """With `n` above 1 or a list of prompts. Each of those is two to six sessions."""
     shared_prefix: float = 0.3
     next_turn: float = 0.3
     keyed: float = 0.15
@@ -62,6 +64,12 @@ class Mix:
         else:
             body["ignore_eos"] = True
         body["seed"] = random.choice([0, random.getrandbits(63)])
+        if self.several and random.random() < self.several:
+            body["n"] = random.randint(2, 4)
+            if random.random() < 0.5:
+                first = " ".join(message["content"] for message in body.pop("messages", messages))
+                others = [self.words(random), f"{first} {self.words(random)}"]
+                body |= {"prompt": [first, *others[: random.randint(1, 2)]], "n": body["n"] // 2}
         return body
 
 

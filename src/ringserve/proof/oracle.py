@@ -8,6 +8,8 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from ringserve.backends.answer import Finish, Options
 from ringserve.backends.reference import Reference
 from ringserve.gateway.api.thinking import Thinking, ThoughtParser, thinking_after
@@ -29,6 +31,27 @@ class Expected:
 def max_tokens(body: Body) -> int:
     """Recorded requests always state their length."""
     return int(body.get("max_completion_tokens") or body["max_tokens"])
+
+
+def bodies_alone(body: Body) -> list[Body]:
+    """For each choice, the request for one choice of one prompt that has the same answer."""
+    prompt = body.get("prompt")
+    is_list = isinstance(prompt, list) and not isinstance(prompt[0], int)
+    bodies = [body | {"prompt": each} for each in body["prompt"]] if is_list else [body]
+    seeds = [(body.get("seed") or 0) + index for index in range(body.get("n") or 1)]
+    return [each | {"n": 1, "seed": seed} for each in bodies for seed in seeds]
+
+
+def choices_of(exchange: Exchange) -> list[Exchange]:
+    """Each choice as an exchange of its own, whose counts of tokens are still those of all."""
+    bodies = bodies_alone(exchange.body)
+    if len(bodies) == 1:
+        return [exchange]
+    chunks = [
+        tuple(replace(each, choice=0) for each in exchange.chunks if each.choice == choice)
+        for choice in range(len(bodies))
+    ]
+    return [replace(exchange, body=b, chunks=c) for b, c in zip(bodies, chunks, strict=True)]
 
 
 def mixed_generations(exchange: Exchange) -> str:
@@ -62,6 +85,9 @@ class Oracle:
         prompt = body["prompt"]
         return tokenizer.text(prompt) if isinstance(prompt, str) else tokenizer.ids(prompt)
 
+    def prompt_tokens(self, model: str, body: Body) -> int:
+        return sum(len(self.prompt(model, each)) for each in bodies_alone(body | {"n": 1}))
+
     def answer(self, model: str, body: Body, characters: int) -> Expected:
         """The answer, or at least enough of it to judge a reply of that many characters."""
         options = _options(body, real=self._is_real(model))
@@ -86,22 +112,33 @@ class Oracle:
 
     def difference(self, model: str, exchange: Exchange) -> str:
         """What is wrong with the answer, if anything. One that was cut must be a prefix."""
-        text = exchange.text
-        expected = self.answer(model, exchange.body, len(text))
-        whole = exchange.outcome == "complete" or exchange.finish_reason
-        if not expected.text.startswith(text) or (whole and text != expected.text):
-            same = next(i for i, c in enumerate(text + "\0") if c != expected.text[i : i + 1])
-            return (
-                f"after {same} right characters came {text[same : same + 30]!r}, "
-                f"where the reference has {expected.text[same : same + 30]!r}"
-            )
-        if exchange.finish_reason and exchange.finish_reason != expected.finish_reason:
-            return f"it ends with {exchange.finish_reason!r}, not {expected.finish_reason!r}"
+        choices, tokens = choices_of(exchange), 0
+        if any(chunk.choice >= len(choices) for chunk in exchange.chunks):
+            return f"it has more than {len(choices)} choices"
+        for number, choice in enumerate(choices):
+            expected = self.answer(model, choice.body, len(choice.text))
+            if why := _difference(choice, expected):
+                return f"in choice {number}, {why}" if len(choices) > 1 else why
+            tokens += expected.tokens
         if exchange.outcome == "complete" and exchange.tokens:
-            counts = len(self.prompt(model, exchange.body)), expected.tokens
+            counts = self.prompt_tokens(model, exchange.body), tokens
             if exchange.tokens[::2] != counts:
                 return f"its prompt and completion tokens are {exchange.tokens[::2]}, not {counts}"
         return ""
+
+
+def _difference(exchange: Exchange, expected: Expected) -> str:
+    text = exchange.text
+    whole = exchange.outcome == "complete" or exchange.finish_reason
+    if not expected.text.startswith(text) or (whole and text != expected.text):
+        same = next(i for i, c in enumerate(text + "\0") if c != expected.text[i : i + 1])
+        return (
+            f"after {same} right characters came {text[same : same + 30]!r}, "
+            f"where the reference has {expected.text[same : same + 30]!r}"
+        )
+    if exchange.finish_reason and exchange.finish_reason != expected.finish_reason:
+        return f"it ends with {exchange.finish_reason!r}, not {expected.finish_reason!r}"
+    return ""
 
 
 def _said(written: bytearray, thinking: Thinking | None, *, last: bool) -> str:

@@ -3,6 +3,7 @@
 from ringserve.proof.check.facts import DISK_LOSSES, Facts
 from ringserve.proof.check.verdict import Verdict
 from ringserve.proof.history import Exchange
+from ringserve.proof.oracle import choices_of
 
 _EVIDENCE = {
     "complete": "answers",
@@ -63,9 +64,11 @@ def _bad_ending(facts: Facts, exchange: Exchange) -> tuple[str, str] | None:
     chunks = exchange.chunks
     if outcome == "cut":
         return "cut stream looks whole", "it ended with neither [DONE] nor an error"
-    if outcome == "complete" and not exchange.finish_reason:
+    choices = choices_of(exchange)
+    has_ended = all(choice.finish_reason for choice in choices)
+    if outcome == "complete" and not has_ended:
         return "cut stream looks whole", "it ended as a success, with no finish reason"
-    if outcome == "error" and exchange.finish_reason:
+    if outcome == "error" and has_ended:
         return "cut stream looks whole", "it has a finish reason, and then an error"
     if outcome in ("refused", "error") and not exchange.error:
         return "unclear refusal", "it has no error code"
@@ -75,9 +78,10 @@ def _bad_ending(facts: Facts, exchange: Exchange) -> tuple[str, str] | None:
         return "unclear refusal", "the gateway met an error of its own"
     if len({chunk.completion for chunk in chunks}) > 1:
         return "two answers", "its chunks have different ids"
-    finished = [index for index, chunk in enumerate(chunks) if chunk.finish_reason]
-    if finished and (finished[1:] or any(chunk.text for chunk in chunks[finished[0] + 1 :])):
-        return "two answers", "it goes on after its finish reason"
+    for own in (choice.chunks for choice in choices):
+        finished = [index for index, chunk in enumerate(own) if chunk.finish_reason]
+        if finished and (finished[1:] or any(chunk.text for chunk in own[finished[0] + 1 :])):
+            return "two answers", "it goes on after its finish reason"
     if outcome in ("broken", "hung") and not any(
         fault.role == "gateway" and fault.name == exchange.gateway
         for fault in facts.faults_during(exchange.at, exchange.ended_at)

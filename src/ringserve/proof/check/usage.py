@@ -12,7 +12,7 @@ from itertools import pairwise
 from ringserve.proof.check.facts import DISK_LOSSES, Facts
 from ringserve.proof.check.verdict import Verdict
 from ringserve.proof.history import Exchange, UsageReport
-from ringserve.proof.oracle import max_tokens
+from ringserve.proof.oracle import bodies_alone, max_tokens
 
 REPORTED_S = 60
 """A request's rows are taken to be in the ledger this long after its end."""
@@ -138,9 +138,10 @@ def _shares(facts: Facts, generation: int) -> list[_Share]:
         if not own and end < born_at and request[-1].outcome in ("complete", "refused", "error"):
             continue
         body = (own or request)[0].body
-        prompt = len(facts.oracle.prompt(facts.models[generation], body))
+        prompt = facts.oracle.prompt_tokens(facts.models[generation], body)
+        choices = len(bodies_alone(body))
         whole = next((e.tokens for e in own if e.outcome == "complete" and e.tokens), None)
-        most = prompt + (whole[2] if whole else max_tokens(body)) - 1
+        most = prompt + (whole[2] if whole else choices * max_tokens(body)) - choices
         least = max((_rows_shown(exchange) for exchange in own), default=0)
         calm = whole and len(request) == 1 and not facts.faults_during(start, end)
         shares.append(_Share(request, least, most, least if calm else most))
@@ -158,5 +159,6 @@ def _rows_shown(exchange: Exchange) -> int:
     """The rows that must have run for the client to get what it got."""
     if exchange.tokens:
         prompt, cached, completion = exchange.tokens
-        return prompt - cached + completion - 1 if completion else 0
+        last_tokens = min(completion, len(bodies_alone(exchange.body)))  # These have no rows.
+        return prompt - cached + completion - last_tokens if completion else 0
     return sum(1 for chunk in exchange.chunks if chunk.text)

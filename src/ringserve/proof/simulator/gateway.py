@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from ringserve.backends.registry import backend_named
 from ringserve.gateway import core
 from ringserve.gateway import instructions as do
+from ringserve.gateway.api.choices import Line, lines_of
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, prepare
 from ringserve.gateway.api.request import parse
@@ -38,7 +39,7 @@ from ringserve.protocol.control import (
 )
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.memo import Memos
-from ringserve.protocol.sessions import Ended, HeadToGateway, Held
+from ringserve.protocol.sessions import Ended, HeadToGateway, Held, Open
 from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
 
@@ -247,11 +248,12 @@ class Gateway(Process):
         heading = call.heading
         assert heading
         tokens = heading.prompt_tokens, heading.cached_tokens, text.tokens
-        reason = finish_reason(text.finish) if text.finish else None
         name = heading.id
-        call.chunks.append(
-            Chunk(self.world.now, text.text, name.generation, str(name), reason, tokens)
-        )
+        lines = lines_of(text.text) if heading.several else [Line(0, text.text, text.finish, "")]
+        for line in lines or [Line(0, "", 0, "")]:
+            reason = finish_reason(line.finish) if line.finish else None
+            said = line.text, name.generation, str(name), reason, tokens, line.choice
+            call.chunks.append(Chunk(self.world.now, *said))
         if text.finish:
             self._end(text.client, "complete")
         else:
@@ -267,6 +269,7 @@ class Gateway(Process):
         call.heading = order.heading
         if call.earlier:
             call.chunks += call.earlier.chunks
+            self.world.reached["several choices resumed"] += bool(order.heading.several)
 
     def _feed(self, event: Callable[[*Args], None], *args: *Args) -> None:
         """Give the core an event, and carry out its instructions."""
@@ -286,6 +289,8 @@ class Gateway(Process):
                 case do.Fail(client):
                     self._end(client, "error" if self.calls[client].heading else "refused", order)
                 case do.ToHead(host, message) if host in self._heads:
+                    if isinstance(message, Open) and message.choices and message.generated:
+                        self.world.reached["several choices replayed"] += 1
                     self._heads[host].send(message)
                 case do.Drain(host):
                     self.after(0.001, partial(self._drained, host))

@@ -30,7 +30,7 @@ SETTLE_S = 150
 ONLY_RESETS_SHARE = 0.08
 ROLLBACKS_SHARE = 0.8
 CORRELATED_SHARE = 0.15
-MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1)
+MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1, several=0.1)
 
 
 @dataclass(frozen=True)

@@ -13,7 +13,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import Delivery
-from ringserve.rows import ENTRY, PROBE, Table, tenant_id
+from ringserve.rows import CHOICE_SHIFT, ENTRY, PROBE, Table, tenant_id
 from ringserve.usage.accounting import REPEATED, ROWS, Request, by_stage
 from ringserve.usage.record import Label
 
@@ -59,11 +59,13 @@ class Usage:
         self.hosts.add((generation, stage.host))
         table = table[(table["flags"] & PROBE == 0) & (table["tenant"] != tenant_id(OWN_TENANT))]
         requests = np.ascontiguousarray(table["request"]).view("V16").ravel().tolist()
-        positions = table["position"].tolist()
+        choices = table["flags"] >> CHOICE_SHIFT << CHOICE_SHIFT
+        positions = (choices | table["position"]).tolist()
+        sessions = (choices ^ table["session"]).tolist()
         self._runs[generation, stage.layers] += zip(requests, positions, strict=True)
         ends = {}
         for request, session, began, position in zip(
-            requests, table["session"].tolist(), table["began"].tolist(), positions, strict=True
+            requests, sessions, table["began"].tolist(), positions, strict=True
         ):
             start = self._starts.setdefault(session, position)
             ends[request, session, ring.name, start, began] = position + 1
