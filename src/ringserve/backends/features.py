@@ -79,6 +79,8 @@ class Features(Protocol):
     """The special tokens that have no text unless a request asks for it. None refuses that."""
     can_continue: bool = False
     """Whether `conversation` honours `Chat.continue_final_message`."""
+    can_score: bool = False
+    """Whether the last slice answers rows that are flagged `SCORE`, as `Sampler` does."""
 
     def conversation(self, chat: Chat) -> TokenIds: ...
 

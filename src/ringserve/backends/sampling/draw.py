@@ -32,10 +32,17 @@ def log_total(logits: Floats) -> float:
     """
     top = logits.max()
     below = top - logits
-    scaled = below[below < (LEVELS - 1) / LEVELS_PER_UNIT].astype(np.float64) * LEVELS_PER_UNIT
-    levels = scaled.astype(np.intp)
-    rest = (scaled - levels) / LEVELS_PER_UNIT
-    sums = np.bincount(levels, 1 - rest * (1 - rest / 2))
+    scaled = below.compress(below < (LEVELS - 1) / LEVELS_PER_UNIT)
+    # A prompt's every row may come here, and new arrays would cost more than the arithmetic.
+    scaled *= LEVELS_PER_UNIT
+    levels = np.floor(scaled, out=below[: len(scaled)])
+    scaled -= levels
+    rest = np.divide(scaled, LEVELS_PER_UNIT, out=scaled)
+    series = np.divide(rest, 2, dtype=np.float64)
+    series -= 1
+    series *= rest
+    series += 1
+    sums = np.bincount(levels.astype(np.intp), series)
     total = float((sums * _WEIGHTS[: len(sums)]).cumsum()[-1] / _WEIGHTS[0])
     return float(top) + exact_log(total)
 

@@ -40,9 +40,10 @@ MOST_TOKENS = 1 << 19
 """Tokenizing takes over 200 bytes a token. So a long text is first counted in pieces, and refused
 if it has more than this, and more than twice the context."""
 MAX_REQUEST_TOKENS = 1 << 21
-"""Of all a request's prompts and choices, as in the longest context. A replay is one message."""
+"""Of all a request's choices, each with its prompt. A head's work is then bounded as it is for one
+prompt of the longest context, and so is the size of a replay."""
 MAX_SAMPLERS_BYTES = 2 << 20
-MAX_SCORES = 1 << 20
+MAX_SCORES = 1 << 19
 """The most log probabilities of prompts in one answer, alternatives included."""
 MAX_ECHO = 16 << 20
 """In characters, for all choices together."""
@@ -194,10 +195,10 @@ def _prepare_several(ask: Ask, tokenizer: Tokenizer, context_tokens: int, reques
 
 
 def _check_choices(choices: Choices, echoes: tuple[Echo, ...]) -> None:
-    tokens = sum(choices.lengths) + choices.n * sum(each.max_tokens for each in choices.options)
+    tokens = choices.n * (sum(choices.lengths) + sum(each.max_tokens for each in choices.options))
     if tokens > MAX_REQUEST_TOKENS:
-        problem = f"lets the prompts and choices take {tokens} tokens, of {MAX_REQUEST_TOKENS}"
-        raise invalid("max_tokens", f"{problem} at most")
+        problem = f"lets the choices, each with its prompt, take {tokens} tokens"
+        raise invalid("max_tokens", f"{problem}; the limit is {MAX_REQUEST_TOKENS}")
     if choices.n * choices.scores * (1 + (choices.scored or 0)) > MAX_SCORES:
         raise invalid("echo", f"asks for over {MAX_SCORES} log probabilities")
     if choices.n * sum(len(echo.text) for echo in echoes) > MAX_ECHO:
@@ -213,6 +214,8 @@ def _echo(ask: Ask, tokens: TokenIds, features: Features | None) -> Echo:
         if not isinstance(ask.prompt, str):
             raise unsupported("echo", "needs a model that can turn ids back into text")
         return Echo(ask.prompt)
+    if ask.extras.sampling.logprobs is not None and not getattr(features, "can_score", False):
+        raise unsupported("echo", "with `logprobs` is not supported by this model")
     with blaming("prompt"):
         text = ask.prompt if isinstance(ask.prompt, str) else features.decode(ask.prompt)
         return Echo(text, features.decode(tokens[:1].tolist()))
