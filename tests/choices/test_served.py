@@ -5,7 +5,7 @@ import subprocess
 
 import openai
 
-from ringserve.proof.local import HANG_S, RINGSERVE
+from ringserve.proof.local import HANG_S, RINGSERVE, wait_for
 from ringserve.proof.plans import ring
 
 PATIENT = {"queue_s": 600, "stall_s": 600}
@@ -41,8 +41,12 @@ def test_choices_and_scores_are_the_references_and_billed_once_through_a_killed_
         api = sdk.completions if "prompt" in body else sdk.chat.completions
         assert api.create(**body).to_dict(warnings=False)["choices"] == reference["choices"]
 
-    [bill] = cluster.json("usage", "--by", "tenant")["tenants"]
+    def usage():
+        report = cluster.json("usage", "--by", "tenant")
+        return report["complete"] and report["tenants"][0]["completed"] == 4 and report["tenants"]
+
+    [bill] = wait_for(usage, "a complete report of all four requests")
     for name in ("prompt_tokens", "completion_tokens"):
         assert bill[name] == sum(each["usage"][name] for each in expected)
-    assert bill["rows"] == sum(e["usage"]["total_tokens"] - len(e["choices"]) for e in expected)
-    assert bill["completed"] == 4
+    rows = sum(each["usage"]["total_tokens"] - len(each["choices"]) for each in expected)
+    assert bill["rows"] == rows - bill["cached_tokens"]

@@ -177,6 +177,23 @@ def test_each_lie_is_caught_and_explained(honest, models, promise, rule, lie):
     assert violation.explanation in str(verdict)
 
 
+def test_each_of_several_choices_is_judged_and_their_prompt_counts_once(honest, models):
+    def judged(seeds=(0, 1), reasons=("length", "length"), prompt=4, rows=12):
+        texts = (Oracle().answer(models[2], BODY | {"seed": seed}, 100).text for seed in seeds)
+        said = enumerate(zip(texts, reasons, strict=True))
+        got = tuple(Chunk(14, text, 2, "c2", why, (prompt, 0, 10), at) for at, (text, why) in said)
+        new = replace(honest["new"], body=BODY | {"n": 2}, chunks=got)
+        usage = report(52, old=(), new=(rows, rows), completion="c2")
+        return rules(honest | {"new": new, "usage": usage, "one usage": usage})
+
+    assert judged() == set()
+    assert judged(seeds=(0, 0)) == judged(seeds=(1, 0)) == {(1, "wrong answer")}
+    assert (1, "wrong answer") in judged(prompt=8)
+    assert judged(reasons=("length", None)) == {(4, "cut stream looks whole")}
+    assert judged(rows=16) == {(5, "rows counted twice")}
+    assert judged(rows=8) == {(5, "rows missing")}
+
+
 def test_a_fault_excuses_only_its_own_victim(honest):
     honest["slow to stop"] = Processes(40, OLD[:1] + NEW)
     honest["broken"] = Exchange(70, 71, "g", BODY, "broken")

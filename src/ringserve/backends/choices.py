@@ -118,7 +118,7 @@ class Merger:
                     self._scores_left[prompt] -= 1
                     yield *queue.popleft()[:2], 0
             # All prompts are billed with the first token, less what each one found in the cache.
-            # Rule: no token leaves until every prompt is read
+            # Safeguard: no token leaves until every prompt is read
             self._has_tokens = all(self._firsts)
         turns = self._turns
         while self._has_tokens and turns and self._queues[turns[0]]:

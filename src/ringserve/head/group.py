@@ -57,6 +57,8 @@ class Group:
         a long prompt do. If they were judged too, even an idle ring would refuse a long list.
         """
         readers = self._readers(served_s)
+        for session in readers:
+            self._work.allocator.estimate(session)
         for first in readers[:1]:
             seats, first.seats = first.seats, sum(each.seats for each in readers)
             if not admits(first):
@@ -113,6 +115,8 @@ class Group:
         self._merger.add(number, token, text, finish)
         while self._unopened[prompt]:
             follower = self._session(self._unopened[prompt].pop(0), served_s, follows=True)
+            follower.copy_digests(session, len(self._prompts[prompt]))
+            self._work.allocator.estimate(follower)
             follower.token_due = session.token_due
             self._add(follower)
             if session.state is not State.CLOSED:
@@ -155,14 +159,14 @@ class Group:
             text=made.tail,
             waited_s=0 if follows else self.request.waited_s,
         )
-        session = self._work.prepare(self.gateway, request, served_s)
+        tenant = self._work.tenants.named(request.tenant, request.share)
+        session = Session(self.gateway, request, tenant, served_s)
         first = number - number % choices.n
         unscored = len(prompt) - 1 - scores
         session.group = self
-        # Rule: each choice has rows of its own
+        # Safeguard: each choice has rows of its own
         session.flags |= number << CHOICE_SHIFT
         session.choice = Choice(number, first, prompt, unscored, choices.scored or 0, not follows)
-        self._work.allocator.estimate(session)
         session.is_under_way = follows or self._given > 0
         if follows:
             session.resumed = False  # Or all of them would go ahead of other tenants' prompts.

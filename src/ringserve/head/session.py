@@ -207,7 +207,7 @@ class Session:
         """How many rows may come from the prefix cache. One that gives a token or a score runs."""
         last = len(self.tokens) - 1
         to_score = self.choice.to_score(0, last) if self.choice else None
-        # Rule: a row that is to be scored always runs
+        # Safeguard: a row that is to be scored always runs
         return to_score.start if to_score else last
 
     @property
@@ -265,6 +265,10 @@ class Session:
         """Those of some blocks, joined. Block -1 stands for the tenant and its salt."""
         self.digest(end - 1)
         return b"".join(self._digests[start + 1 : end + 1])
+
+    def copy_digests(self, other: "Session", rows: int) -> None:
+        """Take what a session with the same tenant, salt and first `rows` has computed already."""
+        self._digests = other._digests[: 1 + rows // BLOCK_ROWS]
 
     def stamp(self, index: int) -> bytes:
         parent = self.blocks[index - 1] if index else 0

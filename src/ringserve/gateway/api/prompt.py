@@ -164,27 +164,33 @@ def _ids(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
 
 def prepare(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
     """Tokenize a request and settle its options, or raise `ApiError`."""
-    make = _prepare_several if ask.extras.choices > 1 or ask.extras.echo else _prepare_one
+    extras, asks = ask.extras, [ask]
+    if extras.more_prompts:
+        alone = replace(ask, extras=replace(extras, more_prompts=()))
+        asks = [replace(alone, prompt=each) for each in (ask.prompt, *extras.more_prompts)]
     try:
-        return make(ask, tokenizer, context_tokens, request)
+        prompts = [_plain_prompt(each, tokenizer, context_tokens, request) for each in asks]
+        if extras is PLAIN and not ask.stop:
+            return prompts[0]
+        return postponable(partial(_settled, asks, prompts, tokenizer.features))
     except ApiError as error:
         raise (ask.translation.renamed(error) if ask.translation else error) from None
 
 
-def _prepare_several(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
-    extras = ask.extras
-    alone = replace(extras, more_prompts=())
-    asks = [replace(ask, prompt=each, extras=alone) for each in (ask.prompt, *extras.more_prompts)]
-    prompts = [_prepare_one(each, tokenizer, context_tokens, request) for each in asks]
+def _settled(asks: list[Ask], prompts: list[Prompt], features: Features | None) -> Prompt:
+    """All that follows tokenizing. There is an ask for each prompt."""
+    extras = asks[0].extras
+    if features:
+        prompts = [_with_extras(each, asks[0], features) for each in prompts]
+    if len(prompts) == extras.n == 1 and not extras.echo:
+        return prompts[0]
     choices = Choices(
         tuple(len(each.tokens) for each in prompts),
         tuple(each.options for each in prompts),
         extras.n,
         extras.sampling.logprobs if extras.echo else None,
     )
-    echoes = tuple(
-        _echo(a, p.tokens, tokenizer.features) for a, p in zip(asks, prompts, strict=True)
-    )
+    echoes = tuple(_echo(a, p.tokens, features) for a, p in zip(asks, prompts, strict=True))
     _check_choices(choices, echoes)
     styles = (
         _style(prompts[choice // extras.n], choices.options_of(choice).seed)
@@ -230,7 +236,7 @@ def _style(prompt: Prompt, seed: int) -> Style:
     return replace(prompt.style, calling=replace(calling, salt=salt))
 
 
-def _prepare_one(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
+def _plain_prompt(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: bytes) -> Prompt:
     check_size(ask, context_tokens)
     check_count(ask, tokenizer, context_tokens)
     tokens = tokenize(ask, tokenizer)
@@ -263,10 +269,7 @@ def _prepare_one(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: b
     if ask.chat and not ask.extras.constraint.from_first_token:
         with blaming("messages"):
             thinking = thinking_after(tokens, tokenizer.features, ask.extras.thinking)
-    prompt = Prompt(tokens, options, drawn, Style(thinking), ask.endpoint)
-    if tokenizer.features and (ask.extras is not PLAIN or ask.stop):
-        return postponable(partial(_with_extras, prompt, ask, tokenizer.features))
-    return prompt
+    return Prompt(tokens, options, drawn, Style(thinking), ask.endpoint)
 
 
 def least_length(min_tokens: int, tokenizer: Tokenizer) -> int:
