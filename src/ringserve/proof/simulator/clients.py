@@ -1,6 +1,7 @@
 """Conversations with the gateways: uneven, with keys, resends, resumed streams and hang-ups."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 from random import Random
 
@@ -46,8 +47,9 @@ class Clients:
 
     def ask_once(self, model: str, then: Callable[[Exchange], None]) -> None:
         """Send each gateway one plain request."""
+        mix = replace(self._mix, several=0)
         for gateway in self._gateways.values():
-            body = self._mix.body(self._world.random, model, self._mix.opening(self._world.random))
+            body = mix.body(self._world.random, model, mix.opening(self._world.random))
             gateway.call(Call(self._world.now, body, "a", None, lambda got, _: then(got)), None)
 
     def _ask(self, tenant: str, model: str, messages: Messages) -> None:
