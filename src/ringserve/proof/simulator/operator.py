@@ -180,6 +180,7 @@ class Operator(Process):
                 self.generations[answer.generation] = plan = (
                     self._with_freed_hosts(written, load.plan) if written else load.plan
                 )
+                plan = plan if written else self._with_own_hosts(plan)
                 note(plan, answer.generation, answer)
                 wait(plan, answer.generation, held=load.share is not None)
             elif load:  # It was saved, and its store was lost before the answer came.
@@ -207,6 +208,22 @@ class Operator(Process):
                 self.insist(say.Abort(number))
 
         self.ask(request, saved)
+
+    def _with_own_hosts(self, rolled_back: Plan) -> Plan:
+        """A rollback stays on the standbys in use. The hosts that they stand in for may return."""
+
+        def extended(ring: Ring) -> Ring:
+            own = (
+                host
+                for plan in self.generations.values()
+                for written in plan.rings
+                if written.name == ring.name and written.same_slices(ring)
+                for host, now in written.substitutions(ring.stage_hosts).items()
+                if now in written.standby
+            )
+            return replace(ring, standby=(*ring.standby, *own))
+
+        return replace(rolled_back, rings=tuple(map(extended, rolled_back.rings)))
 
     def _with_freed_hosts(self, written: Plan, saved: Plan) -> Plan:
         """A ring that keeps to a standby in use also keeps the host that it freed, as a spare."""
