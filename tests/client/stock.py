@@ -12,6 +12,7 @@ from ringserve.client.transport import Transport
 
 ASK = {"model": "m", "messages": [{"role": "user", "content": "Hi"}], "stream": True}
 MANUAL = (Path(__file__).parents[2] / "docs/http.md").read_text()
+_RESUMING = Path(__file__).parents[2] / "examples/resuming.mjs"
 _NODE_CLIENT = Path(sys.prefix, "node_modules/openai/index.mjs")
 NODE = pytest.mark.skipif(not _NODE_CLIENT.exists(), reason=".ci/run installs the Node client")
 
@@ -29,7 +30,7 @@ def node_argv(urls, body, silent_s=10):
     """A program that prints a chat's content as it comes."""
     program = f"""
         import OpenAI from "{_NODE_CLIENT.as_uri()}";
-        {example("js")}
+        import {{ resuming }} from "{_RESUMING.as_uri()}";
         const options = {{ baseURL: "http://any/v1", apiKey: "k", maxRetries: 0 }};
         const client = new OpenAI({{ ...options, fetch: resuming({urls}, {silent_s * 1000}) }});
         for await (const chunk of await client.chat.completions.create({json.dumps(body)}))

@@ -1,0 +1,61 @@
+// A `fetch` for OpenAI's Node client that spreads requests over gateways, and resumes broken streams:
+//   new OpenAI({ baseURL: "https://any/v1", fetch: resuming(["https://gw1:8443", "https://gw2:8443"]) })
+
+const LAST_EVENT = /^(data: \[DONE\]|event: (error|message_stop|response\.(completed|incomplete)))$/m;
+
+export function resuming(gateways, silentMs = 10_000) {
+  let turn = 0;
+  return async (url, init) => {
+    const headers = new Headers(init.headers);
+    let at = turn++, stop, failedAt, begun;
+    async function send() {
+      for (let tries = 1; ; tries++) {
+        const gateway = gateways[at++ % gateways.length];
+        const mine = (stop = new AbortController());
+        const signal = AbortSignal.any([init.signal, mine.signal]);
+        const watch = setInterval(() => {
+          fetch(`${gateway}/live`, { method: "HEAD", signal: AbortSignal.timeout(silentMs / 2) })
+            .catch(() => mine.abort(new Error(`${gateway} is silent`)));
+        }, silentMs / 2);
+        const got = await fetch(gateway + new URL(url).pathname, { ...init, headers, signal })
+          .catch((error) => ({ error, status: 503 }))
+          .finally(() => clearInterval(watch));
+        const mayPass = [502, 503, 504].includes(got.status) || (failedAt && got.status === 429);
+        const isLast = failedAt ? Date.now() > failedAt + 30_000 : tries === gateways.length;
+        if (!mayPass || isLast || init.signal.aborted) return got.error ? Promise.reject(got.error) : got;
+        await got.body?.cancel();
+        if (tries % gateways.length === 0) await new Promise((go) => setTimeout(go, 1000));
+      }
+    }
+    async function* events(response) {
+      for (; response.ok; response = await send()) {
+        const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
+        try {
+          for (let rest = ""; ; ) {
+            const timer = setTimeout(() => stop.abort(new Error("the stream is silent")), silentMs);
+            const { done, value } = await reader.read().finally(() => clearTimeout(timer));
+            if (done) throw new Error("the stream was cut");
+            const whole = (rest + value).split("\n\n");
+            rest = whole.pop();
+            for (const event of whole) {
+              if (/^event: error\n.*"(gateway_stopping|stream_resumed)"/m.test(event)) throw new Error(event);
+              const id = event.match(/^id: (.*)$/m);
+              if (id) headers.set("Last-Event-ID", id[1]);
+              [failedAt, begun] = [undefined, true];
+              yield Buffer.from(`${event}\n\n`);
+              if (LAST_EVENT.test(event)) return;
+            }
+          }
+        } catch (error) {
+          failedAt ??= Date.now();
+          const isLost = (begun && !headers.has("Last-Event-ID")) || Date.now() > failedAt + 30_000;
+          if (init.signal.aborted || isLost) throw error;
+        }
+      }
+      throw new Error(`the stream cannot be resumed: ${await response.text()}`);
+    }
+    const first = await send();
+    const isStream = first.headers.get("content-type")?.startsWith("text/event-stream");
+    return isStream ? new Response(events(first), first) : first;
+  };
+}
