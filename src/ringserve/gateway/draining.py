@@ -56,7 +56,8 @@ class Drains:
         if not (self.is_open(old) and self._ends_in_time(now, request, home.rows, old)):
             return False
         is_short = max(_spare_cache_rows(old), _spare_cache_rows(new)) < 0
-        if is_short and not self.fits_in_drain(now, request, old):
+        is_cheap = new.seconds_for(_lacking_rows(home, new)) <= ROOM_SHARE * new.generation.limits.first_token_s
+        if is_short and is_cheap and not self.fits_in_drain(now, request, old):
             return False
         return not _has_room(home, old, new)
 
@@ -153,10 +154,16 @@ class Drains:
 
 
 def room_rows(ring: RingView, within_s: float) -> float:
-    """How many rows the ring could read in that time, and hold, at no cost to any client."""
+    """How many rows the ring could read in that time, at no cost to any client."""
     report = ring.report
     rows_per_s = max(0, report.spare_rows_per_s - TIME_RESERVE * report.rows_per_s)
-    return max(0, min(rows_per_s * (within_s - ring.wait_s), _spare_cache_rows(ring)))
+    return max(0, rows_per_s * (within_s - ring.wait_s))
+
+
+def can_keep(ring: RingView, rows: int) -> bool:
+    """Whether a history would stay cached. With a host tier, it needs the device only briefly."""
+    has_tier = ring.generation.limits.host_cache_rows != 0
+    return rows < (ring.report.free_cache_rows if has_tier else _spare_cache_rows(ring))
 
 
 def has_lingered(now: float, generation: Generation) -> bool:
@@ -196,9 +203,13 @@ def _spare_cache_rows(ring: RingView) -> float:
     return ring.report.free_cache_rows - CACHE_RESERVE * ring.generation.limits.cache_rows
 
 
+def _lacking_rows(home: Home, new: RingView) -> int:
+    return home.rows - home.rows_on(new.id)
+
+
 def _has_room(home: Home, old: RingView, new: RingView) -> bool:
     """Whether `new` can read what it lacks in its spare time, or would be far sooner even so."""
-    rows = home.rows - home.rows_on(new.id)
+    rows = _lacking_rows(home, new)
     target_s = new.generation.first_token_target_s(home.rows)
     room = room_rows(new, ROOM_SHARE * target_s)
     return rows <= room or new.wait_s + new.seconds_for(rows) + target_s <= old.wait_s

@@ -26,7 +26,7 @@ from ringserve.gateway.api.ids import ID_BYTES
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import PLAIN, Ask, Extras
 from ringserve.gateway.births import Births
-from ringserve.gateway.draining import room_rows
+from ringserve.gateway.draining import can_keep, room_rows
 from ringserve.gateway.histories import History
 from ringserve.gateway.instructions import Instruction, ToHead
 from ringserve.gateway.rings import Generation, Rings, RingView
@@ -191,8 +191,8 @@ class Warming:
         for history in router.histories:
             key, rows = history.conversation.key, len(history.tokens)
             home = router.homes.find(key)
-            if not home or home.ring.generation != history.load.generation or home.rows > rows:
-                router.histories.drop(history)  # Its next turn has come, here or elsewhere.
+            if not home or home.ring.generation != history.load.generation:
+                router.histories.drop(history)  # It has moved, from here or elsewhere.
                 continue
             view = router.next_home(history)
             job = self._jobs.get(view.id) if view else None
@@ -200,7 +200,7 @@ class Warming:
                 continue
             if not _can_read(view.generation, history):
                 router.histories.drop(history)
-            elif rows - home.rows_on(view.id) <= room_rows(view, PAUSE_S):
+            elif rows - home.rows_on(view.id) <= room_rows(view, PAUSE_S) and can_keep(view, rows):
                 options = Options(max_tokens=1, cache_salt=history.cache_salt)
                 self._open(now, view, history, history.tokens, options)
 

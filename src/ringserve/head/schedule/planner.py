@@ -44,6 +44,10 @@ MOST_MARGIN = 0.05
 CONTESTED_MARGIN = 0.035
 """Streams aim this far under the target while the room that it costs would only go to a flood. A
 short answer needs that to make up its first wait for a round."""
+EASY_MARGIN = 0.1
+EASY_LOSS = 0.04
+"""A few streams go this far under the target, if that costs prefill only this share of its room. Short
+answers are then on time beside a long prompt."""
 BEHIND_QUANTILE = 0.02
 CATCH_UP_ROUNDS = 20
 """All but that share of the streams are to be back on their deadlines within so many rounds."""
@@ -217,6 +221,9 @@ class Planner:
         margin = LEAST_MARGIN + max(0, behind_s) / CATCH_UP_ROUNDS / target_s
         margin += CONTESTED_MARGIN * workload.contested
         fullest = conditions.round_of(target_s * (1 - min(margin, MOST_MARGIN)))
+        easier = conditions.round_of(target_s * (1 - EASY_MARGIN))
+        if easier.prefill_rows_per_s > (1 - EASY_LOSS) * fullest.prefill_rows_per_s and any(streams):
+            fullest = easier
 
         rate = self.prefilled.per_s(now)
         refused = self.refused.per_s(now)
