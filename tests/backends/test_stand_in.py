@@ -194,5 +194,11 @@ def test_a_lone_surrogate_in_a_chat_is_refused(model):
 
 def test_a_layers_cost_is_what_the_plan_states():
     backend = backend_named("stand-in")
-    assert backend.layer_cost({"batch_ms": 1, "row_us": 5}) == (0.001, 0.000005)
+    assert backend.layer_cost({"batch_ms": 1, "row_us": 5, "read_ns": 2}) == (
+        1e-3,
+        5e-6,
+        0,
+        2e-9,
+        0,
+    )
     assert backend.layer_cost({"load_s": 10}) is None

@@ -77,6 +77,18 @@ def test_while_memory_is_short_no_turn_prolongs_the_drain_and_none_waits_for_it(
     assert goes_to(rig, 3001, max_tokens=400) == goes_to(rig, 3002, max_tokens=None) == 2
 
 
+def test_while_memory_is_short_a_long_history_still_moves_only_when_there_is_time_to_read_it():
+    rig = placing()
+    for words in 3000, 3001:
+        turn(rig, words)
+    rig.report(1, "a", running=1, tokens_left=30, free_cache_rows=40_000)
+    rig.report(2, "a", free_cache_rows=40_000, rows_per_s=1000, spare_rows_per_s=1000)
+    rig.assign(load(1, a=DRAINING, drain_s=None), load(2, a=SERVING, drain_s=None))
+    assert len(warmed(rig)) == 1
+    rig.report(2, "a", free_cache_rows=40_000, rows_per_s=1000, **BUSY)
+    assert goes_to(rig, 3000, max_tokens=400) == 1
+
+
 @pytest.mark.parametrize(("wait_s", "drain_s", "generation"), [(0, 50, 1), (7, 50, 2), (7, 90, 1)])
 def test_a_turn_that_would_be_late_stays_only_if_drain_s_allows_it(wait_s, drain_s, generation):
     rig = placing()

@@ -385,3 +385,11 @@ class ModelRing:
                 request.count, request.last = request.count + 1, now
                 if finish and request.then:
                     self.after(0, request.then, request)
+
+
+def offer(ring, per_s, seconds, prompt, answer, **options):
+    """Requests at even intervals. The list fills as time passes."""
+    requests = []
+    for number in range(int(per_s * seconds)):
+        ring.after(number / per_s, lambda: requests.append(ring.ask(prompt, answer, **options)))
+    return requests

@@ -1,6 +1,11 @@
-"""Plans from costs that noise has spoilt."""
+"""Costs are learnt from noisy times, and plans survive those that noise has spoilt."""
 
-from ringserve.head.schedule.costs import RingCosts
+from random import Random
+
+import pytest
+
+from ringserve.head.schedule.costs import Cost, RingCosts, Size
+from ringserve.head.schedule.learning import LearntCost
 from ringserve.head.schedule.planner import Planner, Workload
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import StageCost
@@ -13,3 +18,55 @@ def test_a_stage_whose_rows_look_free_sets_no_absurd_target():
     plan = Planner().plan(ring, Limits(), Workload([300]), 0)
     assert plan.target_s < 5
     assert ring.most_rows_per_s <= 25_000
+
+
+GPU = Cost(0.0054, 30e-6, 180, 7.6e-9, 0.33e-9)
+LINE = Cost(0.008, 40e-6)
+SMALL_MODEL = Cost(0.004, 400e-6, 0, 300e-9, 200e-9)
+
+
+class Stage:
+    def __init__(self, true, noise=0.02):
+        self.true, self.noise, self.rng, self.learnt = true, noise, Random(1), LearntCost()
+        for rows in 1, 1, 64, 64:
+            self.learnt.calibrate(rows, true.of(Size(rows)))
+
+    def run(self, steps, context):
+        """Two decode steps to each of prefill, and a pause in one step of 50."""
+        rng = self.rng
+        for number in range(1, steps + 1):
+            at = context * rng.uniform(0.5, 1.5)
+            rows = rng.randint(1, 40) if number % 3 else rng.randint(50, 900)
+            size = Size(rows, at * (rows if number % 3 else 1), at * rows)
+            seconds = self.true.of(size) * rng.lognormvariate(0, self.noise)
+            self.learnt.observe(size, seconds + (0 if number % 50 else 0.1))
+
+    def slowdown(self):
+        return self.learnt.of(Size(64)) / self.true.of(Size(64))
+
+
+@pytest.mark.parametrize("true", [GPU, LINE, SMALL_MODEL])
+def test_every_term_is_learnt_and_sudden_long_contexts_never_look_like_a_slow_stage(true):
+    stage = Stage(true)
+    stage.run(300, 200)
+    for _ in range(100):
+        stage.run(3, 60_000)
+        assert stage.slowdown() < 1.3
+    stage.run(1000, 10_000)
+    assert stage.learnt.terms[1:] == pytest.approx(true.terms[1:], rel=0.15, abs=1e-15)
+
+
+def test_noise_in_short_contexts_is_not_taken_for_attention():
+    stage = Stage(LINE, noise=0.15)
+    stage.run(20_000, 300)
+    assert stage.learnt.plain_rows(Size(1000, 100_000, 1e8)) == 1000
+    assert stage.slowdown() == pytest.approx(1, abs=0.2)
+
+
+@pytest.mark.parametrize("context", [200, 60_000])
+def test_a_stage_that_slows_down_is_followed_within_three_steps(context):
+    stage = Stage(GPU)
+    stage.run(299, context)
+    stage.true = GPU.times(5)
+    stage.run(3, context)
+    assert stage.slowdown() == pytest.approx(1, abs=0.1)

@@ -15,15 +15,7 @@ from ringserve.head.schedule.rounds import MAX_STEP_ROWS, Conditions
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Lane, StageCost
 from ringserve.rows import MAX_BATCH_ROWS
-from tests.schedule.model_ring import ModelRing, Shape
-
-
-def offer(ring, per_s, seconds, prompt, answer, **options):
-    """Requests at even intervals. The list fills as time passes."""
-    requests = []
-    for number in range(int(per_s * seconds)):
-        ring.after(number / per_s, lambda: requests.append(ring.ask(prompt, answer, **options)))
-    return requests
+from tests.schedule.model_ring import ModelRing, Shape, offer
 
 
 def test_a_lone_stream_is_never_held_back():

@@ -277,8 +277,8 @@ class Backend(Protocol):
     def charges(self, settings: Mapping[str, Any]) -> Charges:
         return Charges()
 
-    def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, float] | None:
-        """One layer's seconds for a step and for a row, if the settings state them.
+    def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, ...] | None:
+        """One layer's seconds for a step and for a row, and any more of `Cost.terms`, if stated.
 
         Only `check` uses this, to predict. The scheduler times the stages.
         """

@@ -12,6 +12,7 @@ from ringserve.backends.registry import backend_named
 from ringserve.cli.memory import loans
 from ringserve.cli.options import speeds
 from ringserve.cli.terminal import listed, table
+from ringserve.head.schedule.costs import Cost
 from ringserve.head.schedule.forecast import Demand, Forecast, forecast
 from ringserve.head.schedule.mixes import LONG_PROMPT_TOKENS, MEAN_TURNS, MIXES
 from ringserve.protocol.control import LinkSpeed
@@ -32,7 +33,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--mix",
         default="chat",
         help=f"{', '.join(MIXES)}, or the mean tokens of uncached prompts and of answers, such as "
-        "400:150 (default: %(default)s)",
+        "400:150, or 400:150:30000 with the cached ones (default: %(default)s)",
     )
     add(
         "--link",
@@ -47,8 +48,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def demand(mix: str) -> Demand:
     if ":" in mix:
-        prompt, answer = (read_number(n.strip(), "--mix", float, 1, 1e7) for n in mix.split(":", 1))
-        return Demand(prompt, answer, prompt + answer)
+        numbers = [read_number(n.strip(), "--mix", float, 1, 1e7) for n in mix.split(":", 2)]
+        return Demand(numbers[0], numbers[1], sum(numbers))
     if mix not in MIXES:
         raise OptionError(f"--mix: {mix!r} is unknown; {suggestion(mix, MIXES)}")
     lengths = MIXES[mix]
@@ -102,18 +103,18 @@ def goodput_table(forecasts: list[Forecast]) -> list[str]:
 
 def _layer_costs(
     args: argparse.Namespace, plan: Plan, pin: Pin, checked: HostsChecked | None
-) -> tuple[Callable[[str], tuple[float, float]] | None, str]:
+) -> tuple[Callable[[str], Cost] | None, str]:
     if (args.batch_ms is None) != (args.row_us is None):
         raise OptionError("give both --batch-ms and --row-us, or neither")
     if args.batch_ms is not None:
         fixed_s = read_number(args.batch_ms, "--batch-ms", float, 0, 1e6) / 1e3
         row_s = read_number(args.row_us, "--row-us", float, 0.001, 1e9) / 1e6
-        return lambda _: (fixed_s, row_s), "the stated costs"
+        return lambda _: Cost(fixed_s, row_s), "the stated costs"
     if checked and (measured := checked.layer_costs):
         usual = statistics.median_low(measured.values())
-        return lambda host: measured.get(host, usual), "the running stages' costs"
+        return lambda host: Cost(*measured.get(host, usual)), "the running stages' costs"
     if planned := backend_named(pin.backend).layer_cost(plan.settings):
-        return lambda _: planned, "the plan's costs"
+        return lambda _: Cost(*planned), "the plan's costs"
     return None, ""
 
 

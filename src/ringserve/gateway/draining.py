@@ -6,7 +6,8 @@ which there is no room, and resends of its own answers, as long as they will end
 
 - Beside a successor, that is `DRAIN_S` after the drain began.
 - While the successor needs the ring's memory, as in a swap or when both caches are nearly full, it
-  is the end of the ring's longest running answer. So nothing prolongs the shortage.
+  is the end of the ring's longest running answer. So no cheap turn prolongs the shortage.
+  A long history still waits for room: it needs the same memory on both rings, and is dear to read.
 - A plan's `drain_s` can only bring it nearer.
 
 An answer's length is judged by its `max_tokens`, or by the `lengths` of recent ones if that is
@@ -56,7 +57,7 @@ class Drains:
         if not (self.is_open(old) and self._ends_in_time(now, request, home.rows, old)):
             return False
         is_short = max(_spare_cache_rows(old), _spare_cache_rows(new)) < 0
-        is_cheap = new.seconds_for(_lacking_rows(home, new)) <= ROOM_SHARE * new.generation.limits.first_token_s
+        is_cheap = _is_cheap(new, _lacking_rows(home, new))
         if is_short and is_cheap and not self.fits_in_drain(now, request, old):
             return False
         return not _has_room(home, old, new)
@@ -161,9 +162,18 @@ def room_rows(ring: RingView, within_s: float) -> float:
 
 
 def can_keep(ring: RingView, rows: int) -> bool:
-    """Whether a history would stay cached. With a host tier, it needs the device only briefly."""
-    has_tier = ring.generation.limits.host_cache_rows != 0
-    return rows < (ring.report.free_cache_rows if has_tier else _spare_cache_rows(ring))
+    """Whether the cache has room to read a history ahead.
+
+    A long one may use the reserve if there is a host tier, since it needs the device only briefly.
+    """
+    if ring.generation.limits.tier_blocks and not _is_cheap(ring, rows):
+        return rows < ring.report.free_cache_rows
+    return rows <= _spare_cache_rows(ring)
+
+
+def _is_cheap(ring: RingView, rows: int) -> bool:
+    """Whether reading so many rows would make no prompt behind them late."""
+    return ring.seconds_for(rows) <= ROOM_SHARE * ring.generation.limits.first_token_s
 
 
 def has_lingered(now: float, generation: Generation) -> bool:
@@ -212,4 +222,6 @@ def _has_room(home: Home, old: RingView, new: RingView) -> bool:
     rows = _lacking_rows(home, new)
     target_s = new.generation.first_token_target_s(home.rows)
     room = room_rows(new, ROOM_SHARE * target_s)
+    if _is_cheap(new, home.rows):
+        room = min(room, max(0, _spare_cache_rows(new)))
     return rows <= room or new.wait_s + new.seconds_for(rows) + target_s <= old.wait_s

@@ -191,8 +191,8 @@ class Warming:
         for history in router.histories:
             key, rows = history.conversation.key, len(history.tokens)
             home = router.homes.find(key)
-            if not home or home.ring.generation != history.load.generation:
-                router.histories.drop(history)  # It has moved, from here or elsewhere.
+            if not home or home.ring.generation != history.load.generation or home.rows > rows:
+                router.histories.drop(history)  # Its next turn has come, here or elsewhere.
                 continue
             view = router.next_home(history)
             job = self._jobs.get(view.id) if view else None

@@ -88,7 +88,7 @@ class Admission:
         queues = work.shares.queues_of(session.tenant)
         if not self._is_on_time(session, queues, limits, now):
             # A prompt that is too long ever to be on time has no lull to wait for.
-            is_long = session.unsent_rows > allowed_s * work.capacity.prefill_rows_per_s
+            is_long = work.capacity.rows_for(session) > allowed_s * work.capacity.prefill_rows_per_s
             session.priority = Priority.LATE
             session.deadline = now if is_long else now + work.capacity.late_s
         if session.resumed:
@@ -131,23 +131,24 @@ class Admission:
         """
         capacity = self._work.capacity
         timely = [each for queue in queues for each in queue.sessions[: queue.index(Priority.LATE)]]
-        rows = new.unsent_rows + sum(each.unsent_rows for each in timely)
+        needs = {each: capacity.rows_for(each) for each in (new, *timely)}
+        rows = sum(needs.values())
         overdue = sum(each.unsent_rows for queue in queues for each in queue.overdue(now))
         row_s = self._seconds_for(new.tenant, rows + min(rows, overdue)) / max(rows, 1) / SURE_RATE
         starts_at = now + capacity.transit_s[Lane.PREFILL]
         timely.sort(key=ORDER)
 
-        def fits(more: int, due: float) -> bool:
+        def fits(more: float, due: float) -> bool:
             done_at = own_done_at = starts_at + more * row_s
             for each in timely:
-                done_at += each.unsent_rows * row_s
+                done_at += needs[each] * row_s
                 if each.priority is not Priority.PROMPT or each.deadline <= due:
                     own_done_at = done_at
                 elif done_at > each.deadline:
                     return False
             return own_done_at <= due
 
-        return fits(new.unsent_rows, new.deadline) and fits(0, now + limits.first_token_s)
+        return fits(needs[new], new.deadline) and fits(0, now + limits.first_token_s)
 
     def _wait_s(self, tenant: Tenant, queues: list[TenantQueue], own_rows: int = 0) -> float:
         """How long the rows ahead of a new late prompt take to read."""
@@ -160,7 +161,7 @@ class Admission:
         late_rows = sum(each.unsent_rows for each in started if each.priority is Priority.LATE)
         return self._seconds_for(tenant, min(rows, 2 * (rows - late_rows)))
 
-    def _seconds_for(self, tenant: Tenant, rows: int) -> float:
+    def _seconds_for(self, tenant: Tenant, rows: float) -> float:
         """How long a tenant takes to get that many rows, while the others get their shares."""
         others: Counter[str] = Counter()
         due: dict[str, float] = {}

@@ -56,7 +56,9 @@ class Capacity:
 
     def plain_rows(self, start: int, end: int) -> float:
         """Of one sequence's positions from `start` to just before `end`."""
-        return self.cost.plain_rows(size_between(start, end))
+        cost = self.cost
+        has_attention = cost.read_s or cost.attend_s  # Admission asks this of whole queues.
+        return cost.plain_rows(size_between(start, end)) if has_attention else end - start
 
     def plain_rows_of(self, spans: Sequence[Span]) -> float:
         return self.cost.plain_rows(size_of(spans))

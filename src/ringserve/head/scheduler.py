@@ -160,10 +160,9 @@ def _replay_step(epoch: Epoch, now: float) -> Step | None:
         return None
     if _is_full_of_shared_steps(epoch):
         return None
-    # Each step adds a fixed cost, and each row of the last step adds to its trip. This is the size
-    # at which their sum is least. A few replays thus go in steps that hold no stream up for long.
+    # A few replays go in steps that hold no stream up for long.
     lacking = max(work.waiting.replay_rows, work.shares.leading_rows)
-    best = math.sqrt(lacking * costs.slowest_stage.step(0) / costs.trip.row_s)
+    best = costs.quickest_step_rows(lacking)
     rows = min(max(math.ceil(best), CATCH_UP_ROWS), MAX_STEP_ROWS)
     most_resumed = rows
     if work.shares.takes_the_ring:

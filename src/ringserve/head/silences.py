@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import accumulate
 
+from ringserve.head.capacity import Capacity
 from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.waiting import Waiting
 from ringserve.protocol.plan.schema import Limits
@@ -27,12 +28,15 @@ LONG_SILENCE = 0.5
 
 
 def find_urgent(
-    waiting: Waiting, limits: Limits, top_speed: float, served_s: float, now: float
+    waiting: Waiting, limits: Limits, capacity: Capacity, served_s: float, now: float
 ) -> None:
     """Find the last session that would be late. It is urgent, and so are all due before it."""
+    top_speed = capacity.most_rows_per_s
 
     def due_at(session: Session) -> float:
-        rows = 0 if session.ending.count else len(session.tokens) - session.cached
+        rows = (
+            0 if session.ending.count else capacity.plain_rows(session.cached, len(session.tokens))
+        )
         return session.silent_since + max(
             USABLE * limits.silence_s, rows / (LONG_PROMPT_SPEED * top_speed)
         )
@@ -42,7 +46,8 @@ def find_urgent(
     for session in sorted((each for each in waiting if each.has_begun), key=due_at):
         groups[None if session.ending.count else session.tenant].append(session)
     for tenant, group in groups.items():
-        ends = zip(group, accumulate(each.unsent_rows for each in group), strict=True)
+        unsent = (capacity.plain_rows(each.sent, len(each.tokens)) for each in group)
+        ends = zip(group, accumulate(unsent), strict=True)
         speeds = [rows / max(due_at(each) - served_s, 1e-9) / top_speed for each, rows in ends]
         late = (count for count, speed in enumerate(speeds, 1) if speed > URGENT_SPEED)
         waiting.urgent |= dict.fromkeys(group[: max(late, default=0)])

@@ -188,7 +188,7 @@ class Timetable:
         has_warming = any(epoch.work.queues.warming for epoch in epochs)
         if not (waiting_rows or has_warming) or (plan.crowded and this.sent):
             return None
-        step_s = plan.step_s(waiting_rows)
+        step_s = max(plan.step_s(waiting_rows), plan.quickest_step_s(_lone_rows(epochs)))
         left_s = this.next_at - max(now, self._free_at)
         rows = step_rows(plan.conditions.costs.slowest_stage, left_s, step_s)
         # One transit's worth of rows keeps the ring busy, with half a round's worth to spare. More
@@ -246,6 +246,16 @@ def _weight(sessions: Sequence[Session], epochs: Sequence[Epoch]) -> float:
     """How many plain rows each unsent row of these sessions is, on average."""
     size = size_of([(each, each.sent, len(each.tokens)) for each in sessions])
     return _busiest(epochs).work.capacity.cost.plain_rows(size) / size.rows if size.rows else 1
+
+
+def _lone_rows(epochs: Sequence[Epoch]) -> float:
+    """The plain rows of a prompt that has the ring to itself, so that its steps delay no stream."""
+    works = [epoch.work for epoch in epochs if epoch.work.sessions]
+    if len(works) != 1 or len(works[0].sessions) != 1:
+        return 0
+    [session] = works[0].sessions.values()
+    start = session.cached if session.started else session.sent
+    return works[0].capacity.plain_rows(start, len(session.tokens))
 
 
 def _flying_rows(epochs: Sequence[Epoch]) -> float:

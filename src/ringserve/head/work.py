@@ -170,7 +170,7 @@ class Work:
         self.room.forecast.most_risked_rows = self.capacity.most_rows_per_s * limits.silence_s
         for tenant in self.tenants:
             tenant.is_behind = silences.is_behind(self.waiting, tenant, limits, served_s)
-        silences.find_urgent(self.waiting, limits, self.capacity.most_rows_per_s, served_s, now)
+        silences.find_urgent(self.waiting, limits, self.capacity, served_s, now)
         # A turn does not count while urgent sessions slow its stream.
         streamed_s = 0 if self.shares.is_urgent else passed_s
         self.allocator.give_turns(silences.owed_turns(self.waiting, limits, served_s), streamed_s)

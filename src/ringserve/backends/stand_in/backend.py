@@ -149,11 +149,17 @@ class StandIn(Backend):
         fixed = min(START_S, load_s), min(ATTACH_S, load_s)
         return Charges(load_s, *fixed, CHECK_BYTES_PER_S, COPY_BYTES_PER_S, RESIZE_BYTES_PER_S)
 
-    def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, float] | None:
+    def layer_cost(self, settings: Mapping[str, Any]) -> tuple[float, ...] | None:
         delay = self._delay(settings)
         if not (delay.batch_ms or delay.row_us):
             return None
-        return delay.batch_ms / 1e3, delay.row_us / 1e6
+        return (
+            delay.batch_ms / 1e3,
+            delay.row_us / 1e6,
+            0,
+            delay.read_ns / 1e9,
+            delay.attend_ns / 1e9,
+        )
 
     def verify(self, folder: Path, pin: Pin, layers: range) -> None:
         _read_pinned(folder, pin, layers)

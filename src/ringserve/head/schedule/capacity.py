@@ -32,7 +32,7 @@ def use(conditions: Conditions, tokens_per_s: float, prefill_rows_per_s: float) 
 
     def fits(share: float) -> bool:
         full = round_at(share)
-        room = full.prefill_rows_per_s
+        room = full.prefill_rows_per_s / conditions.prefill_weight
         return full.prefill_rows > 0 and room >= BURST_ROOM * prefill_rows_per_s / share
 
     share = least(fits, 1 / 1000, _MOST_USED)

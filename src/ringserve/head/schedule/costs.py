@@ -147,6 +147,13 @@ class RingCosts:
         """How closely the next batch can follow one of this size."""
         return max(self.slowest_stage.step(rows), rows * self.slowest_link_row_s)
 
+    def quickest_step_rows(self, rows: float) -> float:
+        """Each step adds a fixed cost, and each row of the last step adds to its trip.
+
+        For so many rows in all, this is the size of step at which the sum of the two is least.
+        """
+        return math.sqrt(rows * self.slowest_stage.fixed_s / self.trip.row_s)
+
     @property
     def most_rows_per_s(self) -> float:
         """The rate that steps of unlimited size would reach."""

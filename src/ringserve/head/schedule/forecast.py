@@ -8,12 +8,11 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from ringserve.head.schedule.capacity import use
-from ringserve.head.schedule.costs import RingCosts
+from ringserve.head.schedule.costs import Cost, RingCosts, size_between
 from ringserve.head.schedule.planner import reachable_target_s
 from ringserve.head.schedule.rounds import Conditions
 from ringserve.protocol.control import LinkSpeed
 from ringserve.protocol.plan.schema import Limits, Ring
-from ringserve.protocol.ring import StageCost
 
 HOP_S = 0.0014
 """What passing a step to the next host takes, besides its time on the wire."""
@@ -52,11 +51,11 @@ def forecast(
     limits: Limits,
     row_bytes: int,
     demand: Demand,
-    layer_cost: Callable[[str], tuple[float, float]],
+    layer_cost: Callable[[str], Cost],
     link: Callable[[str, str], LinkSpeed],
     reload_cache_rows: float = math.inf,
 ) -> Forecast:
-    """`layer_cost` gives a host's seconds a step and a row, and `link` that from host to host.
+    """`layer_cost` gives a layer's on a host, and `link` the speed from host to host.
 
     `reload_cache_rows` is what two generations can hold together.
     """
@@ -64,9 +63,8 @@ def forecast(
     costs = []
     overhead_s = 0.0
     for index, stage in enumerate(ring.stages):
-        fixed_s, row_s = layer_cost(stage.host)
-        layers = len(stage.layers)
-        cost = StageCost(index, fixed_s * layers, max(row_s * layers, 1e-9), HANDOVER_S)
+        cost = layer_cost(stage.host).times(len(stage.layers)).reported(index)
+        cost = cost._replace(row_s=max(cost.row_s, 1e-9), handover_s=HANDOVER_S)
         if index + 1 < len(hosts) and hosts[index + 1] != stage.host:
             speed = link(stage.host, hosts[index + 1])
             cost = cost._replace(link_row_s=row_bytes / speed.bytes_per_s)
@@ -74,7 +72,10 @@ def forecast(
         costs.append(cost)
     jitter_s = HOP_JITTER_S * sum(cost.link_row_s > 0 for cost in costs)
     ring_costs = RingCosts(costs, [len(stage.layers) for stage in ring.stages])
-    conditions = Conditions(ring_costs, [], limits, overhead_s, jitter_s)
+    context = math.ceil(demand.context_rows)
+    prompt = size_between(max(0, context - math.ceil(demand.prefill_rows)), context)
+    weight = ring_costs.dearest.plain_rows(prompt) / prompt.rows
+    conditions = Conditions(ring_costs, [], limits, overhead_s, jitter_s, context, weight)
     tokens_per_s, kind, index = _knee(conditions, demand.prefill_rows / demand.answer_tokens)
     period_s = reachable_target_s(conditions)
     if kind == "link":

@@ -39,7 +39,6 @@ HANDOVER_GAIN = 0.03
 HANDOVER_STEP_S = 0.0005
 LEARN_EVERY_S = 0.025
 """Of running time. Learning from every brief step would slow their agent."""
-_DIAGONAL = (slice(None), np.arange(4), np.arange(4))
 _DRIFT = SPEED_DRIFT**2 + TERM_DRIFT**2 * np.eye(4)
 
 
@@ -50,7 +49,6 @@ class LearntCost(Cost):
         """For each knee: `fixed_s`, `row_s`, `read_s` and `attend_s`."""
         self._doubt = np.zeros((len(KNEES), 4, 4))
         """Their covariance."""
-        self._most_doubt = np.zeros((len(KNEES), 4))
         self._errors = np.full(len(KNEES), NOISE**2)
         self._chosen = 0
         self._outliers: list[float] = []
@@ -71,11 +69,9 @@ class LearntCost(Cost):
         self._terms[:] = cost.fixed_s, cost.row_s, cost.read_s, cost.attend_s
         # No probe passes a knee. Beyond one, a step's time is about in proportion to its rows.
         row_s = np.maximum(cost.row_s, cost.fixed_s / np.where(KNEES, KNEES, KNEES[-1]))
-        self._most_doubt[:, 0] = cost.fixed_s * NOISE / 2
-        self._most_doubt[:, 1] = np.where(KNEES, row_s, cost.row_s / 5)
-        self._most_doubt[:, 2:] = np.outer(row_s, ATTENTION_DOUBT)
-        self._doubt[:] = 0
-        self._doubt[_DIAGONAL] = self._most_doubt**2
+        doubt = np.outer(row_s, (0, 1, *ATTENTION_DOUBT))
+        doubt[:, 0], doubt[0, 1] = cost.fixed_s * NOISE / 2, row_s[0] / 5
+        self._doubt = _outer(doubt) * np.eye(4)
 
     def observe_handover(self, seconds: float) -> None:
         usual_s = min(max(seconds, 0), 3 * self.handover_s + HANDOVER_STEP_S)
@@ -84,7 +80,7 @@ class LearntCost(Cost):
     def observe(self, size: Size, seconds: float) -> None:
         seconds = max(seconds, 1e-6)
         ratio = seconds / self.of(size)
-        self._unlearnt_s += seconds
+        self._unlearnt_s += seconds / ratio  # By its own time, a slow step would count more often.
         is_usual = 1 / OUTLIER < ratio < OUTLIER
         if (is_usual and self._unlearnt_s < LEARN_EVERY_S) or self._learn(size, seconds, is_usual):
             self._outliers.clear()
@@ -94,16 +90,9 @@ class LearntCost(Cost):
         if len(self._outliers) == OUTLIERS_THAT_COUNT:
             scale = statistics.median(self._outliers)
             self._terms *= scale
-            self._most_doubt *= scale
             self._doubt *= scale**2
             self._outliers.clear()
             self._publish()
-        # If one kind of step is always an outlier, the doubt about it grows until it is learnt.
-        wider = np.minimum(1.5, self._most_doubt / np.sqrt(self._doubt[_DIAGONAL]))
-        self._doubt *= _outer(wider)
-        self._doubt[_DIAGONAL] *= (
-            1.001  # Or rounding errors would grow too, until one was negative.
-        )
 
     def _learn(self, size: Size, seconds: float, is_usual: bool) -> bool:
         """Update every filter, unless the step is unusual and no plausible one can explain it."""
@@ -116,12 +105,14 @@ class LearntCost(Cost):
         misses = seconds - forecasts
         explains = is_usual | (misses**2 < DEVIATIONS**2 * variances)
         if not explains[BETTER_KNEE * self._errors <= self._errors[self._chosen]].any():
+            # If one kind of step is always an outlier, the doubt about it grows until it is learnt.
+            self._doubt += _outer(spread) / variances[:, None, None]
             return False
         variances += (NOISE * np.maximum(forecasts, seconds / OUTLIER)) ** 2
         trust = (explains / variances)[:, None]
         terms = self._terms
         # No cost of a step or a row can be 0, however the noise falls.
-        least = np.maximum(terms[:, :2] / 2, self._most_doubt[:, :2] / 1000)
+        least = np.maximum(terms[:, :2] / 2, terms[:, 1::-1] / 10_000)
         terms += trust * spread * misses[:, None]
         terms[:, :2] = np.maximum(terms[:, :2], least)
         self._doubt += _DRIFT * _outer(terms) - trust[:, None] * _outer(spread)

@@ -46,8 +46,8 @@ CONTESTED_MARGIN = 0.035
 short answer needs that to make up its first wait for a round."""
 EASY_MARGIN = 0.1
 EASY_LOSS = 0.04
-"""A few streams go this far under the target, if that costs prefill only this share of its room. Short
-answers are then on time beside a long prompt."""
+"""While nothing is refused, a round stays this far under the target if that costs prefill only this
+share of its room. With few streams it does, and short answers are then good beside long prompts."""
 BEHIND_QUANTILE = 0.02
 CATCH_UP_ROUNDS = 20
 """All but that share of the streams are to be back on their deadlines within so many rounds."""
@@ -157,6 +157,11 @@ class RoundPlan:
         step_s = stage.step(max(rows / steps, self.batch_rows + 1))
         return min(max(step_s, shortest_step_s(stage)), self.longest_step_s)
 
+    def quickest_step_s(self, rows: float) -> float:
+        """The step that brings so many rows round an empty ring soonest."""
+        costs = self.conditions.costs
+        return min(costs.slowest_stage.step(costs.quickest_step_rows(rows)), self.longest_step_s)
+
     def stream_factor(self, prefill_rows_per_s: float) -> float:
         """How many times the present streams, up to twice, would keep the target beside that."""
         period_s = reachable_target_s(self.conditions) * (1 - MOST_MARGIN)
@@ -221,12 +226,13 @@ class Planner:
         margin = LEAST_MARGIN + max(0, behind_s) / CATCH_UP_ROUNDS / target_s
         margin += CONTESTED_MARGIN * workload.contested
         fullest = conditions.round_of(target_s * (1 - min(margin, MOST_MARGIN)))
-        easier = conditions.round_of(target_s * (1 - EASY_MARGIN))
-        if easier.prefill_rows_per_s > (1 - EASY_LOSS) * fullest.prefill_rows_per_s and any(streams):
-            fullest = easier
 
         rate = self.prefilled.per_s(now)
         refused = self.refused.per_s(now)
+        if any(streams) and refused < 1:
+            easier = conditions.round_of(target_s * (1 - EASY_MARGIN))
+            if easier.prefill_rows_per_s > (1 - EASY_LOSS) * fullest.prefill_rows_per_s:
+                fullest = easier
         most_step_s = reachable_target_s(replace(conditions, overhead_s=0, jitter_s=0))
         self._stretching = (
             (bool(costs.slow_stages) or most_step_s > limits.token_gap_s)
