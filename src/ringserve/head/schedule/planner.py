@@ -44,10 +44,6 @@ MOST_MARGIN = 0.05
 CONTESTED_MARGIN = 0.035
 """Streams aim this far under the target while the room that it costs would only go to a flood. A
 short answer needs that to make up its first wait for a round."""
-EASY_MARGIN = 0.1
-EASY_LOSS = 0.04
-"""While nothing is refused, a round stays this far under the target if that costs prefill only this
-share of its room. With few streams it does, and short answers are then good beside long prompts."""
 BEHIND_QUANTILE = 0.02
 CATCH_UP_ROUNDS = 20
 """All but that share of the streams are to be back on their deadlines within so many rounds."""
@@ -229,10 +225,6 @@ class Planner:
 
         rate = self.prefilled.per_s(now)
         refused = self.refused.per_s(now)
-        if any(streams) and refused < 1:
-            easier = conditions.round_of(target_s * (1 - EASY_MARGIN))
-            if easier.prefill_rows_per_s > (1 - EASY_LOSS) * fullest.prefill_rows_per_s:
-                fullest = easier
         most_step_s = reachable_target_s(replace(conditions, overhead_s=0, jitter_s=0))
         self._stretching = (
             (bool(costs.slow_stages) or most_step_s > limits.token_gap_s)
