@@ -13,16 +13,19 @@ words below, and its loads: output tokens a second for `chat`, and how many for 
     quick      hops of 0.1 ms in place of 0.4
     slow       hops of 0.8 ms, with more jitter
 
+With `TRACE=FILE` in the environment, `chat` replays that trace.
 Requests are scored from the load command until 30 s after the old generation has been retired.
 """
 
 import argparse
 import itertools
 import math
+import os
 import statistics
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
+from pathlib import Path
 from random import Random
 
 import numpy as np
@@ -33,6 +36,7 @@ from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.core import TICK_S, Gateway
 from ringserve.gateway.requests import Arrival
+from ringserve.proof.bench.trace import TraceTraffic
 from ringserve.proof.bench.traffic import Agent, ChatTraffic
 from ringserve.proof.bench.workloads import LONG_PROFILE
 from ringserve.proof.simulator.loader import SIGNER
@@ -229,7 +233,8 @@ class World(ModelRing):
 
 
 def chat(world, seed, tokens_per_s):
-    traffic = ChatTraffic(seed)
+    trace = os.environ.get("TRACE")
+    traffic = TraceTraffic(seed, Path(trace)) if trace else ChatTraffic(seed)
     arrivals, began = enumerate(traffic.arrivals(tokens_per_s)), world.now
 
     def go_on(history, turns):

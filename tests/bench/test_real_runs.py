@@ -23,6 +23,12 @@ def test_chat_crosses_a_reload_with_uneven_tenants(bench):
     assert len(figures["by_tenant"]) > 1
 
 
+def test_agents_first_contexts_are_read_and_checked(bench):
+    figures = bench("agents", *SMALL, "--agents", 3, "--window", 3, "--seed", 1)
+    assert figures["checked"] >= 3
+    assert figures["live_tokens"] > 3 * 4000
+
+
 def test_saturate_books_cpu_to_every_role(bench):
     figures = bench("saturate", *SMALL, "--sessions", 8, "--window", 5)
     assert figures["rows_per_s"] >= figures["tokens_per_s"] > 0

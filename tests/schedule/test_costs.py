@@ -5,8 +5,11 @@ from random import Random
 import pytest
 
 from ringserve.head.schedule.costs import Cost, RingCosts, Size
+from ringserve.head.schedule.forecast import Demand, forecast
 from ringserve.head.schedule.learning import LearntCost
 from ringserve.head.schedule.planner import Planner, Workload
+from ringserve.proof.plans import ring
+from ringserve.protocol.control import LinkSpeed
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import StageCost
 
@@ -70,3 +73,17 @@ def test_a_stage_that_slows_down_is_followed_within_three_steps(context):
     stage.true = GPU.times(5)
     stage.run(3, context)
     assert stage.slowdown() == pytest.approx(1, abs=0.1)
+
+
+def test_check_predicts_less_for_long_contexts_only_if_attention_has_a_cost():
+    def predicted(cost, context):
+        east, limits = ring("east", "a a b b c c d d e e f f", 96), Limits(cache_rows=10**9)
+        inputs = (
+            Demand(400, 150, context),
+            lambda _: cost.times(1 / 8),
+            lambda *_: LinkSpeed(1e9, 0),
+        )
+        return forecast(east, limits, 16384, *inputs).tokens_per_s
+
+    assert predicted(LINE, 50_000) == predicted(LINE, 550) < predicted(GPU, 550)
+    assert predicted(GPU, 50_000) < 1 / (50_000 * GPU.read_s)

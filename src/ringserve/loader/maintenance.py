@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.remote import is_url
+from ringserve.head.schedule.costs import Cost
 from ringserve.loader import drains, loads, models, preflight, records, trials
 from ringserve.loader.assignments import slot_host
 from ringserve.loader.generations import note
@@ -241,9 +242,9 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
     return HostsChecked(errors["agent"], errors["gateway"], memory, refusal, notes, speeds, costs)
 
 
-def _layer_costs(review: Review, plan: Plan, pin: Pin) -> dict[str, tuple[float, float]]:
+def _layer_costs(review: Review, plan: Plan, pin: Pin) -> dict[str, tuple[float, ...]]:
     """Other weights of the same shape and settings cost the same. A host's slowest stage counts."""
-    costs: dict[str, tuple[float, float]] = {}
+    costs: dict[str, tuple[float, ...]] = {}
     for ring in review.state.rings():
         load = review.state.live[ring.id.generation].load
         # An upgrade changes the arithmetic's version, and this is only a forecast.
@@ -252,6 +253,7 @@ def _layer_costs(review: Review, plan: Plan, pin: Pin) -> dict[str, tuple[float,
             continue
         for stage, seen in zip(ring.ring.stages, review.fleet.stages(ring), strict=True):
             if seen and seen.row_s:
-                cost = (seen.fixed_s / len(stage.layers), seen.row_s / len(stage.layers))
+                whole = Cost(seen.fixed_s, seen.row_s, *seen.more_costs)
+                cost = whole.times(1 / len(stage.layers)).terms
                 costs[stage.host] = max(cost, costs.get(stage.host, cost))
     return costs

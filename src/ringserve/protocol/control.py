@@ -170,6 +170,8 @@ class StageStatus(Struct, frozen=True):
     """It is `starting`, but its device has no room for its weights yet."""
     awaits_answers: bool = False
     """Running answers hold that room."""
+    more_costs: tuple[float, float, float] = (0, 0, 0)
+    """The rest of `Cost.terms`, after `fixed_s` and `row_s`."""
 
 
 class DeviceStatus(Struct, frozen=True):

@@ -233,8 +233,8 @@ class HostsChecked(Struct, frozen=True, tag=True):
     notes: tuple[str, ...] = ()
     speeds: dict[str, dict[str, LinkSpeed]] = {}
     """Of each link that would carry rows, by its sender and then its receiver."""
-    layer_costs: dict[str, tuple[float, float]] = {}
-    """What a layer takes for a step and for a row, on each host that runs a model of this shape."""
+    layer_costs: dict[str, tuple[float, ...]] = {}
+    """A layer's `Cost.terms`, on each host that runs a model of this shape."""
 
 
 class GetLoad(Struct, frozen=True, tag=True):

@@ -402,6 +402,7 @@ class Supervisor:
             round(self._stalled_s, 3),
             self._usual.least,
             self._usual.age_s,
+            more_costs=self._layers_cost.terms[2:],
             awaits_room=awaits_room,
             awaits_answers=awaits_room and self._device.answers_hold_room_of(self.memory),
         )
