@@ -1,8 +1,11 @@
 """A node's memory on disk."""
 
 import asyncio
+from random import Random
 
+import pytest
 import uvloop
+from msgspec.structs import replace
 
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.protocol import state_file
@@ -45,3 +48,38 @@ def test_a_mark_outlives_its_node(tmp_path):
     assert StateFile(tmp_path, "c").mark == mark
     (tmp_path / "mark.json").write_bytes(b"\xff{")
     assert StateFile(tmp_path, "c").mark is None
+
+
+def large(sequence, seed=0):
+    return replace(
+        assignment("h1 h2", RING, sequence=sequence), standing=Random(seed).randbytes(300_000)
+    )
+
+
+def test_a_change_to_a_large_assignment_writes_only_a_patch(tmp_path):
+    state = StateFile(tmp_path, "c")
+    state.write(large(1))
+    whole = (tmp_path / "assignment.json").read_bytes()
+    for sequence in 2, 3:
+        assert not state.write(large(sequence))
+        assert StateFile(tmp_path, "c").read() == large(sequence)
+    assert (tmp_path / "assignment.json").read_bytes() == whole
+    assert (tmp_path / "assignment.patch").stat().st_size < 1000
+
+
+@pytest.mark.parametrize(
+    "later", [large(3, seed=1), assignment("h1 h2", RING, sequence=3)], ids=["large", "small"]
+)
+def test_a_patch_is_not_applied_to_a_later_file(tmp_path, later):
+    state = StateFile(tmp_path, "c")
+    for known in large(1), large(2), later:
+        state.write(known)
+    assert StateFile(tmp_path, "c").read() == later
+
+
+def test_a_damaged_patch_is_an_empty_disk(tmp_path):
+    state, patch = StateFile(tmp_path, "c"), tmp_path / "assignment.patch"
+    state.write(large(1))
+    state.write(large(2))
+    patch.write_bytes(patch.read_bytes()[:-3])
+    assert StateFile(tmp_path, "c").read() is None

@@ -16,7 +16,7 @@ from pathlib import Path
 from random import Random
 from typing import Any
 
-from msgspec.msgpack import Decoder
+from msgspec.msgpack import Decoder, encode
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin, Tokenizer
@@ -56,6 +56,7 @@ from ringserve.protocol.control import (
     Current,
     GatewayStatus,
     Hold,
+    Join,
     Leave,
     Load,
     LoaderToGateway,
@@ -298,7 +299,9 @@ class Shell:
                     self._memo_file.show_life()
                 elif self._loader and isinstance(message, Leave):
                     self._memo_file.remove()
-                if self._loader:
+                if self._loader and isinstance(message, Join):
+                    self._loader.send_change(encode(message))
+                elif self._loader:
                     self._loader.send(message)
             case Dial(host, address):
                 self._redial(host, address)

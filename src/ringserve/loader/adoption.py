@@ -16,7 +16,8 @@ from ringserve.protocol.fence import Tombstones
 
 
 def packed(standing: Standing) -> bytes:
-    return zlib.compress(msgpack.encode(standing), 1)
+    """Level 0 keeps the bytes as they are, so that a small change makes a small patch."""
+    return zlib.compress(msgpack.encode(standing), 0)
 
 
 def standing_of(known: Assignment) -> Standing:

@@ -22,7 +22,15 @@ from ringserve.loader.review import listed
 from ringserve.loader.store import DeposedError, Store
 from ringserve.loader.waiting_room import WaitingRoom
 from ringserve.protocol import credentials
-from ringserve.protocol.control import AgentToLoader, Bind, GatewayToLoader, Join, KeyPage, Leave
+from ringserve.protocol.control import (
+    AgentToLoader,
+    Assignment,
+    Bind,
+    GatewayToLoader,
+    Join,
+    KeyPage,
+    Leave,
+)
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
@@ -148,12 +156,18 @@ class Leadership:
     def _obey(self) -> None:
         orders = self.core.out
         self.core.out = []
+        bodies: dict[int, bytes] = {}
         for order in orders:
             match order:
                 case Commit():
                     self._commits.put_nowait(order)
-                case Send(number, message) if number in self._links:
-                    self._links[number].send(message)
+                case Send(number, message) if link := self._links.get(number):
+                    if isinstance(message, Assignment) and link.peer.role == "gateway":
+                        if id(message) not in bodies:
+                            bodies[id(message)] = msgspec.msgpack.encode(message)
+                        link.send_change(bodies[id(message)])
+                    else:
+                        link.send(message)
                 case Close(number) if number in self._links:
                     self._links[number].abort()
 

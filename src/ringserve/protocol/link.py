@@ -25,7 +25,7 @@ from typing import NoReturn, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from ringserve.protocol import tcp, tls_thread
+from ringserve.protocol import patches, tcp, tls_thread
 from ringserve.protocol.cluster import Standing
 from ringserve.protocol.control import Unreachable
 from ringserve.protocol.handshake import (
@@ -76,6 +76,7 @@ REKEY_BYTES = 64 << 30
 """TLS 1.3 allows one AES-GCM key 362 GiB (RFC 8446, section 5.5)."""
 OUTLAST_PAUSES: tuple[Purpose, ...] = "sessions", "ring", "rows"
 MOVED = LENGTH.pack(0)
+IS_PATCH = 1 << 31
 _SILENT = "it took the connection, and then said nothing"
 _SMALL_ONLY = "small packets pass, but a full-size probe does not"
 _NO_LIMIT = nullcontext()
@@ -97,6 +98,7 @@ class Link:
         self._renewing = asyncio.Lock()
         self._carried = 0
         self.received_bytes = 0
+        self._last_sent = self._last_received = b""
         self.dialled = ""
         """The address, at the end that dialled it."""
         self._path_check: asyncio.Task[None] | None = None
@@ -123,13 +125,25 @@ class Link:
 
     def send(self, message: object) -> None:
         """Queue a message. On a link that has ended, this does nothing: `receive` reports it."""
+        self._write(frame(message))
+
+    def send_change(self, body: bytes) -> None:
+        """Send an encoded message as a patch on the last that was sent in this way.
+
+        A listener has too many links to keep that for each, so a dialler's is only packed.
+        """
+        patch = patches.make(self._last_sent, body)
+        self._last_sent = b"" if self.dialled else body
+        self._write(LENGTH.pack(IS_PATCH | len(patch)) + patch)
+
+    def _write(self, data: bytes) -> None:
         transport = self._writer.transport
         if transport.is_closing():
             return
         if self.unsent_bytes > MAX_UNSENT_BYTES:
             transport.abort()
         else:
-            transport.write(data := frame(message))
+            transport.write(data)
             self._carried += len(data)
 
     async def drain(self) -> None:
@@ -147,12 +161,16 @@ class Link:
             async with _NO_LIMIT if within_s is None else asyncio.timeout(within_s):
                 while (prefix := await self._unread[0][0].readexactly(LENGTH.size)) == MOVED:
                     await self._read_on()
-                (size,) = LENGTH.unpack(prefix)
+                is_patch, size = divmod(LENGTH.unpack(prefix)[0], IS_PATCH)
                 if size > max_bytes:
                     raise LinkError(f"a message of {size} bytes is over the limit of {max_bytes}")
                 self._carried += size
                 self.received_bytes += size
-                return decoder.decode(await self._unread[0][0].readexactly(size))
+                body = await self._unread[0][0].readexactly(size)
+                if is_patch:
+                    body = patches.apply(self._last_received, body, max_bytes)
+                    self._last_received = body if self.dialled else b""
+                return decoder.decode(body)
         except TimeoutError as error:
             raise LinkError("the other end went silent") from error
         except (OSError, EOFError) as error:

@@ -31,7 +31,7 @@ MARK = b"ringserve mark\0"
 NOTICE = b"ringserve tombstone\0"
 NOTICES_CACHED = 4096
 _SEALED = msgspec.msgpack.Decoder(Assignment | bytes)
-PLAIN_SEAL_BYTES = 1 << 20
+PLAIN_SEAL_BYTES = 6 << 20
 NUMBER_LIMIT = 2**62
 """A recovery moves past the numbers that it believes, and the store must still hold the result."""
 

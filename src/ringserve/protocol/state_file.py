@@ -1,4 +1,8 @@
-"""A node's newest assignment and mark on disk. They show a loader that its store is old."""
+"""A node's newest assignment and mark on disk. They show a loader that its store is old.
+
+A small assignment is stored whole. A large one is packed, and its later changes go to a patch
+beside it, until that has grown half as large.
+"""
 
 import asyncio
 import logging
@@ -8,13 +12,16 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+from xxhash import xxh3_128_digest
 
+from ringserve.protocol import patches
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.marks import Mark
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import write_durably
 
-VERSION = 2
+VERSION = 3
+PLAIN_BYTES = 128 << 10
 STORE_RETRY_S = 5.0
 MARK_GAP_S = 2.0
 """Marks come every second, and a busy ledger changes each. They are written this far apart."""
@@ -27,12 +34,17 @@ class _Versioned(msgspec.Struct):
 
 
 class _State(_Versioned):
-    known: Assignment
+    known: Assignment | None = None
+    packed: bytes = b""
+    """In place of `known`, from format 3."""
 
 
 class StateFile:
     def __init__(self, state_dir: Path, cluster_id: str) -> None:
         self._path = state_dir / "assignment.json"
+        self._patch_path = state_dir / "assignment.patch"
+        self._base, self._base_bytes = b"", 0
+        """What this process last packed into the file, and the room that it took."""
         self._cluster_id = cluster_id
         self._newest: Assignment | None = None
         self._due = asyncio.Event()
@@ -90,22 +102,39 @@ class StateFile:
             # Safeguard: the assignment's cluster
             if found.cluster_id != self._cluster_id:
                 raise RingserveError(f"{self._path} belongs to another cluster")
-            if found.version < VERSION:
+            if found.version < 2:
                 from ringserve.migrate import assignment
 
                 return assignment.read(data)
-            return msgspec.json.decode(data, type=_State).known
+            stored = msgspec.json.decode(data, type=_State)
+            return stored.known or self._patched(patches.apply(b"", stored.packed))
         except FileNotFoundError:
             return None
         except (OSError, ValueError, msgspec.DecodeError) as error:
             log.warning("starting without %s: %s", self._path, error)
             return None
 
+    def _patched(self, body: bytes) -> Assignment:
+        with suppress(FileNotFoundError):
+            patch, name = self._patch_path.read_bytes(), xxh3_128_digest(body)
+            if patch.startswith(name):  # Otherwise it is left from an earlier file.
+                body = patches.apply(body, patch.removeprefix(name))
+        return msgspec.msgpack.decode(body, type=Assignment)
+
     def write(self, known: Assignment) -> str:
         """Return what went wrong, if anything."""
+        body, base = msgspec.msgpack.encode(known), self._base
+        patch = patches.make(base, body) if base else b""
         try:
+            if patch and 2 * len(patch) < self._base_bytes and self._path.exists():
+                write_durably(self._patch_path, xxh3_128_digest(base) + patch)
+                return ""
+            self._base = b""
+            packed = patches.make(b"", body) if len(body) > PLAIN_BYTES else b""
+            stored = _State(VERSION, self._cluster_id, None if packed else known, packed)
             # Safeguard: the assignment is synced
-            write_durably(self._path, msgspec.json.encode(_State(VERSION, self._cluster_id, known)))
+            write_durably(self._path, msgspec.json.encode(stored))
+            self._base, self._base_bytes = packed and body, len(packed)
         except OSError as error:
             return f"cannot write {self._path}: {error.strerror}"
         return ""

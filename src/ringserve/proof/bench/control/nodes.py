@@ -18,6 +18,7 @@ from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Literal, NoReturn
 
+import msgspec
 import numpy as np
 import uvloop
 
@@ -116,7 +117,8 @@ class LightNode:
         is_gateway = self._seat.role == "gateway"
         self._crowd.tally.joins += 1
         self._loader = link
-        link.send(control.Join(f"{self._seat.name}.invalid:7401", self._known, self._mark))
+        join = control.Join(f"{self._seat.name}.invalid:7401", self._known, self._mark)
+        link.send_change(msgspec.msgpack.encode(join)) if is_gateway else link.send(join)
         self._tell()
         while True:
             before = link.received_bytes

@@ -1,0 +1,165 @@
+"""How nodes keep, leave and find their link to the leading loader, and what that link carries."""
+
+import asyncio
+import ssl
+import threading
+from random import Random
+
+import pytest
+import uvloop
+from msgspec import msgpack
+
+from ringserve.loader import waiting_room
+from ringserve.proof.local import HANG_S
+from ringserve.protocol import credentials, link, redial
+from ringserve.protocol.cluster import Cluster, Settings
+from ringserve.protocol.handshake import Identity, LinkError
+
+ANY = msgpack.Decoder()
+
+
+class Loader:
+    def __init__(self, name):
+        self.name, self.listener = name, link.bind("127.0.0.1:0")
+        self.address = link.advertised(self.listener, None)
+        self.leads, self.hold = False, None
+        self.callers, self.links = asyncio.Queue(), asyncio.Queue()
+
+    async def run(self, cluster):
+        async def hold(hello):
+            self.callers.put_nowait(hello)
+            if self.hold:
+                await self.hold(hello)
+
+        async def keep(made):
+            self.links.put_nowait(made)
+            await asyncio.Future()
+
+        identity = Identity(cluster, "loader", self.name)
+        await link.serve(identity, self.listener, keep, objection=self.objection, hold=hold)
+
+    def objection(self, _):
+        return None if self.leads else "a standby"
+
+
+@pytest.fixture
+def story(tmp_path, monkeypatch):
+    """Runs a story of a node, a leader and a standby."""
+    monkeypatch.setattr(redial, "KEEP_SILENT_S", HANG_S)
+    monkeypatch.setattr(waiting_room, "WAIT_S", HANG_S)
+    leader, standby = Loader("leader"), Loader("standby")
+    leader.leads = True
+    credentials.issue(tmp_path)
+    Settings("c", (leader.address, standby.address)).write(tmp_path)
+    cluster = Cluster(tmp_path)
+
+    async def main(tell):
+        running = [asyncio.create_task(each.run(cluster)) for each in (leader, standby)]
+        await asyncio.wait_for(tell(Identity(cluster, "agent", "h1"), leader, standby), HANG_S)
+        assert not any(each.done() for each in running)
+
+    with leader.listener, standby.listener:
+        yield lambda tell: uvloop.run(main(tell))
+
+
+def stay(node):
+    async def listen(own):
+        while True:
+            heard.put_nowait(await own.receive(ANY))
+
+    heard = asyncio.Queue()
+    heard.task = asyncio.create_task(redial.stay_with_loader(node, "control", listen, silent_s=0.2))
+    return heard
+
+
+def test_a_node_keeps_a_silent_link_while_it_tries_the_other_loaders(story):
+    async def tell(node, leader, standby):
+        heard, first = stay(node), await leader.links.get()
+        for _ in range(8):
+            await standby.callers.get()
+        first.send("awake again")
+        assert await heard.get() == "awake again"
+        assert leader.callers.qsize() == 1
+
+    story(tell)
+
+
+def test_a_node_leaves_a_silent_loader_for_one_that_leads(story):
+    async def tell(node, leader, standby):
+        heard, first = stay(node), await leader.links.get()
+        first.send("the first")
+        assert await heard.get() == "the first"
+        standby.leads, leader.leads = True, False
+        (await standby.links.get()).send("the next")
+        assert await heard.get() == "the next"
+        with pytest.raises(LinkError, match="closed"):
+            await first.receive(ANY)
+
+    story(tell)
+
+
+def test_the_address_of_a_link_that_stays_silent_is_dialled_again_in_the_end(story, monkeypatch):
+    async def tell(node, leader, _):
+        heard = stay(node)
+        assert await leader.links.get() is not await leader.links.get()
+        assert not heard.task.done()
+
+    monkeypatch.setattr(redial, "KEEP_SILENT_S", 0.1)
+    story(tell)
+
+
+def test_a_standby_that_takes_the_lead_has_the_nodes_that_dialled_it_before(story):
+    async def tell(node, _, standby):
+        room = waiting_room.WaitingRoom()
+        standby.hold = room.hold
+        dialling = asyncio.create_task(link.dial(node, standby.address, "control"))
+        await standby.callers.get()
+        standby.leads = True
+        room.follow(leads=True)
+        assert (await dialling).peer.name == "standby"
+
+    story(tell)
+
+
+def test_nodes_that_lost_a_loader_together_dial_apart_and_ever_less_often():
+    early, late = ([redial._backoff_s(away_s) for _ in range(100)] for away_s in (0.4, 60))
+    assert len(set(late)) > 90 and 4 * max(early) < min(late) <= max(late) <= redial.MAX_BACKOFF_S
+
+
+def test_a_loaders_handshakes_are_not_on_its_event_loop(story, monkeypatch):
+    def shake_hands(tls):
+        threads[tls.server_side].add(threading.get_ident())
+        return real(tls)
+
+    threads, real = (set(), set()), ssl.SSLObject.do_handshake
+    monkeypatch.setattr(ssl.SSLObject, "do_handshake", shake_hands)
+    story(lambda node, leader, _: link.dial(node, leader.address, "control"))
+    assert threads[False] == {threading.get_ident()} and threads[True] - threads[False]
+    assert threads[True].isdisjoint(threads[False])
+
+
+def test_a_small_change_to_a_large_message_takes_few_bytes(story):
+    async def tell(node, leader, _):
+        own, theirs = await link.dial(node, leader.address, "control"), await leader.links.get()
+        large = Random(0).randbytes(500_000)
+        for number in range(5):
+            message = [large[: 1000 * number], number, large[1000 * number :]]
+            theirs.send_change(msgpack.encode(message))
+            theirs.send("between")
+            assert [await own.receive(ANY), await own.receive(ANY)] == [message, "between"]
+        assert own.received_bytes < 502_000
+
+    story(tell)
+
+
+def test_a_packed_message_is_held_to_the_limit_of_a_plain_one(story):
+    async def tell(node, leader, _):
+        own, theirs = await link.dial(node, leader.address, "control"), await leader.links.get()
+        for size in 4000, 4000, 5000:
+            own.send_change(msgpack.encode(bytes(size)))
+        for _ in range(2):
+            assert await theirs.receive(ANY, max_bytes=4096) == bytes(4000)
+        with pytest.raises(LinkError, match="too much"):
+            await theirs.receive(ANY, max_bytes=4096)
+
+    story(tell)
