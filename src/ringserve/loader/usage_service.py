@@ -38,6 +38,10 @@ from ringserve.usage.tables import DamageError
 
 GATHER_S = 0.25
 """Reports wait this long to share a commit, unless a backlog waits or all of them have come."""
+MAX_GATHER_S = 1.5
+"""Each host of a ring reports the same requests, and a transaction that has them all writes each
+request once. So a busy ledger waits up to this long: twice what its last booking took. So do the
+answers to a query."""
 TICK_S = 1.0
 LIFE_S = 5.0
 """How often a node hears from the ledger, at least."""
@@ -64,6 +68,8 @@ LINES_AT_ONCE = 250
 CLOCK_OFF_S = 5.0
 
 T = TypeVar("T")
+_Waiting = tuple[Arrival, asyncio.Future[wire.Booked], bool]
+"""The last says whether the report answers a query."""
 FROM_NODE = msgspec.msgpack.Decoder(wire.NodeToLedger)
 FROM_OPERATOR = msgspec.msgpack.Decoder(wire.OperatorToLedger)
 log = logging.getLogger(__name__)
@@ -98,11 +104,14 @@ class LedgerService:
         self._expire_at = self._began_at + EXPIRE_AFTER_S
         self._nodes: dict[int, _Node] = {}
         """By run."""
-        self._waiting: list[tuple[Arrival, asyncio.Future[wire.Booked]]] = []
+        self._waiting: list[_Waiting] = []
         self._offers: list[dict[int, int]] = []
         self._answering_offers = asyncio.Lock()
         self._work = asyncio.Event()
         self._hurry = asyncio.Event()
+        self._gather_s = GATHER_S
+        self._asked_at = -math.inf
+        self._unanswered: set[_Node] = set()
         self._share_at = 0.0
         self._shared: Journaled | None = None
         self._horizon: float | None = None
@@ -170,7 +179,7 @@ class LedgerService:
         try:
             while True:
                 await _until(self._work, TICK_S)
-                await _until(self._hurry, GATHER_S if self._waiting else 0)
+                await _until(self._hurry, self._gather_s if self._waiting else 0)
                 try:
                     await self._book()
                     await self._expire()
@@ -200,10 +209,16 @@ class LedgerService:
         return clock.now() >= self._expire_at and self._loader.word.sure
 
     async def _expire(self) -> None:
-        if self._may_expire and not await self._call(self._ledger.expire):
-            await self._share()  # So that every gateway which has heard a horizon is awaited.
-            self._horizon = await self._call(lambda: self._ledger.advance(self._now()))
-            self._expire_at = clock.now() + EXPIRE_S
+        """Details must go as fast as they come, so this may take as long as reports gather."""
+        until = clock.now() + self._gather_s
+        while self._may_expire:
+            if not await self._call(self._ledger.expire):
+                await self._share()  # So that every gateway which has heard a horizon is awaited.
+                self._horizon = await self._call(lambda: self._ledger.advance(self._now()))
+                self._expire_at = clock.now() + EXPIRE_S
+                return
+            if self._hurry.is_set() or clock.now() >= until:
+                return
 
     async def _relieve(self) -> None:
         """A ledger is full if booking fails after its reserve has let a small change through."""
@@ -222,7 +237,7 @@ class LedgerService:
     def _hang_up(self) -> None:
         for node in self._nodes.values():
             node.link.abort()
-        for _, booked in self._waiting:
+        for _, booked, _ in self._waiting:
             if not booked.done():
                 booked.set_exception(LinkError("the ledger has hung up"))
         self._waiting.clear()
@@ -254,6 +269,7 @@ class LedgerService:
         except StoreError as error:
             raise LinkError(str(error)) from error
         finally:
+            self._unanswered.discard(node)
             if self._nodes.get(run) is node:
                 del self._nodes[run]
 
@@ -269,10 +285,16 @@ class LedgerService:
             raise LinkError("this loader no longer leads")
         else:
             future: asyncio.Future[wire.Booked] = asyncio.get_running_loop().create_future()
-            self._waiting.append((Arrival(*node.name, self._now(), message), future))
+            arrival = Arrival(*node.name, self._now(), message)
+            self._waiting.append(
+                (arrival, future, node.collected < node.asked <= message.collected)
+            )
             self._work.set()
             behind = message.collected < node.asked
-            if message.more or behind or len(self._waiting) >= len(self._nodes):
+            is_last = self._unanswered == {node}
+            if not behind:
+                self._unanswered.discard(node)
+            if message.more or behind or is_last or len(self._waiting) >= len(self._nodes):
                 self._hurry.set()
             booked = await future
             if booked.positions[message.run] >= message.end:
@@ -337,21 +359,25 @@ class LedgerService:
         self._share_at = clock.now() + TICK_S
 
     async def _book(self) -> None:
-        arrivals = []
-        size = 0
-        for arrival, _ in self._waiting:
-            arrivals.append(arrival)
-            if (size := size + sum(map(len, arrival.report.entries))) >= MAX_BOOKED_BYTES:
-                self._hurry.set()
-                break
         await self._loader.ask()
         if self._shared is not self._loader.journaled or clock.now() >= self._share_at:
             await self._share()
-        replies = await self._call(partial(self._ledger.book, arrivals)) if arrivals else []
-        for (_, booked), reply in zip(self._waiting, replies, strict=False):
+        began = clock.now()
+        awaits_answers = bool(self._unanswered) and began < self._asked_at + MAX_GATHER_S
+        taken = {}
+        size = 0
+        for arrival, booked, is_answer in self._waiting:
+            if not (is_answer and awaits_answers):
+                taken[booked] = arrival
+                if (size := size + sum(map(len, arrival.report.entries))) >= MAX_BOOKED_BYTES:
+                    self._hurry.set()
+                    break
+        replies = await self._call(partial(self._ledger.book, [*taken.values()])) if taken else []
+        for booked, reply in zip(taken, replies, strict=True):
             if not booked.done():
                 booked.set_result(reply)
-        del self._waiting[: len(replies)]
+        self._gather_s = min(max(GATHER_S, 2 * (clock.now() - began)), MAX_GATHER_S)
+        self._waiting = [each for each in self._waiting if each[1] not in taken]
         if self._waiting:
             self._work.set()
 
@@ -466,7 +492,9 @@ class LedgerService:
                     continue
                 owing = True
                 if node.asked < through:
-                    node.asked = through
+                    node.asked, self._asked_at = through, began
+                    self._unanswered.add(node)
+                    self._hurry.set()  # It cannot answer until its earlier report is booked.
                     self._send_collect(node)
                 if not self.problem:
                     give_up_at = max(give_up_at, node.busy_until)

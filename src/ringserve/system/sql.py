@@ -32,6 +32,8 @@ DEAD_SERVER_MS = 5000
 MAX_NAME = 50
 """PostgreSQL keeps 63 bytes of an application's name, and the store's own must fit."""
 VALUES_AT_ONCE = 500
+ARRAY = "?[]"
+"""A list as one parameter, for PostgreSQL."""
 CHECKPOINT_PAGES = 256
 MAX_IDLE_WAL_BYTES = 2 << 20
 """SQLite would otherwise keep a write-ahead log at the size of its largest transaction."""
@@ -157,7 +159,10 @@ class Database:
         rows = []
         for at in range(0, len(wanted), VALUES_AT_ONCE):
             some = wanted[at : at + VALUES_AT_ONCE]
-            rows += self.execute(f"{sql} IN ({','.join('?' * len(some))})", [*before, *some])
+            if self.path:
+                rows += self.execute(f"{sql} IN ({','.join('?' * len(some))})", [*before, *some])
+            else:
+                rows += self.execute(f"{sql} = ANY({ARRAY})", [*before, some])
         return rows
 
     def change(self, sql: str, parameters: Sequence[Any]) -> int:
@@ -170,6 +175,25 @@ class Database:
         while some := list(islice(left, VALUES_AT_ONCE)):  # A long batch is no silent store.
             with self._waiting():
                 self._connection.cursor().executemany(self._spell(sql), some)
+
+    def insert(
+        self, into: str, types: str, rows: Sequence[Sequence[Any]], on_conflict: str
+    ) -> None:
+        """Insert many rows, no two with one key. `types` has PostgreSQL's for each column.
+
+        PostgreSQL takes them as arrays, at a quarter of the cost of a statement for each.
+        """
+        names = types.split()
+        if self.path:
+            values = ", ".join("?" * len(names))
+            self.execute_many(
+                f"INSERT INTO {into} VALUES ({values}) ON CONFLICT {on_conflict}", rows
+            )
+            return
+        arrays = ", ".join(f"{ARRAY}::{name}[]" for name in names)
+        sql = f"INSERT INTO {into} SELECT * FROM unnest({arrays}) ON CONFLICT {on_conflict}"
+        for at in range(0, len(rows), VALUES_AT_ONCE):
+            self.execute(sql, [*map(list, zip(*rows[at : at + VALUES_AT_ONCE], strict=True))])
 
     def has_table(self, name: str) -> bool:
         if self.path:
@@ -281,7 +305,7 @@ class Database:
                 raise self._gone
 
     def _spell(self, sql: str) -> str:
-        return sql if self.path else sql.replace("%", "%%").replace("?", "%s")
+        return sql if self.path else sql.replace("%", "%%").replace(ARRAY, "%b").replace("?", "%s")
 
     def _open_file(self, path: Path) -> sqlite3.Connection:
         # Two connections that write and checkpoint together can lose commits before SQLite 3.51.3.

@@ -11,6 +11,7 @@
 import math
 import zlib
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import starmap
 from typing import TYPE_CHECKING
@@ -48,7 +49,7 @@ from ringserve.usage.tables import (
     Head,
     decode_request,
     encode,
-    find_ring,
+    find_rings,
     put_generations,
     put_ring,
     read_repeats,
@@ -101,8 +102,9 @@ class _News(msgspec.Struct, gc=False):
 class Booking:
     """The work of one transaction. Grouping by request saves most of its reads and writes."""
 
-    def __init__(self, db: Database, head: Head, now: float) -> None:
+    def __init__(self, db: Database, head: Head, now: float, runs: Iterable[int]) -> None:
         self._db = db
+        self._stored = read_accounts(db, runs)
         self._head = head
         # No details of the last minutes expire, so a later time is that of a faster clock.
         self._expired = min(head.expired or -math.inf, now - LONG_S)
@@ -110,6 +112,7 @@ class Booking:
         self._accounts: dict[int, Account] = {}
         self._parts: defaultdict[RingId, list[tuple[Part, float, float]]] = defaultdict(list)
         """With the earliest and the latest date that each part's facts may have."""
+        self._names: dict[RingId, str] = {}
         self._rings: list[tuple[int, str]] = []
         """Generation and name."""
         self._deliveries: list[Delivery] = []
@@ -144,7 +147,7 @@ class Booking:
     def _account(self, arrival: Arrival, number: int) -> Account:
         """The journal may have lost or dropped a run, or never have been reached by it."""
         if number not in self._accounts:
-            stored = read_accounts(self._db, [number]).get(number)
+            stored = self._stored.get(number) or read_accounts(self._db, [number]).get(number)
             account = stored or Account(Run(number, arrival.role, arrival.node, NEVER))
             account.seal(min(self._head.closed, arrival.at))
             self._accounts[number] = account
@@ -296,7 +299,7 @@ class Booking:
         dated["ring"] = len(self._rings)
         # Safeguard: the usage key has the generation
         generation = ring_id.generation
-        self._rings.append((generation, find_ring(self._db, ring_id)))
+        self._rings.append((generation, self._names[ring_id]))
         return dated
 
     def _take_ranges(self, ranges: _Ranges) -> None:
@@ -309,6 +312,7 @@ class Booking:
             news.ranges.append((session, name, start, began, layer, end, at))
 
     def write(self) -> None:
+        self._names = find_rings(self._db, self._parts)
         ranges = np.concatenate([np.empty(0, _DATED), *starmap(self._sift, self._parts.items())])
         ids = b"".join([each.request for each in self._deliveries]) + ranges["request"].tobytes()
         count = len(self._deliveries)
@@ -330,7 +334,8 @@ class Booking:
         db, keys = self._db, sorted(self._news)
         sql = "SELECT request, generation, details, began, latest FROM usage_requests WHERE request"
         stored = {row[:2]: row for row in db.among(sql, (request for request, _ in keys))}
-        filed, grown = [], []
+        filed: list[tuple[object, ...]] = []
+        grown: list[tuple[object, ...]] = []
         for key in keys:
             news = self._news.pop(key)
             # Safeguard: a request's details are read back
@@ -344,19 +349,14 @@ class Booking:
                 continue
             request = self._apply(key, request, news)
             latest = last if (last := request.counts_until) > request.first + LONG_S else None
-            if row and row[3] == request.first and row[4] == latest:  # Indexes cost most.
-                grown.append((encode(request), *key))
-            else:
-                filed.append((*key, encode(request), request.first, latest))
-        db.execute_many(
-            "UPDATE usage_requests SET details = ? WHERE request = ? AND generation = ?", grown
-        )
-        db.execute_many(
-            "INSERT INTO usage_requests (request, generation, details, began, latest) "
-            "VALUES (?, ?, ?, ?, ?) ON CONFLICT (request, generation) DO UPDATE SET "
-            "began = excluded.began, details = excluded.details, latest = excluded.latest",
-            filed,
-        )
+            keeps_dates = row and row[3] == request.first and row[4] == latest  # Indexes cost most.
+            dates = float(request.first), latest and float(latest)
+            (grown if keeps_dates else filed).append((*key, encode(request), *dates))
+        into = "usage_requests (request, generation, details, began, latest)"
+        types = "bytea int8 bytea float8 float8"
+        grow = "(request, generation) DO UPDATE SET details = excluded.details"
+        db.insert(into, types, grown, grow)
+        db.insert(into, types, filed, f"{grow}, began = excluded.began, latest = excluded.latest")
         self._requests += sum(row[:2] not in stored for row in filed)
 
     def _write_totals(self) -> None:
@@ -366,17 +366,18 @@ class Booking:
             for measure, amount in totals.items()
             if amount
         ]
-        self._db.execute_many(
-            "INSERT INTO usage_totals AS t VALUES (?, ?, ?, ?, ?, ?, ?, ?) "
-            "ON CONFLICT (hour, generation, tenant, ring, layer, measure) "
+        self._db.insert(
+            "usage_totals AS t",
+            "int8 int8 int8 text int8 text int8 int8",
+            [(*change, stamp(*change)) for change in changes],
+            "(hour, generation, tenant, ring, layer, measure) "
             "DO UPDATE SET amount = t.amount + excluded.amount, "
             f"stamp = COALESCE(t.stamp, {STAMP}) + excluded.amount",
-            [(*change, stamp(*change)) for change in changes],
         )
         self._db.execute_many(
             "DELETE FROM usage_totals WHERE hour = ? AND generation = ? AND tenant = ? "
-            "AND ring = ? AND layer = ? AND measure = ? AND amount = 0",
-            [change[:-1] for change in changes if change[-1] < 0],
+            "AND amount = 0",
+            {change[:3] for change in changes if change[-1] < 0},
         )
 
     def _drop_aged(self, key: Key, request: Request, news: _News) -> bool:
@@ -396,8 +397,9 @@ class Booking:
 
     def _apply(self, key: Key, request: Request, news: _News) -> Request:
         request.latest = max(request.latest, news.latest)
-        # Safeguard: a request's earlier count is taken back
-        self._count(request, key[1], news.first, -1)
+        if request.first < NEVER:
+            # Safeguard: a request's earlier count is taken back
+            self._count(request, key[1], news.first, -1)
         request.first = min(request.first, news.first)
         for each in news.ranges:
             request.learn(*each)

@@ -7,6 +7,8 @@ A time passes through three steps before the details of earlier requests go.
 3. `cleared`: every run is booked through the time of that, so the hosts' rows are in as well.
 """
 
+from itertools import product
+
 from ringserve.protocol.usage import RESEND_S, SKEW_S
 from ringserve.system.sql import Database
 from ringserve.usage import gaps
@@ -75,9 +77,9 @@ def delete(db: Database, head: Head, most: int) -> bool:
         (head.cleared - LONG_S, head.cleared, most),
     )
     if oldest:
-        for table in "requests", "repeats":
-            sql = f"DELETE FROM usage_{table} WHERE request = ? AND generation = ?"
-            db.execute_many(sql, [row[:2] for row in oldest])
+        for table, generation in product(("requests", "repeats"), {row[1] for row in oldest}):
+            sql = f"DELETE FROM usage_{table} WHERE generation = ? AND request"
+            db.among(sql, (row[0] for row in oldest if row[1] == generation), [generation])
         expired = max(head.expired, *(row[2] for row in oldest))
         update(db, requests=head.requests - len(oldest), expired=expired)
     return len(oldest) == most

@@ -94,7 +94,7 @@ class Ledger:
     def book(self, arrivals: Sequence[Arrival]) -> list[Booked]:
         with transaction(self._db) as head:
             now = min((arrival.at for arrival in arrivals), default=NEVER)
-            booking = Booking(self._db, head, now)
+            booking = Booking(self._db, head, now, (each.report.run for each in arrivals))
             replies = [booking.take(arrival) for arrival in arrivals]
             booking.write()
         return replies

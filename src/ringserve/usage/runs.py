@@ -129,11 +129,8 @@ def awaited(db: Database) -> list[Account]:
 
 
 def write_accounts(db: Database, accounts: Iterable[Account]) -> None:
-    db.execute_many(
-        "INSERT INTO usage_accounts VALUES (?, ?, ?) "
-        "ON CONFLICT (run) DO UPDATE SET settled = excluded.settled, state = excluded.state",
-        [
-            (each.run.number, int(each.is_settled), msgspec.msgpack.encode(each))
-            for each in accounts
-        ],
-    )
+    rows = [
+        (each.run.number, int(each.is_settled), msgspec.msgpack.encode(each)) for each in accounts
+    ]
+    update = "(run) DO UPDATE SET settled = excluded.settled, state = excluded.state"
+    db.insert("usage_accounts", "int8 int8 bytea", rows, update)

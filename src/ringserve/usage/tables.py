@@ -1,6 +1,6 @@
 """The ledger's tables, and the transaction in which they are used."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
 from typing import NamedTuple
 
@@ -54,7 +54,7 @@ class Head(NamedTuple):
 _HEAD = (f"{n} {TIME if kind is float else 'BIGINT'}" for n, kind in Head.__annotations__.items())
 TABLES = {
     "ledger": ", ".join(_HEAD),
-    # Kept for ever. `ring` is as `find_ring` names it.
+    # Kept for ever. `ring` is as `find_rings` names it.
     "rings": "generation BIGINT, ring TEXT, load_id BIGINT, stages BYTEA, "
     "PRIMARY KEY (generation, ring)",
     "totals": """hour BIGINT, generation BIGINT, tenant BIGINT, ring TEXT, layer BIGINT,
@@ -207,25 +207,29 @@ def create(db: Database, head: Head) -> None:
     db.execute(f"INSERT INTO usage_ledger VALUES ({', '.join('?' * len(head))})", head)
 
 
-def find_ring(db: Database, ring_id: RingId) -> str:
-    """The name under which a placement of a ring is booked, such as `east` or `east@2`.
+def find_rings(db: Database, ring_ids: Collection[RingId]) -> dict[RingId, str]:
+    """The name under which each placement of a ring is booked, such as `east` or `east@2`.
 
     A store that was put back may have given one number to two loads. Their rows stay apart.
     """
-    name = f"{ring_id.ring}@{ring_id.placement}" if ring_id.placement else ring_id.ring
-    sql = "SELECT load_id FROM usage_rings WHERE generation = ? AND ring = ?"
-    for (load_id,) in db.execute(sql, (ring_id.generation, name)):
+    sql = "SELECT generation, ring, load_id FROM usage_rings WHERE generation"
+    loads = {row[:2]: row[2] for row in db.among(sql, (each.generation for each in ring_ids))}
+    names = {}
+    for ring_id in ring_ids:
+        name = f"{ring_id.ring}@{ring_id.placement}" if ring_id.placement else ring_id.ring
+        load_id = loads.get((ring_id.generation, name), ring_id.load_id)
         # Safeguard: equality, for a report
         if not admits(RingId(ring_id.generation, load_id, ring_id.ring), ring_id.unplaced):
-            return f"{name}#{ring_id.load_id:x}"
-    return name
+            name += f"#{ring_id.load_id:x}"
+        names[ring_id] = name
+    return names
 
 
 def put_ring(db: Database, ring_id: RingId, ring: Ring) -> None:
     db.execute(
         "INSERT INTO usage_rings (generation, ring, load_id, stages) VALUES (?, ?, ?, ?) "
         "ON CONFLICT (generation, ring) DO NOTHING",
-        (ring_id.generation, find_ring(db, ring_id), ring_id.load_id, _encode(ring)),
+        (ring_id.generation, find_rings(db, [ring_id])[ring_id], ring_id.load_id, _encode(ring)),
     )
 
 

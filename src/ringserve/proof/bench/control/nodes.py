@@ -225,7 +225,8 @@ class LightNode:
         for kind, delay_s in ("deliveries", 0), ("ranges", reporter.ROUND_S):
             first, ended = self._logged[kind], traffic.ended(now - delay_s)
             self._logged[kind] = ended
-            last = max(ended, traffic.begun(running_before))
+            is_copy = (kind, seat.role) == ("deliveries", "agent")  # A head hears only of ends.
+            last = ended if is_copy else max(ended, traffic.begun(running_before))
             numbers = np.arange(first + (seat.turn - first) % seat.turns, last, seat.turns)
             for at in range(0, len(numbers), scribe.AT_ONCE):
                 some = numbers[at : at + scribe.AT_ONCE]
