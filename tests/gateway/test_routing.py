@@ -1,6 +1,7 @@
 """Which ring a request goes to."""
 
 import gc
+import re
 import weakref
 from collections import Counter
 
@@ -9,10 +10,12 @@ from msgspec.structs import replace
 
 from ringserve.backends.answer import Finish
 from ringserve.backends.stand_in.tokens import StandInTokenizer
+from ringserve.gateway import metrics
 from ringserve.gateway.balance import Homes
 from ringserve.gateway.draining import DRAIN_S, LONG_ANSWER_S
 from ringserve.gateway.rings import Rings
 from ringserve.protocol.control import Bind, Bound
+from ringserve.protocol.sessions import Tokens
 from tests.gateway.fleet import Fleet, many_short_prompts, one_long_prompt
 from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.safeguards.rig import RING, assignment
@@ -71,6 +74,42 @@ def test_a_conversation_leaves_a_busy_home_and_then_stays_where_its_cache_is():
     away = route(rig, "topic", "answer", "more")
     rig.report(1, home.ring)
     assert away != home and route(rig, "topic", "answer", "more", "answer", "again") == away
+
+
+def test_a_later_turn_waits_for_its_cache_while_it_would_still_be_in_time():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    home = route(rig, "topic")
+    rig.report(1, home.ring, wait_s=1)
+    assert route(rig, "topic", "answer", "more") == home
+    assert home not in spread(rig, 20)
+
+
+def test_first_turns_avoid_a_slower_ring_that_is_fuller_with_fewer_sessions():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    rig.report(1, "a", running=100, capacity_used=0.9)
+    rig.report(1, "b", running=200, capacity_used=0.7)
+    assert spread(rig, 50) == {ring_id(1, "b"): 50}
+
+
+@pytest.mark.parametrize(
+    ("report", "cached", "fate"),
+    [
+        ({}, 2000, "kept"),
+        ({}, 16, "evicted"),
+        ({"wait_s": 5}, 0, "queue"),
+        ({"lap_s": 1}, 0, "token_gap"),
+        ({"slow_stages": (1,)}, 0, "slow_stage"),
+        ({"healthy": False}, 0, "ring_gone"),
+    ],
+)
+def test_later_turns_are_counted_by_what_became_of_their_cache(report, cached, fate):
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    rig.report(1, route(rig, LONG).ring, **report)
+    ring = route(rig, LONG, "answer", "more", end=False)
+    session = rig.opens[-1].session
+    rig.hear(Tokens(ring, [(session, 0, 1, b"a", Finish.LENGTH)], {session: cached}))
+    page = metrics.render(rig.core, 0, 0, None).decode()
+    assert re.findall(r'later_turns_total{cache="(\w+)".*} 1', page) == [fate]
 
 
 def test_a_slow_ring_takes_only_what_the_others_cannot():

@@ -6,6 +6,8 @@
   system prompt stays cached.
 - The home is compared with one rival, taken in turn, and loses only if it is clearly worse. So a
   choice costs the same with any number of rings.
+- First turns have no cache to lose, so they even out the share of each ring's capacity in use. A
+  slower ring thus gets fewer, and a later turn leaves its cache only if it would be late there.
 - A request with no cache to find goes where it will start soonest.
 """
 
@@ -23,6 +25,10 @@ SLOTS = 4096
 """Conversations hash to slots, and a pool works out each slot's home only once."""
 WAIT_SHARE = 0.25
 """The share of the first token's target that may be spent on waiting, for a cache or for a move."""
+LATE_SHARE = 0.6
+"""A later turn waits for its cache for this share of that target, however idle another ring is."""
+FULLER = 0.1
+"""A first turn goes to a ring that has this much more of its capacity to spare."""
 CROWDED = 1.1
 SPARE_SESSIONS = 8
 """A ring is crowded once it has `CROWDED` times its rival's sessions, and this many more."""
@@ -77,7 +83,8 @@ class Pool:
         self._homes: dict[int, RingView] = {}
         self._turn = turn
 
-    def pick(self, conversation: Conversation, homes: Homes) -> RingView:
+    def pick(self, conversation: Conversation, homes: Homes) -> tuple[RingView, str]:
+        """Also say why that ring is not known to have the conversation's cache, if it is not."""
         known = homes.find(conversation.key)
         cached_on = self._members.get(known.ring.unplaced) if known else None
         if known and known.other and not cached_on:
@@ -85,7 +92,9 @@ class Pool:
         home = cached_on or self._home(conversation.prefix)
         rival = self._rival(home)
         cached_rows = conversation.earlier_rows if cached_on else 0
-        return rival if _is_worse(home, rival, cached_rows) else home
+        cause = _why_worse(home, rival, cached_rows)
+        ring = rival if cause else home
+        return ring, cause if cached_on else "ring_gone" if known else "unknown"
 
     def _home(self, prefix: int) -> RingView:
         slot = prefix % SLOTS
@@ -116,25 +125,33 @@ def _weight(slot: int, ring: RingView) -> tuple[int, int]:
     return (mixed ^ mixed >> 32) * 0xD6E8FEB86659FD93 % (1 << 64), ring.id.generation
 
 
-def _is_worse(home: RingView, rival: RingView, cached_rows: int) -> bool:
-    """The first of these that tells the two apart decides: a slow stage, waits, gaps, sessions."""
+def _why_worse(home: RingView, rival: RingView, cached_rows: int) -> str:
+    """The first of these that tells the two apart decides: a slow stage, waits, gaps, load."""
     limits = home.generation.limits
     longer_wait_s = home.wait_s - rival.wait_s
     patience_s = WAIT_SHARE * limits.first_token_s + rival.seconds_for(cached_rows)
     # A ring with a slow stage takes only what the other cannot start in time.
     if home.report.slow_stages and not rival.report.slow_stages:
-        return longer_wait_s > -limits.first_token_s
+        return "slow_stage" if longer_wait_s > -limits.first_token_s else ""
     if rival.report.slow_stages and not home.report.slow_stages:
-        return longer_wait_s > limits.first_token_s + patience_s
-    if abs(longer_wait_s) > patience_s:
-        return longer_wait_s > 0
+        return "queue" if longer_wait_s > limits.first_token_s + patience_s else ""
+    is_in_time = cached_rows and home.wait_s < LATE_SHARE * limits.first_token_s
+    if abs(longer_wait_s) > patience_s and not (is_in_time and longer_wait_s > 0):
+        return "queue" if longer_wait_s > 0 else ""
 
     target_gap_s = limits.token_gap_s
     home_gap_s, rival_gap_s = home.report.lap_s, rival.report.lap_s
     if home_gap_s > max(target_gap_s, (FAR_SLOWER if cached_rows else SLOWER) * rival_gap_s):
-        return True
+        return "token_gap"
     if cached_rows or rival_gap_s > max(target_gap_s, home_gap_s):
-        return False  # First turns are enough to even the sessions out, and have no cache to lose.
+        return ""
+    return "load" if _is_busier(home, rival) else ""
+
+
+def _is_busier(home: RingView, rival: RingView) -> bool:
+    fuller = home.report.capacity_used - rival.report.capacity_used
+    if abs(fuller) > FULLER:
+        return fuller > 0
     return (
         home.population > CROWDED * rival.population + SPARE_SESSIONS
         or home.unreported_sessions > rival.unreported_sessions + UNREPORTED_LEAD

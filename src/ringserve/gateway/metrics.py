@@ -139,6 +139,12 @@ class _Page:
             counter = CounterMetricFamily(f"{own}_{name}", text, labels=[MODEL])
             counter.add_metric([oldest], value)
             yield counter
+        text = "Later turns of conversations, by what became of their cache."
+        turns = CounterMetricFamily(f"{own}_later_turns", text, labels=[MODEL, "cache"])
+        for model, counts in self._models.items():
+            for fate, count in counts.later_turns.items():
+                turns.add_metric([model, fate], count)
+        yield turns
         errors = CounterMetricFamily(f"{own}_errors", "Errors sent.", labels=[MODEL, "code"])
         for code, count in {"overloaded": 0, "no_ring": 0, "stalled": 0, **tally.errors}.items():
             errors.add_metric([oldest, code], count)

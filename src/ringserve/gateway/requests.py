@@ -171,6 +171,8 @@ class Request:
     """Its client has had the status line, ahead of any token."""
     cached_on: RingView | None = None
     """The broken ring that it was on, which may come back with its KV cache."""
+    away_from_cache: str = ""
+    """Why its first ring was not one that is known to hold its earlier turns, if it was not."""
     avoid: dict[RingId, float] = field(default_factory=dict)
     """Rings that turned it away, and until when that counts."""
     draw: float | None = None

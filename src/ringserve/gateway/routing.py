@@ -81,7 +81,7 @@ class Router:
     def next_home(self, history: History) -> RingView | None:
         """The ring of a newer generation to which the conversation would move now, if any."""
         pool = self._main_pool(history.load.plan.name)
-        ring = pool.pick(history.conversation, self.homes) if pool.rings else None
+        ring = pool.pick(history.conversation, self.homes)[0] if pool.rings else None
         return ring if ring and ring.id.generation > history.load.generation else None
 
     def may_use(self, now: float, ring: RingView) -> bool:
@@ -132,8 +132,10 @@ class Router:
             return soonest(now, request, fitting)
         if draft:
             return soonest(now, request, pool.rings)
-        ring = pool.pick(request.conversation, self.homes)
-        return self._draining_home(now, request, ring) or ring
+        ring, request.away_from_cache = pool.pick(request.conversation, self.homes)
+        if old := self._draining_home(now, request, ring):
+            request.away_from_cache = ""
+        return old or ring
 
     def _draining_home(self, now: float, request: Request, new: RingView) -> RingView | None:
         conversation = request.conversation
@@ -190,7 +192,8 @@ class Router:
             return None
         pool = self._generation_pool(generation)
         if pool.rings and not request.draft:
-            return pool.pick(request.conversation, self.homes)
+            picked, request.away_from_cache = pool.pick(request.conversation, self.homes)
+            return picked
         ring = soonest(now, request, pool.rings)
         if ring is None and request.begun:
             leaving = [each for each in generation.rings if each.usable and each.leaving]

@@ -9,9 +9,21 @@ from ringserve.gateway.api.response import finish_reason
 from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Rings
 from ringserve.protocol.traffic import Ending, RecentTraffic
+from ringserve.rows import BLOCK_ROWS
 
 SECONDS = (0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.5, 1, 2, 3, 5, 10, 20, 40, 80, 160, 640)
 TOKENS = (1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 5000, 10_000, 20_000, 50_000)
+CACHE_FATES = [
+    "kept",
+    "evicted",
+    "queue",
+    "token_gap",
+    "slow_stage",
+    "ring_gone",
+    "retried",
+    "unknown",
+]
+"""What became of a later turn's cache."""
 MAX_GENERATIONS = 16
 """The counts of the last to end are kept, so that each can be compared with its successor."""
 
@@ -44,6 +56,9 @@ class ModelTally:
     cached_tokens: int = 0
     generation_tokens: int = 0
     cancelled: int = 0
+    later_turns: Counter[str] = field(
+        default_factory=lambda: Counter(dict.fromkeys(CACHE_FATES, 0))
+    )
     finished: Counter[str] = field(default_factory=Counter)
     """By finish reason."""
     first_token_s: Histogram = field(default_factory=Histogram)
@@ -90,6 +105,8 @@ class Tally:
         model.first_token_s.observe(now - request.arrived_at)
         model.prompt_tokens += len(draft.prompt.tokens)
         model.cached_tokens += draft.cached_tokens
+        if request.conversation.earlier_rows:
+            model.later_turns[_cache_fate(request, draft)] += 1
 
     def completed(self, now: float, request: Request, draft: Draft) -> None:
         made = draft.mean_length
@@ -132,3 +149,12 @@ class Tally:
     def _ended(self, now: float, generation: int, ending: Ending, code: str = "") -> None:
         self.generations[generation].endings[ending] += 1
         self.recent.ended(now, generation, ending, code)
+
+
+def _cache_fate(request: Request, draft: Draft) -> str:
+    cause = request.away_from_cache
+    # The length of the earlier turns is a guess, and any ring may hold their system prompt.
+    has_found = draft.cached_tokens + BLOCK_ROWS >= request.conversation.earlier_rows / 2
+    if has_found and cause in ("", "unknown"):
+        return "kept"
+    return cause or ("retried" if request.refusals or request.attempts > 1 else "evicted")
