@@ -2,6 +2,8 @@
 
 import pytest
 
+from ringserve.head.backlog import LIFT_S
+from ringserve.head.capacity import Capacity
 from tests.head.ring import Pipeline
 
 GROWTH = (30, 30), (36, 150)
@@ -38,9 +40,6 @@ def test_a_fixed_number_of_clients_is_never_refused_and_starts_within_the_longes
         assert each.finished and each.times[0] - each.arrived < ring.limits.longest_wait_s
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="refused retries count as more overload"
-)
 @pytest.mark.parametrize("phases", [GROWTH, CROWD], ids=["growth", "crowd"])
 def test_clients_whose_queue_would_fit_the_limit_come_out_of_an_overload(phases):
     ring = slow_ring()
@@ -60,3 +59,37 @@ def test_clients_that_retry_at_once_keep_the_ring_busy_and_harm_no_other_tenant(
     loop(ring, [(30, 30), (36, 60)], retry_s=0)
     assert all(each.good for each in quiet)
     assert ring.rows_run > 0.8 * 90 / 0.001
+
+
+def test_clients_that_are_slow_to_retry_come_out_of_an_overload_too():
+    ring = slow_ring()
+    loop(ring, [(36, 30), (150, 10), (36, 600)], retry_s=4)
+    assert refusals(ring, last_s=600) and not refusals(ring, last_s=30)
+
+
+def test_lifting_a_true_overload_makes_few_prompts_late_and_delays_no_refusal_for_long():
+    ring = slow_ring()
+    requests = ring.offer(14, 200, 200, 5)
+    ring.run(220)
+    later = requests[len(requests) // 8 :]
+    taken = [each for each in later if not each.ended]
+    assert sum(each.on_time for each in taken) > 0.97 * len(taken) > 600
+    assert max(each.ended_at - each.arrived for each in later if each.ended) < LIFT_S
+
+
+def test_clients_that_start_together_are_all_read_within_the_longest_wait():
+    ring = slow_ring()
+    loop(ring, [(55, 150)])
+    assert not refusals(ring, last_s=150)
+
+
+def test_a_brief_fall_in_the_planned_rate_refuses_no_client(monkeypatch):
+    def falls(capacity, *arguments, follow=Capacity.follow):
+        follow(capacity, *arguments)
+        capacity.prefill_rows_per_s /= 8
+
+    ring = slow_ring()
+    ring.after(20, monkeypatch.setattr, Capacity, "follow", falls)
+    ring.after(22, monkeypatch.undo)
+    loop(ring, [(30, 40)])
+    assert not refusals(ring, last_s=40)

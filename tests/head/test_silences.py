@@ -251,36 +251,32 @@ def test_taking_turns_changes_no_answer(seed, tmp_path, monkeypatch):
     assert ring.head.report(True, 0).preempted
 
 
-def outgrow(tokens):
-    """Four answers that each come to fill the cache, on a ring that reads 50 rows a second."""
-    ring = Pipeline(1, step_s=0.1, row_s=0.02, cache_rows=tokens + 1000)
+def outgrow(tokens, answers=4, **limits):
+    """Answers that defy the forecast and fill the cache, on a ring that reads 50 rows a second."""
+    ring = Pipeline(1, step_s=0.1, row_s=0.02, **{"cache_rows": tokens + 1000} | limits)
     ring.offer(1, 20, 5, tokens, 5)
     ring.run(30)
-    requests = [ring.ask(5, tokens) for _ in range(4)]
+    requests = [ring.ask(5, tokens) for _ in range(answers)]
     ring.run_dry(6000)
     return ring, requests
 
 
-@pytest.fixture(scope="module")
-def outgrown():
+@pytest.mark.parametrize("tokens", [1400, 2000, 5000])
+def test_answers_that_outgrow_a_slow_rings_cache_together_do_not_pause_for_minutes(tokens):
     """Each of these answers alone could be computed again within the longest silence."""
-    return outgrow(5000)
+    _, requests = outgrow(tokens, cache_rows=6000)
+    assert max(each.longest_gap for each in requests) < SILENCE_S
+    assert requests[0].finished and all(each.finished or not each.tokens for each in requests)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="admission does not add up the answers' turns"
-)
-def test_answers_that_outgrow_a_slow_rings_cache_together_do_not_pause_for_minutes(outgrown):
-    _, requests = outgrown
-    assert max(each.longest_gap for each in requests) < 180
-
-
-def test_answers_that_outgrow_a_slow_rings_cache_all_finish_and_pause_for_a_stated_time(outgrown):
-    ring, requests = outgrown
-    assert all(len(each.tokens) == 5000 and each.finished for each in requests)
+def test_answers_that_outgrow_a_slow_rings_cache_all_finish_and_pause_for_a_stated_time():
+    ring, requests = outgrow(1400, answers=16, cache_rows=6000, token_gap_ms=1000)
+    requests = [each for each in requests if each.tokens]
+    assert len(requests) > 8
+    assert all(len(each.tokens) == 1400 and each.finished for each in requests)
     assert max(each.longest_standstill(ring.now) for each in requests) < SILENCE_S
-    read_s = 5005 * 0.02
-    assert max(each.longest_gap for each in requests) < read_s + 3 * 2.5 * read_s
+    read_s = 1405 * 0.02
+    assert SILENCE_S < max(each.longest_gap for each in requests) < read_s + 15 * 2.5 * read_s
 
 
 def test_a_slow_ring_takes_no_answers_whose_turns_would_outlast_the_gateways_patience():

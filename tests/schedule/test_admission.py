@@ -91,3 +91,19 @@ def test_a_slight_overload_is_refused_before_most_prompts_are_late():
     accepted = [request for request in later if request.count]
     assert 0.75 * len(later) < len(accepted) < len(later)
     assert sum(request.good for request in accepted) > 0.9 * len(accepted)
+
+
+def test_new_requests_are_good_again_soon_after_a_second_loss():
+    """Each loss brings 380,000 rows of replays, and the prompts that gateways held meanwhile."""
+    ring = ring_of_shaped_hosts()
+    new = offer(ring, 17, 70, 350, 60)
+    for _ in range(2):
+        lost_at = ring.now
+        for _ in range(400):
+            ring.ask(ring.rng.randint(100, 1800), 60, generated=5)
+        for _ in range(140):
+            ring.ask(350, 60, resumed=True, waited_s=4)
+        ring.run(30)
+    ring.run(25)
+    later = [request for request in new if request.arrived > lost_at + 25]
+    assert not refused(ring) and sum(request.good for request in later) > 0.95 * len(later)

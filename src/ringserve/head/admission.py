@@ -3,19 +3,13 @@
 A prompt is on time if it and its tenant's other prompts can all meet their deadlines. Otherwise it
 is late, and gets what the others leave. It is refused if its tenant's queue would take longer than
 `queue_s` to read. Both are judged at the tenant's own share, over all generations on the devices,
-so a flood gets no other tenant refused.
-
-That limit on a tenant's queue moves in two ways. journal/one-admission-rule.md has what each gains.
-
-- A burst raises it, since such a queue will not come again.
-- Overload lowers it, since a queue that stays full would spend the ring on late prompts. Clients
-  that each wait for their answers are no overload: their queue stands, but their number is fixed.
+so a flood gets no other tenant refused. `backlog` moves that limit.
 """
 
 import math
 from collections import Counter
-from dataclasses import dataclass
 
+from ringserve.head.backlog import Backlog
 from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.waiting import ORDER, TenantQueue
 from ringserve.head.work import Work
@@ -25,19 +19,13 @@ from ringserve.rows import MAX_BATCH_ROWS, MAX_SESSIONS
 
 SURE_RATE = 0.9
 """The share of the planned rate of prefill that a promise of being on time counts on."""
-BURST_S = 2.0
-"""What joins a queue within this time of its first late prompt, or of a replay, is a burst."""
-BURST_QUEUES = 3.2
-"""The longest queue that a burst may leave, in times `queue_s`. 800 clients can start together."""
+RATE_FALL_S = 5.0
+"""A queue is read over many seconds, so its rate follows a fall in the planned one this slowly."""
+OVERDUE_QUEUES = 3.0
+"""Late prompts that take turns with the others are all read within so many times their queue."""
 LEAST_ROUNDS = 1.5
 """The shortest limit on a queue. A round's prefill leaves all at once, so a queue that did not last
 a round and a little would let the ring run dry."""
-GROWTH = 1.1
-"""A queue that has stood for `queue_s` is an overload once its tenant's sessions grow so much."""
-OVERLOAD_S = 2.0
-RECOVERY_S = 60.0
-"""Overload for the first of these times uses up a tenant's patience.
-It returns over the second."""
 RESERVED_SESSIONS = 0.25
 """The share of `sessions` that is added to it, for tenants that are below their share."""
 FEW_RIVALS = 8
@@ -46,29 +34,14 @@ MOST_WARMING = 256
 """The most sessions that only fill the prefix cache."""
 
 
-@dataclass(slots=True)
-class _Backlog:
-    """What moves the limit on one tenant's queue. Times are by the clock of time served."""
-
-    since: float
-    burst_s: float = 0
-    """The shortest that the queue has been since its burst."""
-    long_since: float = math.inf
-    """Since when the queue has taken longer to read than `first_token_s`."""
-    sessions: int = 0
-    """The most that the tenant had in the first `queue_s` of that."""
-    patience: float = 1
-    """The share of the limit that overload has left."""
-    refused_at: float = -math.inf
-
-
 class Admission:
     """Judges the new sessions of one ring."""
 
     def __init__(self, work: Work) -> None:
         self._work = work
         self._served_s = 0.0
-        self._backlogs: dict[str, _Backlog] = {}
+        self._backlogs: dict[str, Backlog] = {}
+        self._recent_rows_per_s = 0.0
 
     def judge(self, session: Session, limits: Limits, trip_s: float, now: float) -> float | None:
         """Give a new session its deadlines. To refuse it, return when its client should retry."""
@@ -101,16 +74,14 @@ class Admission:
         self, session: Session, queues: list[TenantQueue], limits: Limits, trip_s: float
     ) -> float | None:
         work, tenant = self._work, session.tenant
-        backlog = self._backlogs.get(tenant.name) or _Backlog(self._served_s)
+        backlog = self._backlogs.get(tenant.name) or Backlog(self._served_s)
+        if work.waiting.replaying:  # They may have come since the last tick.
+            backlog.since = self._served_s
         wait_s = tenant.stuck_s
-        # In an overload, the late prompts are read before any more are let past them.
-        clears = not backlog.patience and self._served_s > backlog.since
-        is_strict = clears or limits.queue_s < limits.first_token_s
+        is_strict = backlog.clears(self._served_s) or limits.queue_s < limits.first_token_s
         if is_strict or session.priority is Priority.LATE:
             wait_s = max(wait_s, self._wait_s(tenant, queues, session.unsent_rows))
-        is_burst = queues and self._served_s < backlog.since + BURST_S
-        longest_s = limits.queue_s + (wait_s if is_burst else backlog.burst_s)
-        longest_s = backlog.patience * min(longest_s, BURST_QUEUES * limits.queue_s)
+        longest_s = backlog.limit_s(limits.queue_s, wait_s if queues else 0, self._served_s)
         longest_s = max(longest_s, min(limits.queue_s, LEAST_ROUNDS * work.capacity.inter_token_s))
         # Safeguard: a long wait is refused at once
         accepted = wait_s <= longest_s
@@ -159,7 +130,9 @@ class Admission:
         # A long prompt that is under way but late takes only half of the room from the others.
         started = (each for queue in queues for each in queue.started)
         late_rows = sum(each.unsent_rows for each in started if each.priority is Priority.LATE)
-        return self._seconds_for(tenant, min(rows, 2 * (rows - late_rows)))
+        planned = self._work.capacity.prefill_rows_per_s
+        dip = planned / max(planned, self._recent_rows_per_s)
+        return dip * self._seconds_for(tenant, min(rows, 2 * (rows - late_rows)))
 
     def _seconds_for(self, tenant: Tenant, rows: float) -> float:
         """How long a tenant takes to get that many rows, while the others get their shares."""
@@ -193,35 +166,30 @@ class Admission:
     def tick(self, limits: Limits, served_s: float, now: float) -> None:
         work, before = self._work, self._served_s
         self._served_s += served_s
+        planned = work.capacity.prefill_rows_per_s
+        fall = max(0, self._recent_rows_per_s - planned)
+        self._recent_rows_per_s = planned + fall * math.exp(-served_s / RATE_FALL_S)
         waits_s = {
             name: self._wait_s(queue.tenant, work.shares.queues_of(queue.tenant))
             for name, queue in work.waiting.queues.items()
             if len(queue.sessions) > 1 and queue.sessions[-1].priority is Priority.LATE
         }
         for name in waits_s.keys() | self._backlogs.keys():
-            backlog = self._backlogs.setdefault(name, _Backlog(before))
-            sessions = work.shares.sessions_of(name)
-            is_long = waits_s.get(name, 0) > limits.first_token_s
-            if name not in waits_s or work.waiting.replaying:
-                backlog.since = self._served_s
-            backlog.long_since = min(backlog.long_since, before)
-            if not is_long or work.waiting.replaying:
-                backlog.long_since, backlog.sessions = math.inf, 0
-            if before < backlog.long_since + limits.queue_s:
-                backlog.sessions = max(backlog.sessions, sessions)
-            grows = is_long and sessions > GROWTH * backlog.sessions
-            change = -1 / OVERLOAD_S if grows or backlog.refused_at >= before else 1 / RECOVERY_S
-            backlog.patience = min(max(0, backlog.patience + change * served_s), 1)
-            if is_long and not backlog.patience:
-                work.waiting.make_overdue(name, now)  # No lull will come for them to wait for.
-            most_s = math.inf if before < backlog.since + BURST_S else backlog.burst_s
-            backlog.burst_s = min(most_s, waits_s.get(name, 0))
+            backlog = self._backlogs.setdefault(name, Backlog(before))
+            wait_s, sessions = waits_s.get(name, 0), work.shares.sessions_of(name)
+            replays = bool(work.waiting.replaying)
+            backlog.tick(limits, wait_s, sessions, before, self._served_s, replays)
+            if wait_s > limits.first_token_s:
+                # All must start within the longest wait, and an overload has no lull to wait for.
+                spare_s = max(0, limits.longest_wait_s - work.capacity.late_s)
+                clears = backlog.clears(self._served_s)
+                early_s = math.inf if clears else OVERDUE_QUEUES * wait_s - spare_s
+                work.waiting.make_overdue(name, now, early_s)
             if name not in waits_s and backlog.patience == 1:
                 del self._backlogs[name]
         for tenant in work.tenants:
             known = self._backlogs.get(tenant.name)
-            is_refused = known and before < known.refused_at + OVERLOAD_S and known.patience < 1 / 2
-            tenant.flooded = bool(is_refused)
+            tenant.flooded = bool(known and known.is_flood(before))
             tenant.stuck_s = self._stuck_s(tenant, served_s)
 
     def _stuck_s(self, tenant: Tenant, passed_s: float) -> float:
@@ -243,6 +211,10 @@ class Admission:
             # Whatever the excuse, a client that has had nothing gets its answer in a stated time.
             since = session.opened_at if session.resumed else session.silent_since
             if self._served_s - since > limits.longest_wait_s:
+                return True
+            backlog = self._backlogs.get(session.tenant.name)
+            was_let_in = backlog and session.opened_at >= backlog.regrets_since
+            if was_let_in and session.refusable and session.priority is Priority.LATE:
                 return True
             # Letting others pass excuses a long wait only while some do pass.
             stuck_s = min(session.tenant.stuck_s, self._served_s - session.opened_at)

@@ -47,8 +47,8 @@ class CacheForecast:
         self._unowned_rows = 0
         """Rows that are held, and that no session's curve counts, such as a shared prefix."""
         self.most_risked_rows = math.inf
-        """An answer that may grow longer is counted at its `max_tokens`, since it could not be
-        computed again within the longest silence."""
+        """An answer that may grow longer is counted at its `max_tokens`, since taking turns
+        could keep it silent for too long."""
         self.stale = True
         """Answers have grown since `refresh`. While it is set, the curves are not kept up."""
 

@@ -138,9 +138,11 @@ class Waiting:
         session.priority, session.deadline = Priority.LATE, deadline
         bisect.insort(sessions, session, key=ORDER)
 
-    def make_overdue(self, tenant: str, now: float) -> None:
+    def make_overdue(self, tenant: str, now: float, early_s: float) -> None:
+        """Have late prompts stop letting others pass, if they were to stop within `early_s`."""
         queue = self.queues[tenant]
-        for session in queue.sessions[queue.index(Priority.LATE, now) :]:
+        start, end = (queue.index(Priority.LATE, at) for at in (now, now + early_s))
+        for session in queue.sessions[start:end]:
             session.deadline = now
 
     def served(self, session: Session, rows: int) -> None:

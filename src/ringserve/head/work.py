@@ -14,7 +14,7 @@ its lost rows and others not, and a back end need only be able to write a block 
 from collections.abc import Iterable
 
 from ringserve.head import silences
-from ringserve.head.allocator import Allocator
+from ringserve.head.allocator import TURN, Allocator
 from ringserve.head.batcher import Batcher
 from ringserve.head.cache import KvCache
 from ringserve.head.capacity import Capacity
@@ -35,6 +35,15 @@ from ringserve.rows import BLOCK_ROWS, blocks_for
 
 CATCH_UP_ROWS = 2 * BLOCK_ROWS
 """An interrupted session that lacks no more than this goes ahead of all prefill."""
+LONG_ANSWERS = 4
+"""So many answers may all defy the forecast, and none passes the longest silence. To be sure of
+that for any number, a ring would have to keep most of its cache empty."""
+
+
+def most_risked_rows(cache_rows: int, rows_in_a_silence: float) -> float:
+    """The longest answers that may be forecast: a few of them fit together, or can take turns."""
+    in_turns = rows_in_a_silence / (1 + (LONG_ANSWERS - 1) * (1 + TURN))
+    return min(rows_in_a_silence, max(in_turns, cache_rows / LONG_ANSWERS))
 
 
 class Work:
@@ -167,7 +176,9 @@ class Work:
     def tick(self, limits: Limits, passed_s: float, served_s: float, now: float) -> None:
         """`served_s` is the clock of time served, which has moved on by `passed_s`."""
         self.room.forecast.stale = True
-        self.room.forecast.most_risked_rows = self.capacity.most_rows_per_s * limits.silence_s
+        self.room.forecast.most_risked_rows = most_risked_rows(
+            self.cache.whole_size * BLOCK_ROWS, self.capacity.most_rows_per_s * limits.silence_s
+        )
         for tenant in self.tenants:
             tenant.is_behind = silences.is_behind(self.waiting, tenant, limits, served_s)
         silences.find_urgent(self.waiting, limits, self.capacity, served_s, now)

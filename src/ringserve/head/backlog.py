@@ -1,0 +1,105 @@
+"""The limit on one tenant's queue for prefill. It is `queue_s`, and moves in two ways.
+
+- A burst raises it, since such a queue will not come again.
+- Overload lowers it, since a queue that stays full would spend the ring on late prompts. Clients
+  that each wait for their answers are no overload: their queue stands, but their number is fixed.
+
+Once such clients are refused, their retries look like endless new ones. Only letting them in tells
+the two apart, so an overload is lifted from time to time, and goes on only if the sessions grow.
+journal/one-admission-rule.md and journal/overloads-end.md have what each part gains.
+"""
+
+import math
+from dataclasses import dataclass
+
+from ringserve.protocol.plan.schema import Limits
+
+BURST_S = 2.0
+"""What joins a queue within this time of its first late prompt, or of a replay, is a burst."""
+BURST_QUEUES = 3.2
+"""The longest queue that a burst may leave, in times `queue_s`. 800 clients can start together."""
+GROWTH = 1.1
+"""A queue that has stood for `queue_s` is an overload once its tenant's sessions grow so much."""
+OVERLOAD_S = 2.0
+RECOVERY_S = 60.0
+"""Overload for the first of these times uses up a tenant's patience.
+It returns over the second."""
+LIFT_S = 10.0
+"""An overload is over once it has been lifted for this long."""
+FIRST_LIFT_S = 30.0
+RAREST_LIFT_S = 240.0
+"""Each lift of a true overload makes some answers or refusals late, so they grow rarer."""
+RETURN_SHARE = 0.01
+"""In a lift, refused clients have `BURST_S` to return, or this share of the overload's length."""
+
+
+@dataclass(slots=True)
+class Backlog:
+    """What moves the limit on one tenant's queue. Times are by the clock of time served."""
+
+    since: float
+    burst_s: float = 0
+    """The shortest that the queue has been since its burst."""
+    long_since: float = math.inf
+    """Since when the queue has taken longer to read than `first_token_s`."""
+    most_sessions: float = 0
+    """More than this are an overload, while the queue is long or in a lift."""
+    patience: float = 1
+    """The share of the limit that overload has left."""
+    refused_at: float = -math.inf
+    overloaded_since: float = math.inf
+    lift_at: float = math.inf
+    regrets_since: float = math.inf
+    """The late prompts that came since then are to be refused: their lift has just failed."""
+
+    def limit_s(self, queue_s: float, wait_s: float, now: float) -> float:
+        """The longest wait for a new prompt, which would find a queue of `wait_s`."""
+        if now >= self.lift_at:
+            return queue_s
+        burst_s = wait_s if now < self.since + BURST_S else self.burst_s
+        return self.patience * min(queue_s + burst_s, BURST_QUEUES * queue_s)
+
+    def clears(self, now: float) -> bool:
+        """In an overload, the late prompts are read before any more are let past them."""
+        return not self.patience and self.since < now < self.lift_at
+
+    def is_flood(self, now: float) -> bool:
+        is_refused = now < self.refused_at + OVERLOAD_S or now >= self.lift_at
+        return is_refused and self.patience < 1 / 2
+
+    def tick(
+        self, limits: Limits, wait_s: float, sessions: int, before: float, now: float, replays: bool
+    ) -> None:
+        """`wait_s` is the queue's length, or 0 if no late prompt waits behind another."""
+        is_long = wait_s > limits.first_token_s and not replays
+        if replays or not wait_s:
+            self.since = now
+        self.burst_s = wait_s if before < self.since + BURST_S else min(self.burst_s, wait_s)
+        self.regrets_since = math.inf
+        if before >= self.lift_at:
+            self._watch_lift(sessions, before, now, is_costly=wait_s > limits.queue_s / 2)
+            return
+        self.long_since = min(self.long_since, before)
+        if not is_long:
+            self.long_since, self.most_sessions = math.inf, 0
+        if before < self.long_since + limits.queue_s:
+            self.most_sessions = max(self.most_sessions, GROWTH * sessions)
+        is_overload = sessions > self.most_sessions or self.refused_at >= before
+        change = -1 / OVERLOAD_S if is_overload else 1 / RECOVERY_S
+        self.patience = min(max(0, self.patience + change * (now - before)), 1)
+        if not self.patience and self.lift_at == math.inf:
+            self.overloaded_since, self.lift_at = now, now + FIRST_LIFT_S
+        if now >= self.lift_at:
+            self.long_since, self.most_sessions = math.inf, 0
+
+    def _watch_lift(self, sessions: int, before: float, now: float, *, is_costly: bool) -> None:
+        lasted_s = now - self.overloaded_since
+        if before < self.lift_at + max(BURST_S, RETURN_SHARE * lasted_s):
+            # Chance alone moves a count by about its square root.
+            self.most_sessions = max(self.most_sessions, sessions + math.sqrt(sessions))
+        if sessions > self.most_sessions or self.refused_at >= before:
+            self.regrets_since = self.lift_at if is_costly else math.inf
+            self.patience, self.lift_at = 0, now + min(2 * lasted_s, RAREST_LIFT_S)
+        # Safeguard: every overload ends
+        elif now >= self.lift_at + LIFT_S:
+            self.patience, self.lift_at = 1, math.inf
