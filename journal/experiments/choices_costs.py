@@ -46,7 +46,7 @@ def gateway(reference):
     print("ms to read 512 rows", timed(list, reference.generate(prompt.tokens, Options(1)))[0])
     took_ms, entries = timed(lambda: list(reference.entries(prompt.tokens, prompt.several.choices)))
     print("ms to score them", took_ms)
-    for count, rows in (8, 512), (128, 4000):
+    for count, rows in (8, 512), (64, 4000):
         ask = parse(json.dumps(body | {"prompt": [[7] * rows] * count}).encode(), chat=False)
         prompt = prepare(ask, reference.tokenizer, 8192, b"")
         text = prompt.answer_text()

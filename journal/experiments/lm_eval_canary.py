@@ -54,7 +54,7 @@ def write_task():
 def start(name, backend, batch=8, **arguments):
     command = [LM_EVAL, "--model", backend, "--model_args", json.dumps(arguments)]
     command += ["--tasks", "capitals", "--include_path", ROOT / "task", "--log_samples"]
-    command += ["--batch_size", str(batch), "--output_path", ROOT / name]
+    command += ["--batch_size", str(batch), "--device", "cpu", "--output_path", ROOT / name]
     with (ROOT / f"{name}.log").open("w") as log:
         return name, subprocess.Popen(command, env=ENVIRONMENT, stdout=log, stderr=log)
 
@@ -95,7 +95,7 @@ def main(cluster):
     found = [("old" if it == a else "new" if it == b else "neither") for it, a, b in sides]
     print({side: found.count(side) for side in ("old", "new", "neither")})
     for name, folder, ours in ("hf main", old, first), ("hf canary", new, second):
-        own = start(name, "hf", pretrained=str(folder), dtype="float32", device="cpu")
+        own = start(name, "hf", pretrained=str(folder), dtype="float32")
         print("greatest difference in a log likelihood:", distance(scores(*own), ours))
 
 

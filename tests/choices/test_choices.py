@@ -155,3 +155,15 @@ def test_a_choice_that_outgrows_the_cache_ends_the_request(tiny, tmp_path):
     call = ring.post(LONG | {"prompt": ["x", STORY]})
     ring.run_dry()
     assert call.error.code == "context_length_exceeded" and not ring.head.work.sessions
+
+
+def test_each_choice_has_its_own_thinking_and_its_own_ids_for_calls(tmp_path):
+    call = '\n{"name": "f", "arguments": {}}\n'
+    script = ["<asked>", "<think>", "Hm.", "</think>", "<tool_call>", call, "</tool_call>"]
+    folder = pytest.importorskip("tests.backends.models").scripted_model(tmp_path / "m", [script])
+    ring = Joined(folder, tmp_path)
+    body = CHAT | {"n": 2, "seed": 1, "tools": [{"type": "function", "function": {"name": "f"}}]}
+    said = [choice["message"] for choice in ring.whole(body)["choices"]]
+    assert said == [ring.expected(each)["choices"][0]["message"] for each in bodies_alone(body)]
+    assert [each["reasoning"] for each in said] == ["Hm.", "Hm."]
+    assert said[0]["tool_calls"][0]["id"] != said[1]["tool_calls"][0]["id"]
