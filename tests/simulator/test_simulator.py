@@ -84,6 +84,7 @@ MUST_BE_REACHED = [
     "loader deposed",
     "epoch closed",
     "stream replayed",
+    "several choices replayed",
     "stream taken up by another gateway",
     "key bound elsewhere",
     "key given back",
