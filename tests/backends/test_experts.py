@@ -34,7 +34,6 @@ def test_a_folder_that_transformers_saved_agrees(tmp_path, settings):
     assert_agrees_with_transformers(saved, [Random(1).choices(range(260), k=200)])
 
 
-@pytest.mark.native
 def test_a_tie_in_the_router_goes_to_the_lower_expert_in_any_batch(tmp_path, engine):
     with edit_tensors(tiny_model(tmp_path, **MIXTRAL)) as tensors:
         for name in [name for name in tensors if name.endswith(".gate.weight")]:
@@ -77,6 +76,14 @@ def test_threads_change_no_bit_however_the_rows_are_spread(tmp_path, prompt):
 def test_settings_that_the_weights_do_not_bear_out_are_refused_by_name(tmp_path, change, named):
     edit_json(tiny_model(tmp_path, **QWEN3_MOE) / "config.json", **change)
     with pytest.raises(ModelError, match=named):
+        Reference(tmp_path)
+
+
+def test_experts_of_different_types_in_one_layer_are_refused(tmp_path):
+    name = "model.layers.1.block_sparse_moe.experts.2.w2.weight"
+    with edit_tensors(tiny_model(tmp_path, **MIXTRAL)) as tensors:
+        tensors[name] = tensors[name].astype(np.float32)
+    with pytest.raises(ModelError, match=r"layers\.1\..*experts mix BF16 and F32"):
         Reference(tmp_path)
 
 

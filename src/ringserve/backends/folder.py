@@ -78,9 +78,10 @@ def _cure(path: Path, error: OSError) -> str:
 
 def has_only_config(folder: Path) -> bool:
     """Whether a folder has config.json, and no weights in any format."""
-    weights = (path for path in folder.glob("*") if path.name.endswith(_OTHER_WEIGHTS))
-    shards = (folder / shard for shard in set(read_index(folder).values()))
-    return is_present(folder / CONFIG) and not any(weights) and not any(map(is_present, shards))
+    names = {path.name for path in folder.glob("*")}
+    if CONFIG not in names or any(name.endswith(_OTHER_WEIGHTS) for name in names):
+        return False
+    return not any(is_present(folder / shard) for shard in set(read_index(folder).values()))
 
 
 def lack_of_weights(names: Iterable[str]) -> str:

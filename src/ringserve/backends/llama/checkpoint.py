@@ -108,7 +108,7 @@ class Checkpoint:
     def tensors(self, shapes: Shapes) -> Iterator[tuple[str, Tensor]]:
         """Read these tensors. They have all been checked only once the iteration has ended."""
         for entry, names in itertools.groupby(shapes, _pinned_name):
-            digests, paths = [], set()
+            digests, paths, kinds = [], set(), set()
             for name in names:
                 place = self._place(name)
                 tensor = _read(place, name, shapes)
@@ -116,7 +116,11 @@ class Checkpoint:
                     _check_sound(place.path, name, tensor)
                 digests.append(files.digest(place.kind.encode(), tensor.view(np.uint8).data))
                 paths.add(place.path)
+                if place.kind in _FLOATS and not name.endswith(SCALE):
+                    kinds.add(place.kind)
                 yield name, tensor
+            if len(kinds) > 1:  # The engines keep a layer's experts in one array.
+                raise ModelError(f"{self.folder}: {entry} mix {' and '.join(sorted(kinds))}")
             digest = digests[0] if entry in shapes else files.digest("".join(digests).encode())
             self._account(Path(os.path.commonpath(list(paths))), entry, digest)
 

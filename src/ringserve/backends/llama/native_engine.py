@@ -17,7 +17,7 @@ from ringserve.backends.llama import _kernel
 from ringserve.backends.llama.config import Config, Experts
 from ringserve.backends.llama.engine import Cache, Head, Weights, sums_of
 from ringserve.backends.llama.tensors import Layer, Mlp, Tensor
-from ringserve.backends.memory import aligned_empty
+from ringserve.backends.memory import aligned_copy, aligned_empty
 from ringserve.rows import MAX_BATCH_ROWS, Table
 
 PANEL = 32
@@ -249,18 +249,16 @@ def _pack(matrix: Tensor) -> Tensor:
     panels = _pad(matrix).reshape(-1, PANEL, matrix.shape[1])
     if matrix.dtype.names:
         return _pack_scaled(panels)
-    source: Tensor
-    if matrix.dtype.name == "bfloat16":
-        # Outputs j and j + 16 share a 32-bit lane, so that a shift and a mask widen them exactly.
-        source = (
-            panels.view(np.uint16).reshape(len(panels), 2, PANEL // 2, -1).transpose(0, 3, 2, 1)
-        )
-        packed = aligned_empty(source.shape, np.uint16)
-    else:
-        source = panels.transpose(0, 2, 1)
-        packed = aligned_empty(source.shape, np.float32)
-    packed[:] = source
+    if matrix.dtype.name != "bfloat16":
+        return aligned_copy(panels.transpose(0, 2, 1), np.float32)
+    packed = aligned_empty((len(panels), matrix.shape[1], PANEL // 2, 2), np.uint16)
+    _fill_lanes(packed, panels.view(np.uint16).transpose(0, 2, 1))
     return packed
+
+
+def _fill_lanes(lanes: Tensor, by_output: Tensor) -> None:
+    """Outputs j and j + 16 share a 32-bit lane, so that shifts and masks widen them exactly."""
+    lanes[..., 0], lanes[..., 1] = np.split(by_output, 2, axis=-1)
 
 
 def _pack_scaled(panels: Tensor) -> Tensor:
@@ -270,7 +268,7 @@ def _pack_scaled(panels: Tensor) -> Tensor:
     packed[..., : 4 * PANEL].view(np.float32)[:] = np.ldexp(panels["scale"], 120).transpose(0, 2, 1)
     pairs = panels["values"].view(np.uint16).transpose(0, 2, 3, 1)
     lanes = packed[..., 4 * PANEL :].view(np.uint16).reshape(count, groups, -1, PANEL // 2, 2)
-    lanes[..., 0], lanes[..., 1] = np.split(pairs, 2, axis=-1)
+    _fill_lanes(lanes, pairs)
     return packed
 
 
