@@ -6,10 +6,15 @@ from array import array
 from collections import defaultdict
 from random import Random
 
+import numpy as np
+
 from ringserve.backends.answer import Options
+from ringserve.head.reuse import Reuse
+from ringserve.head.tier.index import Index
 from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.sessions import Open
+from ringserve.protocol.tier import LABEL
 from ringserve.rows import cache_blocks
 
 RING = RingId(1, 1, "r")
@@ -48,3 +53,11 @@ for kinds in ["cold"], ["in host memory", "on the device"], ["in host memory", "
             turn(kind, context)
 for name, times in took.items():
     print(f"{name:32} median {statistics.median(times) * 1e3:5.2f} ms, most {max(times) * 1e3:.2f}")
+
+for blocks_a_run in 2000, 25:
+    labels = np.zeros(375_000, LABEL)
+    labels["digest"] = np.random.default_rng(1).integers(1, 2**63, (len(labels), 2))
+    labels["parent_digest"][1:], labels["checksum"] = labels["digest"][:-1, 0], 1
+    labels["serial"], labels["index"] = np.divmod(np.arange(len(labels)), blocks_a_run)
+    timed("restore", Index(Reuse()).restore, labels, 0)
+    print(f"a new head, runs of {blocks_a_run} blocks: {took['restore'][-1] * 1e3:.0f} ms")
