@@ -10,6 +10,7 @@ import bisect
 import heapq
 import json
 import math
+import struct
 import sys
 from collections import defaultdict
 from dataclasses import dataclass, field
@@ -18,6 +19,9 @@ from random import Random
 
 import numpy as np
 
+from ringserve.head import reuse as reuses
+from ringserve.head.reuse import Reuse
+from ringserve.head.tier.index import Index
 from ringserve.proof.bench.traffic import Agent, ChatTraffic
 
 TOKEN_S = 0.18
@@ -155,6 +159,7 @@ POLICIES = {
     "mid-mark": lambda: Learnt(by_turns, mark=0.5),
     "+cost": lambda: Learnt(by_turns, lambda turn: 1 + turn.size / 500),
     "+added": lambda: Learnt(lambda t, new: by_turns(t, new) + 4 * ((new > 3) + (new > 15))),
+    "built": lambda: None,
     "optimum": lambda: None,
 }
 
@@ -225,6 +230,24 @@ def play(requests, room, policy):
                 idle.pop()
 
 
+def built(requests, room, block):
+    """The product's own index of the host tier, in its own blocks of 16 rows."""
+    reuse, running, parts = Reuse(), [], block // 16
+    index = Index(reuse)
+    index.quota = room * parts
+    for number, (start, end, blocks, prompt) in enumerate(requests):
+        while running and running[0][0] <= start:
+            reuse.now, _, *ended = heapq.heappop(running)
+            reuse.end(*ended)
+        reuse.now, turn = start, reuses.Turn()
+        digests = [struct.pack("qq", each, part) for each in blocks for part in range(parts)]
+        cached = index.length(digests.__getitem__, prompt * parts)
+        yield prompt - cached / parts
+        reuse.begin(turn)
+        index.extend(digests.__getitem__, len(digests), 0, turn)
+        heapq.heappush(running, (end, number, turn, digests[: prompt * parts], cached))
+
+
 def main(trace, *names):
     cases = [
         ("100 agents", agents(100), 512, (2500, 4000)),
@@ -238,8 +261,10 @@ def main(trace, *names):
         least = sum(list(optimum(requests, math.inf))[scored])
         for size in sizes:
             room, figures = size * 1000 // block, []
-            for policy in (POLICIES[each]() for each in names or POLICIES):
+            for each in names or POLICIES:
+                policy = POLICIES[each]()
                 misses = play(requests, room, policy) if policy else optimum(requests, room)
+                misses = built(requests, room, block) if each == "built" else misses
                 figures.append(f"{100 * (sum(list(misses)[scored]) / least - 1):.1f}")
             print(name, size, *figures, sep=" | ", flush=True)
 

@@ -21,7 +21,7 @@ KINDS = 4
 """A conversation's first turn, its second, the next two, and all later ones."""
 RECENT_TURNS = 8192
 LEARN_S = 10.0
-SAMPLED = 16
+SAMPLED = 32
 """The prefix to evict is the worst of so many."""
 _PRIOR_TURNS = 10
 _PRIOR_RETURNS = 0.5
