@@ -29,7 +29,7 @@ One run each.
 | A client stops reading a stream of 4,000 tokens, and then resets | 41 tokens reached it, and 41 were billed | 62 reached it, and **4,000 were billed** |
 | 1,100 silent connections, with 1,024 files, over HTTP or HTTPS | 30 of 30 real requests answered | **0 of 30** |
 | A steady reader of 1.3 MB, at 18 KB/s over HTTPS with `Connection: close` | All | **Cut at 770 KB,** after 43 s |
-| The same at 10 KB/s over HTTP | All | All |
+| The same at 10 KB/s over HTTP, and a stream at that rate behind nginx | All | All |
 | SIGTERM while a slow reader streams, directly or behind nginx | All | All |
 
 The last case failed behind nginx at first. That was the experiment's fault: it did not wait for uvicorn to empty its buffers.
