@@ -51,10 +51,10 @@ def test_it_mends_both_generations_of_a_reload():
     assert in_force(world, 1)[1] == in_force(world, 2)[1] == "h1 h3 h7 h4"
 
 
-def test_a_short_pause_of_another_host_does_not_end_its_wait():
+def test_a_short_pause_of_another_host_moves_nothing_to_it():
     world = returned()
     pause(world, "h2", 1)
-    assert spares(world) == ()
+    assert in_force(world) == (1, "h1 h2 h7 h4")
 
 
 def test_it_is_left_alone_if_the_plan_wants_a_person_to_look_first():

@@ -59,7 +59,7 @@ def advance(review: Review) -> None:
                 _moves_on(review, live, ring) or _has_drained(review, ring.outgoing)
             ):
                 review.journal.retire_placements(ring.id, ring.ring.stage_hosts)
-        stranded = {ring.id for ring in rings if _is_stranded(review, live, ring)}
+        stranded = {ring.id for ring in rings if not ring.move and missed_hosts(review, ring)}
         recovered.advance(review, live, stranded)
 
 
@@ -109,13 +109,6 @@ def patience_s(review: Review, live: LiveLoad, ring: LiveRing) -> float:
     judge = review.judges.get(ring.id.unplaced)
     # Safeguard: a host has more time while the others are in trouble too
     return max(live.load.plan.limits.lost_s, SHAKEN_S if judge and judge.shaken else 0)
-
-
-def _is_stranded(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
-    """Whether the ring has lost hosts for which no move has begun."""
-    if ring.move or not missed_hosts(review, ring):
-        return False
-    return review.waited("stranded", ring.id) >= live.load.plan.limits.lost_s
 
 
 def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> None:
