@@ -5,6 +5,7 @@ import asyncio
 import gc
 import logging
 import os
+import sys
 from functools import partial
 from pathlib import Path
 
@@ -61,6 +62,7 @@ def run(args: argparse.Namespace) -> None:
     identity.cluster.tls("loader", server=True)  # Without its credential it must not take the lead.
     state_dir = options.state_dir(args, "loader")
     store = location(args)
+    sys.setswitchinterval(0.001)  # The store's and the handshakes' threads need the GIL briefly.
     gc.freeze()
     gc.set_threshold(20_000)  # Each full collection visits every link and every status.
     node = LoaderNode(identity, store, LedgerProcess(identity, store))

@@ -517,8 +517,8 @@ async def serve(
         return None
 
     async def proven(sock: socket.socket, peer: Hello) -> None:
+        lobby.proved(sock, clock.now())
         if hold:
-            lobby.leave(sock)
             await hold(peer)
 
     async def attend(sock: socket.socket) -> None:

@@ -1,7 +1,8 @@
 """Bounds the connections to a node's port that have not yet proved who they are.
 
 They may have only a share of the file limit. Once that is used, the oldest makes room, so that
-connections which say nothing neither starve the node nor keep its peers out.
+connections which say nothing neither starve the node nor keep its peers out. But while handshakes
+succeed, the lobby is only a queue: ending its oldest would throw away the work done for them.
 """
 
 import resource
@@ -22,6 +23,7 @@ class Lobby:
         self._most = min(most, files // FILE_SHARE)
         self._silent: dict[socket.socket, float] = {}
         self._speaking: dict[socket.socket, float] = {}
+        self._moves_until = 0.0
 
     def enter(self, sock: socket.socket, now: float) -> None:
         self._silent[sock] = now + SILENT_S
@@ -29,6 +31,10 @@ class Lobby:
     def spoke(self, sock: socket.socket, now: float) -> None:
         if self._silent.pop(sock, None):
             self._speaking[sock] = now + SLOW_S
+
+    def proved(self, sock: socket.socket, now: float) -> None:
+        self._moves_until = now + SLOW_S
+        self.leave(sock)
 
     def leave(self, sock: socket.socket) -> None:
         self._silent.pop(sock, None)
@@ -42,7 +48,7 @@ class Lobby:
         """End one connection that has had its time. Whoever reads it sees that, and closes it."""
         for waiting in self._silent, self._speaking:
             sock = next(iter(waiting), None)
-            if sock and now >= waiting[sock]:
+            if sock and now >= max(waiting[sock], self._moves_until):
                 del waiting[sock]
                 with suppress(OSError):
                     sock.shutdown(socket.SHUT_RDWR)

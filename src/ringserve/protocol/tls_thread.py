@@ -13,7 +13,8 @@ from typing import Any, cast
 READ_BYTES = 1 << 14
 """A whole record."""
 CLOSE_S = 30.0
-_threads = ThreadPoolExecutor(2, "handshake")
+_beginning, _finishing = (ThreadPoolExecutor(2, "handshake") for _ in range(2))
+"""Apart, so that a handshake that has begun does not queue behind all those that have not."""
 
 
 async def secure(
@@ -21,16 +22,17 @@ async def secure(
 ) -> asyncio.Transport:
     loop = asyncio.get_running_loop()
     layer = _Layer(protocol, context)
-    is_done = False
+    is_done, threads = False, _beginning
     while not is_done:
         data = await loop.sock_recv(sock, READ_BYTES)
         try:
-            is_done = await loop.run_in_executor(_threads, layer.shake_hands, data)
+            is_done = await loop.run_in_executor(threads, layer.shake_hands, data)
         except ssl.SSLError:
             sock.send(layer.outgoing.read())  # The alert tells the dialler what is wrong.
             raise
         if answer := layer.outgoing.read():
             await loop.sock_sendall(sock, answer)
+            threads = _finishing
     await loop.connect_accepted_socket(lambda: layer, sock)
     layer.data_received(b"")  # The first message may have come with the handshake's end.
     return layer
