@@ -4,6 +4,7 @@ import math
 from collections import Counter
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
+from functools import lru_cache
 
 from ringserve.loader.live import LiveRing
 from ringserve.loader.records import NodeRole
@@ -31,6 +32,9 @@ UNSIGNED = (
     "remembers changes that the journal lacks, and that this loader's keys did not sign; if its "
     "credential was stolen, rotate, and otherwise delete its assignment.json and restart it"
 )
+
+_shared_set = lru_cache(maxsize=4)(frozenset[RingId])
+"""Most gateways name the same rings, and each ring is looked for in every gateway's set."""
 
 
 @dataclass
@@ -161,7 +165,7 @@ class Node:
             self.host_bytes = status.host_bytes
         else:
             self.drained = frozenset(status.drained)
-            self.healthy = frozenset(status.healthy)
+            self.healthy = _shared_set(status.healthy)
             self.unready = status.unready
             self.requests = status.requests
             self.held = status.held

@@ -40,13 +40,14 @@ GATHER_S = 0.25
 """Reports wait this long to share a commit, unless a backlog waits or all of them have come."""
 MAX_GATHER_S = 1.5
 """Each host of a ring reports the same requests, and a transaction that has them all writes each
-request once. So a busy ledger waits up to this long: twice what its last booking took. So do the
-answers to a query."""
+request once. So a busy ledger waits up to this long: twice what its last booking took."""
+STRAGGLER_S = 1.0
+"""The answers to a query likewise wait for each other, until none has come for this long."""
 TICK_S = 1.0
 LIFE_S = 5.0
 """How often a node hears from the ledger, at least."""
 QUIET_S = 60.0
-MAX_BOOKED_BYTES = 32 << 20
+MAX_BOOKED_BYTES = 128 << 20
 """Of logs, in one transaction."""
 MAX_MESSAGE_BYTES = 4 << 20
 COLLECT_S = 4.0
@@ -82,8 +83,8 @@ class _Node:
     asked: float = 0
     collected: float = 0
     has_backlog: bool = True
-    busy_until: float = 0
-    """Until then, a query waits for the node's reports to be booked."""
+    free_since: float = -math.inf
+    """When its last message was answered. Until then it can send no other."""
     trouble: wire.Trouble | None = None
 
     @property
@@ -110,7 +111,7 @@ class LedgerService:
         self._work = asyncio.Event()
         self._hurry = asyncio.Event()
         self._gather_s = GATHER_S
-        self._asked_at = -math.inf
+        self._answered_at = -math.inf
         self._unanswered: set[_Node] = set()
         self._share_at = 0.0
         self._shared: Journaled | None = None
@@ -277,7 +278,7 @@ class LedgerService:
         if isinstance(message, wire.Trouble):
             node.trouble = message
             return
-        node.busy_until = math.inf
+        node.free_since = math.inf
         if isinstance(message, wire.Offer):
             booked = await self._positions(message.runs)
             self._send_collect(node)  # The ledger is open now, so this one has the horizon.
@@ -292,8 +293,9 @@ class LedgerService:
             self._work.set()
             behind = message.collected < node.asked
             is_last = self._unanswered == {node}
-            if not behind:
-                self._unanswered.discard(node)
+            if not behind and node in self._unanswered:
+                self._unanswered.remove(node)
+                self._answered_at = clock.now()
             if message.more or behind or is_last or len(self._waiting) >= len(self._nodes):
                 self._hurry.set()
             booked = await future
@@ -301,7 +303,7 @@ class LedgerService:
                 node.collected = max(node.collected, min(message.collected, node.asked))
                 node.has_backlog = message.more
         node.link.send(booked)
-        node.busy_until = clock.now() + COLLECT_S
+        node.free_since = clock.now()
 
     async def _positions(self, runs: tuple[int, ...]) -> wire.Booked:
         """All nodes ask at once after a change of leader, so they share transactions."""
@@ -363,7 +365,11 @@ class LedgerService:
         if self._shared is not self._loader.journaled or clock.now() >= self._share_at:
             await self._share()
         began = clock.now()
-        awaits_answers = bool(self._unanswered) and began < self._asked_at + MAX_GATHER_S
+        awaits_answers = any(
+            began < max(self._answered_at, node.free_since) + STRAGGLER_S
+            for node in self._unanswered
+            if not node.has_backlog
+        )
         taken = {}
         size = 0
         for arrival, booked, is_answer in self._waiting:
@@ -492,12 +498,12 @@ class LedgerService:
                     continue
                 owing = True
                 if node.asked < through:
-                    node.asked, self._asked_at = through, began
+                    node.asked, self._answered_at = through, began
                     self._unanswered.add(node)
                     self._hurry.set()  # It cannot answer until its earlier report is booked.
                     self._send_collect(node)
                 if not self.problem:
-                    give_up_at = max(give_up_at, node.busy_until)
+                    give_up_at = max(give_up_at, node.free_since + COLLECT_S)
             if not (missing or owing) or clock.now() >= min(give_up_at, began + CATCH_UP_S):
                 return
             await asyncio.sleep(0.01)
