@@ -64,7 +64,7 @@ def run(args: argparse.Namespace) -> None:
     store = location(args)
     sys.setswitchinterval(0.001)  # The store's and the handshakes' threads need the GIL briefly.
     gc.freeze()
-    gc.set_threshold(20_000)  # Each full collection visits every link and every status.
+    gc.set_threshold(100_000)  # Each full collection visits every link and every status.
     node = LoaderNode(identity, store, LedgerProcess(identity, store))
     listener = bind(args.listen)
     page = bind(args.monitor)

@@ -52,6 +52,7 @@ from ringserve.gateway.web.output import Flusher
 from ringserve.protocol.control import (
     SILENT_S,
     Assignment,
+    Bind,
     Bound,
     Current,
     GatewayStatus,
@@ -120,6 +121,14 @@ def _conversations() -> int:
 def _stored(known: Assignment, problem: str) -> None:
     if problem:
         log.warning("%s", problem)
+
+
+def _tell(loader: Link, message: object) -> None:
+    if isinstance(message, Join):
+        loader.send_change(encode(message))
+    # A loader that woke would bind the keys of requests that were refused long before.
+    elif not (isinstance(message, Bind) and loader.silent_s > SILENT_S):
+        loader.send(message)
 
 
 class Shell:
@@ -299,10 +308,8 @@ class Shell:
                     self._memo_file.show_life()
                 elif self._loader and isinstance(message, Leave):
                     self._memo_file.remove()
-                if self._loader and isinstance(message, Join):
-                    self._loader.send_change(encode(message))
-                elif self._loader:
-                    self._loader.send(message)
+                if self._loader:
+                    _tell(self._loader, message)
             case Dial(host, address):
                 self._redial(host, address)
             case LoadTokenizer(load):
@@ -325,8 +332,7 @@ class Shell:
             self._core.loader_linked(clock.now(), self._settings.address, self._settings.state.mark)
             self._act()
             while True:
-                # A silent link is not kept, or it would bind keys of requests long since refused.
-                message = await link.receive(FROM_LOADER, SILENT_S)
+                message = await link.receive(FROM_LOADER)
                 self._memos.heard(message, clock.now())
                 if isinstance(message, Bound):
                     self._keeper.keep(message)

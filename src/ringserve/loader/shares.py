@@ -60,10 +60,12 @@ class _Chains:
         self._ranks = {host: rank for rank, host in enumerate(self._order)}
         kinds = {*self._layers.values(), frozenset[int]()}
         self._audiences = {layers: sorted(inventory.audiences_of(layers)) for layers in kinds}
-        self._chains: list[list[int]] = [[] for _ in inventory.audiences]
+        chains: list[list[int]] = [[] for _ in inventory.audiences]
         for rank, host in enumerate(self._order):
             for audience in self._audiences[self._layers[host]]:
-                self._chains[audience].append(rank)
+                chains[audience].append(rank)
+        # The layers of one stage have the same chain.
+        self._chains, self._first_alike = chains, [chains.index(each) for each in chains]
 
     def offer(self) -> Share:
         return Share(self._load.generation, self._load.plan.model, self._load.pin)
@@ -80,7 +82,9 @@ class _Chains:
                 if (told.generation, told.pin, told.layers) == (load.generation, load.pin, layers):
                     return told
         rank = self._ranks[node.name] if is_host else len(self._order)
-        routes = {each: self._route(self._chains[each], rank) for each in self._audiences[layers]}
+        alike = {each: self._first_alike[each] for each in self._audiences[layers]}
+        found = {each: self._route(self._chains[each], rank) for each in set(alike.values())}
+        routes = {each: found[first] for each, first in alike.items()}
         # Where all have the folder, a list of them all for each would be most of what is sent.
         report = node.fetching.get(load.generation)
         known = self._holders if report and report.error else self._holders[:HOLDERS]

@@ -3,11 +3,14 @@
 - The pause between tries grows, and is random, so nodes that lost a loader together spread out.
 - A node keeps a link that has gone silent while it dials the other loaders. So a loader that was
   only paused, busy or waiting for its store finds all its links as they were.
+- A handshake costs each end 3 ms. So a node's other links go where its link for control has gone.
 """
 
 import asyncio
 import logging
 import random
+from collections import defaultdict
+from contextlib import suppress
 from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import NoReturn
@@ -31,7 +34,11 @@ MAX_BACKOFF_S = 1.0
 KEEP_SILENT_S = 10.0
 """After this much more silence, or up to twice that, the link's own address is dialled again too.
 It may lead to another loader by now."""
+FOLLOW_S = HANDSHAKE_S / 2
+"""Another link waits this long for that, since a node that is turned away still has its usage."""
 
+_control_at: dict[Identity, defaultdict[str, asyncio.Event]] = {}
+"""For each node: whether its link for control is to this address."""
 log = logging.getLogger(__name__)
 
 
@@ -58,6 +65,10 @@ async def dial_loader(
     async def keep_trying(address: str) -> Link:
         if address == but_for:
             await asyncio.Future()
+        if purpose != "control" and identity in _control_at:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(FOLLOW_S):
+                    await _control_at[identity][address].wait()
         dialling = partial(dial, identity, address, purpose)
         return await keep_dialling(dialling, failed, began, _backoff_s)
 
@@ -86,6 +97,9 @@ async def stay_with_loader(
     """Run `converse` on a link to the leading loader, and again whenever that link ends."""
     reasons: set[str] = set()
     found: list[Link] = []
+    linked_to = defaultdict[str, asyncio.Event](asyncio.Event)
+    if purpose == "control":
+        _control_at[identity] = linked_to
 
     def waiting(why: str) -> None:
         if why not in reasons:
@@ -107,9 +121,11 @@ async def stay_with_loader(
 
     async def watching(link: Link) -> None:
         watcher = asyncio.create_task(watch(link))
+        linked_to[link.dialled].set()
         try:
             await converse(link)
         finally:
+            linked_to[link.dialled].clear()
             watcher.cancel()
 
     await stay_linked(linking, watching)

@@ -4,6 +4,7 @@ A device is a host, a ring's name and a stage's index. Alone, a stage must fit w
 Beside others, it borrows from their caches, which must then still hold one request each.
 """
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -105,6 +106,9 @@ def check_fit(
     loads = [(pin, plan.limits), *((each.pin, each.limits) for each in (*running, *others))]
     if any(p.sizes for p, _ in loads) and any(e.cache_rows > MAX_CACHE_ROWS for _, e in loads):
         raise PlanError(f"beside a plan with device_gb, cache_rows is at most {MAX_CACHE_ROWS}")
+    by_name = defaultdict(list)
+    for each in running:
+        by_name[written_name(each.ring.name)].append(each)
     for ring in plan.rings:
         new = Placed(ring, pin, plan.limits)
         for index, alone in fits_beside(new, ()).items():
@@ -115,7 +119,8 @@ def check_fit(
                     f"its weights take {_gb(alone.weights)} and its cache {_gb(alone.whole_caches)}"
                 )
                 raise _refusal(ring, index, alone, f"{needs}; {less}use more stages")
-        for beside, cure in (others, RENAME), *(([each, *others], SWAP) for each in running):
+        former = by_name[written_name(ring.name)]
+        for beside, cure in (others, RENAME), *(([each, *others], SWAP) for each in former):
             for index, found in fits_beside(new, beside).items():
                 if not found.is_possible:
                     needs = (

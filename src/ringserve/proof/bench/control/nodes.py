@@ -27,7 +27,7 @@ from ringserve.host.health.links import links
 from ringserve.proof.bench.control.traffic import Traffic
 from ringserve.protocol import control, usage
 from ringserve.protocol.cluster import Cluster
-from ringserve.protocol.control import SILENT_S, STATUS_S, RingState
+from ringserve.protocol.control import STATUS_S, RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.health import Neighbour
@@ -122,7 +122,7 @@ class LightNode:
         self._tell()
         while True:
             before = link.received_bytes
-            message = await link.receive(FROM_LOADER, SILENT_S if is_gateway else None)
+            message = await link.receive(FROM_LOADER)
             tally = self._crowd.tally
             match message:
                 case control.Current():
