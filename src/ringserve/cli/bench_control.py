@@ -1,6 +1,7 @@
 """`ringserve bench control`: what a large fleet costs its loaders."""
 
 import argparse
+import os
 from contextlib import ExitStack
 from dataclasses import fields
 from pathlib import Path
@@ -25,7 +26,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         ("--window", COUNT, 30, "seconds of steady traffic"),
         ("--load-s", COUNT_OR_0, 3, "how long a stage takes to load"),
         ("--rings-at-a-time", COUNT_OR_0, 0, "as in a plan"),
-        ("--processes", COUNT, 4, "that the light nodes share"),
+        (
+            "--processes",
+            COUNT,
+            max(4, len(os.sched_getaffinity(0)) // 2),
+            "that the light nodes share",
+        ),
     ):
         parser.add_argument(
             option, type=kind, default=default, metavar="N", help=f"{meaning} (default: {default})"

@@ -42,6 +42,7 @@ from ringserve.system.sql import LOSES_COMMITS, FileGoneError, StoreError
 from ringserve.system.sql_worker import Worker
 from ringserve.weights.courier import Courier
 
+LOAD_ENDED = "the load ended"
 RESIGN_S = 1.0
 REPLAY_S = 600.0
 REREAD_S = 0.5
@@ -337,7 +338,7 @@ def _log(record: records.Record) -> None:
             log.info("the load is complete", extra={"generation": generation})
         case records.LoadStopped(generation, outcome, failed):
             level = logging.ERROR if failed else logging.INFO
-            log.log(level, "the load ended: %s", outcome, extra={"generation": generation})
+            log.log(level, "%s: %s", LOAD_ENDED, outcome, extra={"generation": generation})
         case records.AmendmentUndone(generation, why) if why:
             log.error("the amendment is undone: %s", why, extra={"generation": generation})
         case records.MoveBegan(generation, ring, hosts):

@@ -296,7 +296,8 @@ class LedgerService:
             if not behind and node in self._unanswered:
                 self._unanswered.remove(node)
                 self._answered_at = clock.now()
-            if message.more or behind or is_last or len(self._waiting) >= len(self._nodes):
+            is_all = len(self._waiting) >= len(self._nodes) and self._gather_s == GATHER_S
+            if message.more or behind or is_last or is_all:
                 self._hurry.set()
             booked = await future
             if booked.positions[message.run] >= message.end:

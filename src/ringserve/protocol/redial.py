@@ -10,8 +10,8 @@ import asyncio
 import logging
 import random
 from collections import defaultdict
-from contextlib import suppress
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 

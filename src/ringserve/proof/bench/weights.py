@@ -12,10 +12,12 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
+from ringserve.loader.shell import LOAD_ENDED
 from ringserve.proof.bench import hosts
 from ringserve.proof.bench.progress import say
 from ringserve.proof.bench.shape import MODEL_NAME, Shape
 from ringserve.proof.local import LocalCluster, wait_for
+from ringserve.system.errors import RingserveError
 from ringserve.weights.courier import FETCHED
 
 SOURCE = "source"
@@ -98,9 +100,18 @@ class Delivery:
     def _await_share(self, host: str) -> float:
         """The host's own log has the time, so that no polling of the loader disturbs the run."""
         log = self._cluster.root / f"agent-{host}.log"
-        [line, *_] = wait_for(
-            lambda: [line for line in log.read_text().splitlines() if FETCHED in line],
-            f"the weights to reach {host}",
-            60 + 5 * self._floor_s(),
-        )
+
+        def fetched() -> list[str]:
+            lines = _lines_with(FETCHED, log)
+            for line in (
+                () if lines else _lines_with(LOAD_ENDED, log.with_name("loader-loader.log"))
+            ):
+                raise RingserveError(json.loads(line)["message"])
+            return lines
+
+        [line, *_] = wait_for(fetched, f"the weights to reach {host}", 60 + 5 * self._floor_s())
         return datetime.fromisoformat(json.loads(line)["time"]).timestamp()
+
+
+def _lines_with(text: str, log: Path) -> list[str]:
+    return [line for line in log.read_text().splitlines() if text in line]

@@ -13,7 +13,7 @@ import random
 import time
 from collections.abc import Iterator
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from multiprocessing.connection import Connection
 from pathlib import Path
 from typing import Literal, NoReturn
@@ -59,7 +59,8 @@ class Tally:
     since: float
     back_s: dict[str, float]
     """How soon each node had a leading loader's answer to a later status."""
-    joins: int = 0
+    joined_s: list[float] = field(default_factory=list)
+    """When each new link to a leading loader was made."""
     booking_s: float = 0
     """The longest that any usage waited to be booked."""
     assignments: int = 0
@@ -115,7 +116,7 @@ class LightNode:
 
     async def _obey(self, link: Link) -> NoReturn:
         is_gateway = self._seat.role == "gateway"
-        self._crowd.tally.joins += 1
+        self._crowd.tally.joined_s.append(clock.now() - self._crowd.tally.since)
         self._loader = link
         join = control.Join(f"{self._seat.name}.invalid:7401", self._known, self._mark)
         link.send_change(msgspec.msgpack.encode(join)) if is_gateway else link.send(join)

@@ -123,7 +123,9 @@ class ControlRun:
         self._await_all()
         tallies = self._ask()
         figures["all_heard_s"] = max(s for each in tallies for s in each.back_s.values())
-        figures["joins"] = sum(each.joins for each in tallies)
+        if joined_s := [s for each in tallies for s in each.joined_s]:
+            figures |= {"joins": len(joined_s), "first_join_s": min(joined_s)}
+            figures["last_join_s"] = max(joined_s)
         figures["booking_s"] = max(each.booking_s for each in tallies)
         if assignments := sum(each.assignments for each in tallies):
             figures["assignment_bytes"] = sum(each.gateway_bytes for each in tallies) / assignments
