@@ -19,7 +19,7 @@ from ringserve.head.epoch import Epoch, Step
 from ringserve.head.generations import Generations
 from ringserve.head.round import Round, has_prefill
 from ringserve.head.schedule.costs import Size
-from ringserve.head.schedule.planner import Planner, RoundPlan, Workload
+from ringserve.head.schedule.planner import CATCH_UP_ROUNDS, Planner, RoundPlan, Workload
 from ringserve.head.schedule.rounds import MAX_STEP_ROWS, step_rows
 from ringserve.head.session import Session
 from ringserve.head.tables import size_of
@@ -146,7 +146,7 @@ class Timetable:
 
     def _begin(self, last: Round | None, epochs: Sequence[Epoch], now: float) -> Round:
         weight = _weight([each for epoch in epochs for each in epoch.work.waiting], epochs)
-        workload = _workload(epochs, last, weight)
+        workload = _workload(epochs, last, weight, now)
         # A head that yields waits behind the new one's steps. If it took that for overhead, it
         # would cut ever smaller microbatches, and starve the new head's prefill.
         if last and not workload.yields and not self._was_bypassed(last, epochs):
@@ -219,7 +219,7 @@ class Timetable:
         return None
 
 
-def _workload(epochs: Sequence[Epoch], last: Round | None, weight: float) -> Workload:
+def _workload(epochs: Sequence[Epoch], last: Round | None, weight: float, now: float) -> Workload:
     works = [epoch.work for epoch in epochs]
     streams = [work.queues.streams for work in works]
     # When the head's host is replaced, the old head drains from there on the same later stages.
@@ -235,6 +235,13 @@ def _workload(epochs: Sequence[Epoch], last: Round | None, weight: float) -> Wor
         flying_rows=flying_weight * max(0, flying_rows - warming_rows),
         context=context / max(1, sum(work.queues.streams for work in works)),
         prefill_weight=flying_weight,
+        paces_s=[
+            gap_s + (each.token_due - now - gap_s) / each.tokens_left
+            for work in works
+            for gap_s in [work.capacity.inter_token_s]
+            for each in work.queues.ready
+            if 0 < each.tokens_left <= each.request.options.max_tokens <= CATCH_UP_ROUNDS
+        ],
         leads_s=last.leads_s if last else [],
         yields=all(work.shares.draining for work in works),
         contested=any(work.shares.contested for work in works),

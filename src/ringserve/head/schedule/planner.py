@@ -93,6 +93,8 @@ class Workload:
     context: float = 0
     prefill_weight: float = 1
     """See `Conditions` for these two."""
+    paces_s: Sequence[float] = ()
+    """For each short answer, the longest period that would leave its mean gap on target."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -250,6 +252,7 @@ class Planner:
         chosen = fullest
         if not self._stretching and not workload.yields:
             chosen = conditions.quickest(need, fullest.period_s, batch_rows)
+            chosen = _hurried(conditions, chosen, fullest, workload.paces_s)
         delay_s = max(0, sorted(self._prefill_delays)[-1 - len(self._prefill_delays) // 8])
         gap_s = target_s * (1 - CONTESTED_MARGIN * workload.contested)
         return RoundPlan(
@@ -264,6 +267,20 @@ class Planner:
             rate,
             delay_s,
         )
+
+
+def _hurried(
+    conditions: Conditions, chosen: Layout, fullest: Layout, paces_s: Sequence[float]
+) -> Layout:
+    """Shorten a round for the short answers that can make up their first wait at little cost."""
+    paces_s = [each * (1 - 2 * LEAST_MARGIN) for each in paces_s]
+    if min(paces_s, default=math.inf) >= chosen.period_s:
+        return chosen
+    least_s = conditions.quickest(
+        KEPT_FOR_PREFILL * fullest.prefill_rows_per_s, fullest.period_s
+    ).period_s
+    period_s = min((each for each in paces_s if each >= least_s), default=math.inf)
+    return conditions.round_of(period_s) if period_s < chosen.period_s else chosen
 
 
 def reachable_target_s(conditions: Conditions) -> float:
