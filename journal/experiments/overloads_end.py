@@ -1,4 +1,4 @@
-"""Closed loops and losses on `quick_ring.py`, which must be on the path.
+"""Closed loops and losses on `quick_ring.py`. Both need the cost model of commit c23142a.
 
     python journal/experiments/overloads_end.py SEEDS CASE ...
 

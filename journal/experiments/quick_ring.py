@@ -58,7 +58,7 @@ class QuickRing:
     def __init__(self, seed, hops, wire_s):
         self.now, self.rng, self.hops, self.wire_s = 0.0, Random(seed), hops, wire_s
         self.events, self.order = [], itertools.count()
-        self.cost = Cost(0.008, 40e-6, handover_s=0.00023 * hops)
+        self.cost = Cost(0.008, 40e-6, 0.00023 * hops)
         self.heads, self.requests, self.steps, self.rows = {}, [None], Counter(), 0
         self.scheduler, self.policy = Scheduler(), Policy()
         self.queues = [{} for _ in range(12)]
@@ -143,9 +143,7 @@ class QuickRing:
         if step:
             self.busy[index] = True
             rows = sum(each.batch.rows for each in step)
-            self.at(
-                self.now + self.cost.curve().step(rows) + self.tail(), self.done, index, step, rows
-            )
+            self.at(self.now + self.cost.step(rows) + self.tail(), self.done, index, step, rows)
         elif self.now < chooser.wake_at < math.inf and chooser.wake_at != self.wake[index]:
             self.wake[index] = chooser.wake_at
             self.at(chooser.wake_at, self.dispatch, index)
