@@ -1,6 +1,6 @@
 """The agent's decisions: which stages and rings this host has, and the fence in front of them.
 
-- Nothing runs until a loader has answered this incarnation, so an old disk revives nothing. The
+- Nothing runs until a loader or a memo gives an assignment, so an old disk revives nothing. The
   disk only informs the loader.
 - The assignment is the whole desired state. A stage that it lacks is stopped, and a stage that it
   still names keeps its process, whatever the ring's placement.

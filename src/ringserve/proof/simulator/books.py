@@ -31,7 +31,7 @@ from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.usage import Delivery, Gap, Grouping, Line, Query
+from ringserve.protocol.usage import NEVER, Delivery, Gap, Grouping, Line, Query
 from ringserve.rows import Table
 from ringserve.system.sql import Database
 from ringserve.usage.booking import Arrival
@@ -39,6 +39,7 @@ from ringserve.usage.gaps import LOST
 from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.log import Disk
 from ringserve.usage.record import Label, Record
+from ringserve.usage.runs import read_accounts
 from ringserve.usage.scribe import Scribe
 from ringserve.usage.search import Collected, Search
 from ringserve.usage.streams import Streams, path_of
@@ -294,7 +295,8 @@ class Books:
         self._share(core)
         lines, gaps = self._search(Query())
         with self._db.transaction():
-            known = {number for (number,) in self._db.execute("SELECT run FROM usage_accounts")}
+            accounts = read_accounts(self._db, self._workers)
+        known = {number for number, each in accounts.items() if each.run.since < NEVER}
         world.require(self._workers <= known or gaps, "a run had work, and nothing awaits its log")
         world.reached["usage incomplete" if gaps else "usage complete"] += 1
         # Once every log has been read again, a loss of the store has cost nothing.

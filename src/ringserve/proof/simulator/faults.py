@@ -386,8 +386,13 @@ class Faults:
         pairs = [(node[2], loader) for node in nodes for loader in cluster.loaders]
         self._site.network.cuts.update(pairs := pairs + [pair[::-1] for pair in pairs])
         began_at = world.now
-        for role, _, _, kill in nodes[:2]:
-            self._strike(f"kill of a cut-off {role}", kill)
+
+        def kill_some() -> None:
+            for role, _, _, kill in [] if self.stopped else nodes[:2]:
+                self._strike(f"kill of a cut-off {role}", kill)
+
+        kill_some()
+        world.after(self._random.uniform(3, 15), kill_some)  # Some runs then never meet a loader.
 
         def heal() -> None:
             self._site.network.heal(pairs)
