@@ -73,6 +73,8 @@ class Trial:
         cluster = self.cluster
         dead = [node for node in cluster.nodes if not node.faults and not alive(node.process)]
         logs = [log for log in sorted(cluster.root.rglob("*.log")) if TRACEBACK in log.read_bytes()]
+        # Patroni logs a traceback whenever it cannot reach a member.
+        logs = [log for log in logs if not log.match("postgres-*/*")]
         return [f"{node.role} {node.name} died by itself" for node in dead] + [
             f"{log} holds a traceback" for log in logs
         ]
