@@ -129,7 +129,9 @@ class Index:
         serials, indexes = labels["serial"][places], labels["index"][places]
         begins = np.ones(len(places) + 1, bool)
         begins[1:-1] = (parents[1:] != digests[:-1, 0]) | (serials[1:] != serials[:-1])
-        begins[1:] |= np.isin(digests[:, 0], parents[begins[:-1]])
+        # `np.isin` would import a module, and so read the disk in the agent's event loop.
+        forks = np.sort(parents[begins[:-1]])
+        begins[1:] |= forks[np.searchsorted(forks[:-1], digests[:, 0])] == digests[:, 0]
         is_free = np.ones(max(used, len(labels)), bool)
         newest = int(serials.max(initial=0))
         by_last: dict[int, Run] = {}
