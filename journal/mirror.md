@@ -77,3 +77,35 @@ On a machine with a load of 96, the senders, which run at the lowest priority, f
 On 32 cores, steady chat at 4,450 tokens/s was 99.6% good with a mirror and 100% without, on one seed. On 8 cores, which
 all seven hosts share, its 3 cores took a reload at 4,100 to 4,250 down to 68 to 89%. So copies now slow down from 75% of
 the room for prefill, and stop at 90%. The price is a longer replay when a ring near its knee loses a host.
+
+## Several standbys
+
+The survey keeps a block only if every stage has it, so a rack's takeover gained nothing from one mirror. One order for all standbys
+would keep them equal, but a dead or slow one would then stop or restart the others. Each has its own account, and gets what earlier ones
+leave of a host's link. They rank sessions alike, and in a run of `lose-rack` both had copied the same count of rows.
+
+Giving each of two standbys half the hosts would double what a rack of neighbours finds, and leave nothing for two hosts of the same half. It was not built.
+
+## Long contexts
+
+Under 60 agents, the head had copied 255,000 rows, and only 96,000 of them served a running session. A context that rested gave up its places
+oldest first. That is from its start, and a block is useless without those before it.
+[`mirror_contexts.py`](experiments/mirror_contexts.py) gives the seconds of replay left on 10 Gbit/s, as means over four seeds and 150 to 400 s:
+
+| | Agents | Agents that never rest | Chat |
+|---|---|---|---|
+| No mirror | 37.3 | 55.3 | 22.9 |
+| Before | 26.5 | 38.7 | 7.6 |
+| Places go from a context's end, and rows are ranked by their cost | 24.0 | 34.4 | 6.6 |
+| And dear contexts are kept for 300 times their cost | 23.9 | 34.1 | 6.6 |
+| And a context is expected to go on for 0.01 tokens a row | 23.3 | 33.4 | 6.7 |
+| The same with 0.05 | 23.8 | 32.7 | 6.8 |
+
+The guess had been that the ranking was at fault. It is worth a second or so: every row costs the same to copy, and a late one at most 1.8 times as
+much to compute. The longer keeping was dropped, and the expectation is 0.02. What is left is the standby's link and memory. It hears
+2,800 rows a second and holds 590,000, and 60 agents have about 2 million.
+
+## The sender's priority
+
+`test_mirror` had stalled once on a starved machine. With four of its clusters on one core it did so 12 times of 12, waiting for its copies. The
+head's log showed hosts that were behind in nine orders of ten: at niceness 19 a sender has 1.5% of the weight of a stage. It is now 5.
