@@ -74,14 +74,13 @@ class Standbys:
 
     def of(self, ring: LiveRing) -> tuple[str, ...]:
         """A draining ring's list is not kept up, so it learns from others who has recovered."""
+        if ring.state != RingState.DRAINING:
+            return ring.ring.standby
         state = self._review.state
-        return ring.ring.standby + tuple(
-            host
-            for host in (returning(state, ring) if ring.state == RingState.DRAINING else ())
-            if any(
-                host in each.standby for t in state.intent(ring).wanted() for each in t.plan.rings
-            )
-        )
+        wanted = [each for target in state.intent(ring).wanted() for each in target.plan.rings]
+        proven = (h for h in returning(state, ring) if any(h in each.standby for each in wanted))
+        begun = ring.substitutions().values() if ring.move and ring.move.automatic else ()
+        return tuple(dict.fromkeys((*ring.ring.standby, *proven, *begun)))
 
     def first(self, ring: LiveRing) -> str | None:
         """The standby that the ring would use next."""

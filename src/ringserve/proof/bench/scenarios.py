@@ -45,7 +45,7 @@ def _reboot_the_first(cluster: LocalCluster, hosts: Sequence[str]) -> None:
 
 
 # A mirror takes minutes to fill.
-LONG_CONTEXTS = Scenario(lose, defaults={"agents": 60, "warm": 180})
+LONG_CONTEXTS = Scenario(lose, defaults={"agents": 60, "rate": 0, "warm": 180})
 RACK = Scenario(lose, victims=(-1, 0), standbys=2)
 SECOND_HOST = Scenario(
     lambda cluster, hosts: lose(cluster, hosts[1:]),
