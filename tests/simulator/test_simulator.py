@@ -31,6 +31,8 @@ MUST_BE_REACHED = [
     "kill of a gateway",
     "kill of a loader",
     "power loss",
+    "agent went on from a memo",
+    "gateway went on from a memo",
     "cut",
     "one-way cut",
     "reset",
