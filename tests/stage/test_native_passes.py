@@ -123,11 +123,12 @@ def test_a_record_takes_any_table_whose_seats_exist(tmp_path):
         writer.add(table)
         reader.remap()
         for row in counted:
-            [entry] = reader.entries[reader.entries["session"] == row["session"]]
+            choice = row["flags"] & 0xFF00_0000
+            [entry] = reader.entries[reader.entries["session"] == row["session"] ^ choice]
             for field in "request", "tenant", "began":
                 assert entry[field].tobytes() == row[field].tobytes()
             assert entry["placement"] == row["placement"] % 2**32
-            assert entry["start"] == (entry["mark"] - 1) % 2**32 == row["position"]
+            assert entry["start"] == (entry["mark"] - 1) % 2**32 == choice | row["position"]
 
 
 @pytest.mark.parametrize("model", ["stand-in", "llama"])
