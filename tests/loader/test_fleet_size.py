@@ -1,15 +1,19 @@
 """The loader's work follows what has changed, and its own stall costs no node its link."""
 
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
+from ringserve.backends.inventory import Inventory, Piece
 from ringserve.loader import rollout
 from ringserve.loader.assignments import Assignments
 from ringserve.loader.core import Loader
-from ringserve.protocol.control import SILENT_S
-from ringserve.protocol.operator import Settled, Wait
-from tests.loader.world import Node, World, plan
+from ringserve.loader.shares import HOLDERS
+from ringserve.protocol.control import SILENT_S, Fetching
+from ringserve.protocol.operator import Save, Settled, Wait
+from tests.loader.world import PIN, Node, World, plan
 
 
 @pytest.fixture
@@ -80,3 +84,29 @@ def test_a_step_of_a_rollout_works_out_only_its_own_hosts_assignments(monkeypatc
     worked_out, work_out = [], Assignments._agent
     monkeypatch.setattr(Assignments, "_agent", lambda *a: worked_out.append(a) or work_out(*a))
     assert for_each_host(16) < 1.2 * for_each_host(4)
+
+
+def sharing(count, done_bytes):
+    """Every host has a folder by the model's name, and so much of its one byte."""
+    rings = {f"r{number}": f"h{number:02}" for number in range(count)}
+    world = World(" ".join(rings.values()))
+    inventory = Inventory((("f", 1),), ((0,),), (Piece(0, 0, 1, "d", 0),))
+    world.ask(Save(1, plan("a", rings), replace(PIN, inventory=inventory)))
+    for node in world.core.fleet.joined():
+        node.fetching = {1: Fetching(1, done_bytes, 1, has_folder=True)}
+    return world.core.fleet, partial(world.core.sharing.due, world.core._review)
+
+
+def test_a_host_is_told_of_few_holders_until_those_have_failed_it():
+    fleet, due = sharing(40, done_bytes=0)
+    assert max(len(told.shares[0].holders) for _, told in due()) == HOLDERS
+    fleet.agents["h00"].fetching = {1: Fetching(1, 0, 1, "nobody has it", has_folder=True)}
+    assert [len(told.shares[0].holders) for _, told in due()] == [39]
+
+
+@pytest.mark.parametrize(("done_bytes", "is_told"), [(0, True), (1, False)])
+def test_only_hosts_that_still_fetch_are_told_that_another_has_gone(done_bytes, is_told):
+    fleet, due = sharing(8, done_bytes)
+    due()
+    del fleet.agents["h00"]
+    assert bool(due()) == is_told

@@ -4,6 +4,7 @@ import asyncio
 import ssl
 import threading
 from random import Random
+from unittest.mock import Mock
 
 import pytest
 import uvloop
@@ -14,6 +15,7 @@ from ringserve.proof.local import HANG_S
 from ringserve.protocol import credentials, link, redial
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.lobby import Lobby
 
 ANY = msgpack.Decoder()
 
@@ -124,6 +126,31 @@ def test_a_standby_that_takes_the_lead_has_the_nodes_that_dialled_it_before(stor
 def test_nodes_that_lost_a_loader_together_dial_apart_and_ever_less_often():
     early, late = ([redial._backoff_s(away_s) for _ in range(100)] for away_s in (0.4, 60))
     assert len(set(late)) > 90 and 4 * max(early) < min(late) <= max(late) <= redial.MAX_BACKOFF_S
+
+
+def test_a_node_dials_the_ledger_only_where_it_has_found_the_leader(story, monkeypatch):
+    async def tell(node, leader, standby):
+        heard = stay(node)
+        await leader.callers.get()
+        assert (await redial.dial_loader(node, "usage")).peer.name == "leader"
+        for _ in range(3):
+            assert (await standby.callers.get()).purpose == "control"
+        assert not heard.task.done()
+
+    monkeypatch.setattr(redial, "FOLLOW_S", HANG_S)
+    story(tell)
+
+
+def test_a_slow_handshake_makes_room_only_once_no_others_succeed():
+    lobby, slow, quick = Lobby(2), Mock(), Mock()
+    for sock in slow, quick:
+        lobby.enter(sock, 0)
+        lobby.spoke(sock, 0)
+    lobby.proved(quick, 5)
+    lobby.make_room(5.5)
+    assert not slow.shutdown.called
+    lobby.make_room(6.5)
+    assert slow.shutdown.called
 
 
 def test_a_loaders_handshakes_are_not_on_its_event_loop(story, monkeypatch):

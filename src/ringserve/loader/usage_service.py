@@ -332,6 +332,7 @@ class LedgerService:
                 return self._open_and(work, count)
 
         result = await self._worker.call(job)
+        # Safeguard: the loader hears the ledger's count first
         await self._loader.ask()
         return result
 
@@ -392,6 +393,7 @@ class LedgerService:
         work = asyncio.ensure_future(self._work_for(link, message))
         try:
             while not (await asyncio.wait([work], timeout=TICK_S))[0]:
+                await self._loader.ask()  # A paused loader must look silent.
                 link.send(wire.Lines([]))
             link.send(work.result() or wire.Answer())
         except LinkError:

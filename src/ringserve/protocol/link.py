@@ -116,7 +116,9 @@ class Link:
     @property
     def silent_s(self) -> float:
         """By the kernel's count, so neither a long message nor this process's pause is silence."""
-        return 0 if self.has_ended else tcp.silent_s(self.socket)
+        with suppress(OSError, AttributeError):  # Its end may not have been reported yet.
+            return 0 if self.has_ended else tcp.silent_s(self.socket)
+        return 0
 
     @property
     def unsent_bytes(self) -> int:

@@ -133,7 +133,7 @@ class Agent(Process):
         return ""
 
     def _tick(self) -> None:
-        self._loader.give_up_if_silent(control.SILENT_S)
+        self._loader.look_around_if_silent(control.SILENT_S)
         self._feed(self.core.tick, self.clock)
         for stage, kept in self.keeper.holdings.kept.items():
             if (stage.ring, stage.index) in self.stages:

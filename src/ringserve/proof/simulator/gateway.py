@@ -198,7 +198,7 @@ class Gateway(Process):
         call.then(exchange, call)
 
     def _tick(self) -> None:
-        self._loader.give_up_if_silent(SILENT_S)
+        self._loader.look_around_if_silent(SILENT_S)
         self._feed(self.core.tick, self.clock)
 
     def _from_head(self, host: str, message: HeadToGateway) -> None:

@@ -1,5 +1,6 @@
 """Connections like TCP's: in order, held up by a cut, and losing data only by breaking."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Callable
 from typing import Any
@@ -9,6 +10,7 @@ from ringserve.proof.simulator.world import Process, World
 from ringserve.protocol.handshake import HANDSHAKE_S
 from ringserve.protocol.health import Pulse
 from ringserve.protocol.link import REDIAL_S
+from ringserve.protocol.redial import KEEP_SILENT_S
 
 SMALL_BYTES = 1400
 _END, _WELCOME = object(), object()
@@ -150,6 +152,7 @@ class Dialler:
         network.diallers.setdefault(process, []).append(self)
         self._on_open, self._on_message, self._on_close = on_open, on_message, on_close
         self._stopped = False
+        self._silent_s = math.inf
         for address in addresses:
             self._later(address, 0)
 
@@ -169,21 +172,32 @@ class Dialler:
         if self.link and self._process.clock - self.link.heard_at > for_s:
             self.link.drop()
 
+    def look_around_if_silent(self, for_s: float) -> None:
+        """Keep a silent link until another dial succeeds, as `protocol.redial` does."""
+        self._silent_s = for_s
+        self.give_up_if_silent(for_s + KEEP_SILENT_S)
+
+    def _wants_a_link(self) -> bool:
+        is_content = self.link and self._process.clock - self.link.heard_at <= self._silent_s
+        return not (is_content or self._stopped)
+
     def _later(self, address: str, delay_s: float = REDIAL_S) -> None:
         if not self._stopped:
             self._process.after(delay_s, lambda: self._dial(address))
 
     def _dial(self, address: str) -> None:
-        wanted = not self.link and not self._stopped
+        wanted = self._wants_a_link()
         end = self._network.connect(self._process, address, self.greeting) if wanted else None
         if end is None:
             self._later(address)
             return
 
         def welcomed(_: object) -> None:
-            if self.link or self._stopped:
+            if not self._wants_a_link():
                 end.drop()
                 return
+            if self.link:
+                self.link.drop()
             self.link, end.on_message = end, self._on_message
             self._on_open()
 

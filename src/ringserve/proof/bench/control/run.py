@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Any
 
 from ringserve.proof.bench import shape
@@ -156,12 +157,17 @@ class ControlRun:
         work.result()
 
     def _leader(self) -> Node:
-        status = self._cluster.run("status", "--json", check=False).stdout
-        return self._cluster.node(json.loads(status)["loader"])
+        ask = partial(self._cluster.run, "status", "--json", check=False)
+        return self._cluster.node(
+            wait_for(lambda: json.loads(ask().stdout or "{}").get("loader"), "a leader")
+        )
 
     def _usage(self) -> list[dict[str, int]]:
-        """The command fails unless the report is complete."""
-        return list(self._cluster.json("usage", "--by", "tenant")["tenants"])
+        def complete() -> str:
+            done = self._cluster.run("usage", "--by", "tenant", "--json", check=False)
+            return "" if done.returncode else done.stdout
+
+        return list(json.loads(wait_for(complete, "a complete report of usage"))["tenants"])
 
     def _check_usage(self) -> None:
         self._traffic = replace(self._traffic, until=time.time() + 1)

@@ -1,0 +1,53 @@
+"""The ledger runs apart from the loader's core, and the two are still one node."""
+
+import asyncio
+from functools import partial
+
+from ringserve.loader import usage_service as service
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from ringserve.proof.processes import alive, title
+from ringserve.usage.ledger import Ledger
+from tests.usage.world import answered
+
+
+def test_the_loader_has_the_count_of_a_commit_before_its_caller_goes_on(story):
+    async def tell(world):
+        async with world.loader() as ledger:
+            before = (await world.head(ledger)).commits
+            for commits in range(before + 1, before + 4):
+                await ledger._call(partial(ledger._ledger.keep, 1000))
+                assert world.journal.counts[-1:] == [commits]
+
+    story(tell)
+
+
+def test_the_answers_to_a_query_are_booked_together_though_one_is_late(story, monkeypatch):
+    async def tell(world):
+        async with world.loader(), world.gateway() as gateway, world.agent() as agent:
+            await world.completed()
+            earlier = agent._asked
+            async with agent._in_round:
+                gateway.running = lambda: [answered(1)]
+                asking = asyncio.ensure_future(world.completed())
+                await asyncio.sleep(4 * service.GATHER_S)
+            assert await asking == (1, "")
+        answers = [{a.node for a in each if a.report.collected > earlier} for each in booked]
+        assert next(filter(None, answers)) == {"g", "h6"}
+
+    booked, book = [], Ledger.book
+    monkeypatch.setattr(service, "STRAGGLER_S", 60)
+    monkeypatch.setattr(Ledger, "book", lambda self, some: booked.append(some) or book(self, some))
+    story(tell)
+
+
+def test_a_loader_and_its_ledger_end_together(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 2)))
+    [loader] = cluster.role("loader")
+    for victim in 0, 1:
+        wait_for(lambda: not cluster.run("usage", check=False).returncode, "a complete report")
+        [ledger] = (each for each in loader.family() if title(each) == "ringserve ledger")
+        both = loader.process, ledger
+        both[victim].kill()
+        wait_for(lambda both=both: not any(map(alive, both)), "both to end")
+        cluster.restart(loader)
