@@ -87,3 +87,14 @@ def test_check_predicts_less_for_long_contexts_only_if_attention_has_a_cost():
 
     assert predicted(LINE, 50_000) == predicted(LINE, 550) < predicted(GPU, 550)
     assert predicted(GPU, 50_000) < 1 / (50_000 * GPU.read_s)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_no_cost_runs_away_on_brief_steps_that_are_mostly_noise(seed):
+    rng, cost = Random(seed), Stage(Cost(55e-6, 5e-6)).learnt
+    for step in range(40_000):
+        rows, at = rng.randint(1, 8), 50 + step % 1000
+        pause_s = (rng.random() < 0.1) * rng.expovariate(1000)
+        seconds = (40e-6 + 5e-6 * rows) * rng.lognormvariate(0, 0.5) + pause_s
+        cost.observe(Size(rows, rows * at, rows * at), seconds)
+        assert 0 < cost.of(Size(8, 8000, 8000)) < 0.1

@@ -4,12 +4,15 @@
   filter, and the one that has forecast best gives the cost.
 - A filter knows which terms it has not seen at work. The first long context is therefore put down
   to attention, and does not make the stage look slow.
-- A lone pause changes no cost, or it would shrink the next seconds' microbatches for nothing. A
-  stage whose speed has really changed is followed within three steps.
+- An outlier counts for less the further out it is. A lone pause would otherwise shrink the next
+  seconds' microbatches for nothing.
+- A stage whose speed has changed is followed within three steps. The filters are rescaled only once
+  the change has lasted, so that noise cannot push them away from the measured times.
 
 journal/cost-of-attention.md compares the alternatives.
 """
 
+import math
 import statistics
 
 import numpy as np
@@ -18,7 +21,7 @@ import numpy.typing as npt
 from ringserve.head.schedule.costs import Cost, Size
 
 KNEES = np.array([0, 64, 90, 128, 180, 256, 360, 512])
-NOISE = 0.05
+LEAST_NOISE = 0.05
 """Of a step's time. This and the next three are standard deviations."""
 SPEED_DRIFT = 0.005
 TERM_DRIFT = 0.002
@@ -30,11 +33,12 @@ DEVIATIONS = 3.0
 far from 0, since what noise suggests in short contexts would be huge in a long one."""
 OUTLIER = 1.6
 OUTLIERS_THAT_COUNT = 3
+OUTLIERS_THAT_LAST = 12
 BETTER_KNEE = 0.7
 ERROR_GAIN = 0.01
 """Another knee takes over with this share of the squared error, over about a hundred steps."""
-LEAST_ERROR = 0.01
-"""A knee that forecasts this well is kept, while only steps below it run."""
+LEAST_ERROR = 0.04
+"""A knee that forecasts this well, as a share of the noise, stays while only steps below it run."""
 HANDOVER_GAIN = 0.03
 HANDOVER_STEP_S = 0.0005
 LEARN_EVERY_S = 0.025
@@ -49,9 +53,13 @@ class LearntCost(Cost):
         """For each knee: `fixed_s`, `row_s`, `read_s` and `attend_s`."""
         self._doubt = np.zeros((len(KNEES), 4, 4))
         """Their covariance."""
-        self._errors = np.full(len(KNEES), NOISE**2)
+        self._errors = np.ones(len(KNEES))
         self._chosen = 0
+        self._speed = 1.0
+        """By how much the present run of outliers multiplies the chosen filter's terms."""
         self._outliers: list[float] = []
+        self._noise = self._last_ratio = 0.0
+        """Noise is the mean change from step to step, which a change of speed hardly raises."""
         self._unlearnt_s = 0.0
 
     def calibrate(self, rows: float, seconds: float) -> None:
@@ -70,7 +78,7 @@ class LearntCost(Cost):
         # No probe passes a knee. Beyond one, a step's time is about in proportion to its rows.
         row_s = np.maximum(cost.row_s, cost.fixed_s / np.where(KNEES, KNEES, KNEES[-1]))
         doubt = np.outer(row_s, (0, 1, *ATTENTION_DOUBT))
-        doubt[:, 0], doubt[0, 1] = cost.fixed_s * NOISE / 2, row_s[0] / 5
+        doubt[:, 0], doubt[0, 1] = cost.fixed_s * LEAST_NOISE / 2, row_s[0] / 5
         self._doubt = _outer(doubt) * np.eye(4)
 
     def observe_handover(self, seconds: float) -> None:
@@ -78,59 +86,64 @@ class LearntCost(Cost):
         self.handover_s += (usual_s - self.handover_s) * HANDOVER_GAIN
 
     def observe(self, size: Size, seconds: float) -> None:
-        seconds = max(seconds, 1e-6)
-        ratio = seconds / self.of(size)
-        self._unlearnt_s += seconds / ratio  # By its own time, a slow step would count more often.
+        seconds, expected_s = max(seconds, 1e-6), self.of(size) / self._speed
+        ratio = seconds / expected_s
+        change = min(abs(math.log(ratio / (self._last_ratio or ratio))), 2 * math.log(OUTLIER))
+        self._noise += (change - self._noise) * ERROR_GAIN
+        self._last_ratio = ratio
+        self._unlearnt_s += expected_s
         is_usual = 1 / OUTLIER < ratio < OUTLIER
-        if (is_usual and self._unlearnt_s < LEARN_EVERY_S) or self._learn(size, seconds, is_usual):
-            self._outliers.clear()
+        if is_usual and self._unlearnt_s < LEARN_EVERY_S and not self._outliers:
             return
-        self._outliers = [other for other in self._outliers if (other > 1) == (ratio > 1)]
-        self._outliers.append(ratio)
-        if len(self._outliers) == OUTLIERS_THAT_COUNT:
+        if self._learn(size, seconds, is_usual):
+            self._outliers = []
+        else:
+            self._outliers = [e for e in (*self._outliers, ratio) if (e > 1) == (ratio > 1)]
+        if len(self._outliers) == OUTLIERS_THAT_LAST:
             scale = statistics.median(self._outliers)
             self._terms *= scale
             self._doubt *= scale**2
-            self._outliers.clear()
-            self._publish()
+            self._outliers = []
+        self._publish()
 
     def _learn(self, size: Size, seconds: float, is_usual: bool) -> bool:
-        """Update every filter, unless the step is unusual and no plausible one can explain it."""
-        features = np.empty_like(self._terms)
+        """Update every filter. Return whether the step is usual, or a plausible one explains it."""
+        terms = self._terms
+        features = np.empty_like(terms)
         features[:] = 1, *size
         features[:, 1] = np.maximum(size.rows - KNEES, 0)
-        forecasts = (features * self._terms).sum(axis=1)
+        forecasts = (features * terms).sum(axis=1)
         spread = (self._doubt @ features[:, :, None])[:, :, 0]
         variances = (spread * features).sum(axis=1)
         misses = seconds - forecasts
-        explains = is_usual | (misses**2 < DEVIATIONS**2 * variances)
-        if not explains[BETTER_KNEE * self._errors <= self._errors[self._chosen]].any():
-            # If one kind of step is always an outlier, the doubt about it grows until it is learnt.
-            self._doubt += _outer(spread) / variances[:, None, None]
-            return False
-        variances += (NOISE * np.maximum(forecasts, seconds / OUTLIER)) ** 2
-        trust = (explains / variances)[:, None]
-        terms = self._terms
-        # No cost of a step or a row can be 0, however the noise falls.
+        plausible = BETTER_KNEE * self._errors <= self._errors[self._chosen]
+        is_explained = is_usual or (misses**2 < DEVIATIONS**2 * variances)[plausible].any()
+        variances += (max(LEAST_NOISE, self._noise) * np.maximum(forecasts, seconds / OUTLIER)) ** 2
+        if is_explained:
+            self._errors += (misses**2 / variances - self._errors) * ERROR_GAIN
+        if not is_usual:
+            variances += misses**2 / 4
+        # Terms that move together could otherwise run apart on noise, each cancelling the other.
         least = np.maximum(terms[:, :2] / 2, terms[:, 1::-1] / 10_000)
-        terms += trust * spread * misses[:, None]
-        terms[:, :2] = np.maximum(terms[:, :2], least)
-        self._doubt += _DRIFT * _outer(terms) - trust[:, None] * _outer(spread)
-        self._errors += (NOISE**2 * misses**2 / variances - self._errors) * ERROR_GAIN
+        terms += spread * (misses / variances)[:, None]
+        np.maximum(terms, 0, out=terms)
+        np.maximum(terms[:, :2], least, out=terms[:, :2])
+        self._doubt += _DRIFT * _outer(terms) - _outer(spread) / variances[:, None, None]
         self._unlearnt_s = 0
-        self._publish()
-        return True
+        return bool(is_explained)
 
     def _publish(self) -> None:
         best = int(self._errors.argmin())
-        if self._errors[best] + LEAST_ERROR**2 < BETTER_KNEE * self._errors[self._chosen]:
+        if self._errors[best] + LEAST_ERROR < BETTER_KNEE * self._errors[self._chosen]:
             self._chosen = best
-        self.knee_rows = int(KNEES[self._chosen])
-        self.fixed_s, self.row_s, *attention = self._terms[self._chosen].tolist()
+        recent = self._outliers[-OUTLIERS_THAT_COUNT:]
+        self._speed = speed = statistics.median(recent) if len(recent) == OUTLIERS_THAT_COUNT else 1
+        fixed_s, row_s, *attention = self._terms[self._chosen].tolist()
         variances = self._doubt[self._chosen].diagonal().tolist()[2:]
-        noisier = max(1, float(self._errors[self._chosen]) / NOISE**2)
+        self.fixed_s, self.row_s = speed * fixed_s, speed * row_s
+        self.knee_rows = int(KNEES[self._chosen])
         self.read_s, self.attend_s = (
-            term if term * abs(term) > DEVIATIONS**2 * noisier * variance else 0
+            speed * term if term**2 > DEVIATIONS**2 * variance else 0
             for term, variance in zip(attention, variances, strict=True)
         )
 
