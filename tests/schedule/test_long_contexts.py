@@ -58,6 +58,7 @@ def test_a_ring_learns_a_knee_and_forecasts_its_trips_by_it():
     requests = offer(ring, 55, 8, 400, 40)
     ring.run(7)
     assert {each.knee_rows for each in ring.plan.conditions.costs.stages} == {180}
-    assert abs(ring.plan.conditions.overhead_s) < 0.008
+    trips_s = [ring.plan.conditions.costs.trip.step(rows) for rows in (1, 180, 360)]
+    assert trips_s == pytest.approx([0.068, 0.072, 0.14], rel=0.03)
     ring.run(11)
     assert all(request.good for request in requests)
