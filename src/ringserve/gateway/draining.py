@@ -221,7 +221,9 @@ def _has_room(home: Home, old: RingView, new: RingView) -> bool:
     """Whether `new` can read what it lacks in its spare time, or would be far sooner even so."""
     rows = _lacking_rows(home, new)
     target_s = new.generation.first_token_target_s(home.rows)
-    room = room_rows(new, ROOM_SHARE * target_s)
+    within_s = ROOM_SHARE * target_s
     if _is_cheap(new, home.rows):
-        room = min(room, max(0, _spare_cache_rows(new)))
+        room = min(room_rows(new, within_s), max(0, _spare_cache_rows(new)))
+    else:  # Its deadline is far off, so a burst would pass it, and needs no reserve.
+        room = new.report.spare_rows_per_s * max(0, within_s - new.wait_s)
     return rows <= room or new.wait_s + new.seconds_for(rows) + target_s <= old.wait_s
