@@ -101,7 +101,7 @@ def cost_s(cluster, path, body, seconds):
                 connection.request("POST", path, data)
                 response = connection.getresponse()
                 answer = response.read()
-                assert response.status == 200 and b"event: error" not in answer, answer
+                assert response.status == 200 and b"event: error" not in answer, answer[-500:]
                 count += 1
         return count
 

@@ -275,5 +275,7 @@ def test_the_transport_resumes_each_client_s_stream_after_every_event(served, mo
         events = list(responses.create(**ask, stream=True))
         with messages.stream(**same) as stream:
             assert stream.get_final_text() == events[-1].response.output_text == expected
+        thought = list(responses.create(**ASK, input="Hi", stream=True))[-1].response
+    assert (thought.output_text, thought.usage.output_tokens_details.reasoning_tokens) == ("12", 4)
     assert [each.sequence_number for each in events] == list(range(len(events)))
     assert len(resent) > len(events)

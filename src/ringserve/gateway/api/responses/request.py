@@ -176,7 +176,8 @@ def _turns(body: _Body) -> Turns:
                     raise invalid(f"input[{index}]", "needs a `call_id`")
                 turns.result(item.call_id, _texts(item.output, index, "output"))
             case "item_reference":
-                raise unsupported(f"input[{index}]", f"is an item_reference, which {STORED}")
+                problem = f"is an item_reference, which {STORED}, as SDKs do if `store` is false"
+                raise unsupported(f"input[{index}]", problem)
             case other:
                 raise only_text(f"input[{index}]", other)
     return turns
