@@ -88,7 +88,8 @@ Giving each of two standbys half the hosts would double what a rack of neighbour
 
 ## Long contexts
 
-Under 60 agents, the head had copied 255,000 rows, and only 96,000 of them served a running session. A context that rested gave up its places
+Under 60 agents, the head had copied 255,000 rows, and counted only 96,000 of them for a running session. Part of that was the count, which
+left out a later turn until it was first in the ranking. And a context that rested gave up its places
 oldest first. That is from its start, and a block is useless without those before it.
 [`mirror_contexts.py`](experiments/mirror_contexts.py) gives the seconds of replay left on 10 Gbit/s, as means over four seeds and 150 to 400 s:
 
@@ -100,6 +101,7 @@ oldest first. That is from its start, and a block is useless without those befor
 | And dear contexts are kept for 300 times their cost | 23.9 | 34.1 | 6.6 |
 | And a context is expected to go on for 0.01 tokens a row | 23.3 | 33.4 | 6.7 |
 | The same with 0.05 | 23.8 | 32.7 | 6.8 |
+| **As built:** 0.02, no longer keeping, and every later turn finds its copies | 23.7 | 32.6 | 6.5 |
 
 The guess had been that the ranking was at fault. It is worth a second or so: every row costs the same to copy, and a late one at most 1.8 times as
 much to compute. The longer keeping was dropped, and the expectation is 0.02. What is left is the standby's link and memory. It hears

@@ -164,9 +164,11 @@ def test_a_context_that_rests_gives_up_its_places_from_its_end():
         standby.ask(list(range(first, first + 1600)), 30)
         standby.run(4)
     standby.ring_use = FULL_RING
+    standby.ask(1700, 6000)
     again = standby.ask(list(range(1601)), 3000)
     standby.run(1)
     assert standby.rows_of(again) >= 45 * BLOCK_ROWS
+    assert standby.mirror.share(standby.ring.head.work.sessions.values()) > 0.15
 
 
 @pytest.mark.parametrize(

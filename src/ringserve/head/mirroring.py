@@ -171,6 +171,9 @@ class Mirror:
         walked: set[int] = set()
         """Blocks that are held with all before them. So a shared prefix is walked only once."""
         for session in sorted(behind, key=worth, reverse=True):
+            # Once the order is full, a session is walked only to find what an earlier turn left.
+            if len(chosen) == most and session.blocks[copied[session.serial]] not in self._held:
+                continue
             copied[session.serial] = bisect.bisect_left(
                 session.blocks,
                 True,
@@ -183,10 +186,11 @@ class Mirror:
                 held = self._held.get(block)
                 if held is None or held.digest != session.digest(index):
                     if len(chosen) == most:
-                        return chosen
+                        break
                     place = held.place if held else self._free_place(room.places)
                     if place is None:
-                        return chosen
+                        most = len(chosen)
+                        break
                     self._held[block] = _Held(place, session.digest(index))
                     self._touch(block)
                     chosen.append((block, place))
