@@ -57,6 +57,16 @@ def test_a_short_pause_of_another_host_moves_nothing_to_it():
     assert in_force(world) == (1, "h1 h2 h7 h4")
 
 
+@pytest.mark.parametrize("back_for_s", [30, 70])
+def test_a_replace_that_finds_its_move_made_still_takes_the_host_out(back_for_s):
+    world = returned()
+    world.run(back_for_s - 30)
+    assert world.ask(op.Replace("h3", "h7")) == op.Done()
+    world.restart()
+    lose(world, "h2", 70)
+    assert in_force(world) == (1, "h1 h2 h7 h4") and not world["h3"].known.staging
+
+
 def test_it_is_left_alone_if_the_plan_wants_a_person_to_look_first():
     world = World(f"{HOSTS} h7")
     world.load(replace(plan("a", RING, "h7"), limits=Limits(spare_after_s=0)))

@@ -12,7 +12,7 @@ from ringserve.loader import models, moves, records
 from ringserve.loader.intent import Intent
 from ringserve.loader.live import LiveRing
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
-from ringserve.loader.standbys import has_left
+from ringserve.loader.standbys import dismiss, has_left
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Done, Progress
@@ -175,6 +175,8 @@ def replace_host(
                 models.check_hosts(state, plan, ring.lineage, "pass --beside to serve both there")
         for ring, hosts in targets:
             begin(review, request, ring, hosts)
+        if old in state.given_up:
+            dismiss(review, old)
     if not request.wait:
         return Done()
     leaving = (ring for ring in state.rings() if old in ring.all_hosts)

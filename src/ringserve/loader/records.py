@@ -188,6 +188,8 @@ class RestingSet(Struct, frozen=True, tag=True):
     hosts: frozenset[str]
     rings: frozenset[tuple[str, str]]
     """Each model's name and ring's name."""
+    dismissed: str = ""
+    """A host that the loader gave up and an operator has since replaced, so it is not to return."""
 
 
 class ChangeBegan(Struct, frozen=True, tag=True):

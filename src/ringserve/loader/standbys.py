@@ -11,7 +11,7 @@
 from msgspec.structs import replace
 
 from ringserve.loader import intent as intents
-from ringserve.loader import preflight
+from ringserve.loader import preflight, records
 from ringserve.loader.fleet import Node
 from ringserve.loader.intent import Target
 from ringserve.loader.live import LiveLoad, LiveRing
@@ -35,6 +35,23 @@ def name_standbys(review: Review, live: LiveLoad, standbys: dict[str, tuple[str,
         return replace(target, plan=replace(target.plan, rings=tuple(rings)))
 
     review.journal.intend(live.lineage, intents.edit(review.state.intent(live), named))
+
+
+def dismiss(review: Review, host: str) -> None:
+    """A host that an operator has replaced is a standby only where a written plan says so."""
+    state = review.state
+
+    def without_it(target: Target) -> Target:
+        named = {ring.name for ring in target.written.rings if host in ring.standby}
+        rings = (
+            replace(ring, standby=tuple(h for h in ring.standby if h != host or ring.name in named))
+            for ring in target.plan.rings
+        )
+        return replace(target, plan=replace(target.plan, rings=tuple(rings)))
+
+    review.journal.write(records.RestingSet(state.resting_hosts, state.resting_rings, host))
+    for lineage, intent in state.intents.items():
+        review.journal.intend(lineage, intents.edit(intent, without_it))
 
 
 def has_left(ring: LiveRing, host: str, replacement: str | None) -> bool:

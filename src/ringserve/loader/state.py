@@ -248,6 +248,7 @@ class State(Struct):
                 before = [self.rests(ring) for ring in self.rings()]
                 self.resting_hosts = record.hosts
                 self.resting_rings = record.rings
+                self.given_up.pop(record.dismissed, None)
                 if before != [self.rests(ring) for ring in self.rings()]:
                     self.rested_at = self.sequence
                 self._note_busy()
