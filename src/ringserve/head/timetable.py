@@ -235,18 +235,26 @@ def _workload(epochs: Sequence[Epoch], last: Round | None, weight: float, now: f
         flying_rows=flying_weight * max(0, flying_rows - warming_rows),
         context=context / max(1, sum(work.queues.streams for work in works)),
         prefill_weight=flying_weight,
-        paces_s=[
-            gap_s + (each.token_due - now - gap_s) / each.tokens_left
-            for work in works
-            for gap_s in [work.capacity.inter_token_s]
-            for each in work.queues.ready
-            if 0 < each.tokens_left <= each.request.options.max_tokens <= CATCH_UP_ROUNDS
-        ],
+        paces_s=_paces_s(works, now),
         leads_s=last.leads_s if last else [],
         yields=all(work.shares.draining for work in works),
         contested=any(work.shares.contested for work in works),
         retiring=all(epoch.retiring for epoch in epochs),
     )
+
+
+def _paces_s(works: Sequence[Work], now: float) -> list[float]:
+    """See `Workload.paces_s`. While a prompt is late, prefill has no room to give up for them."""
+    queues = (queue for work in works for queue in work.waiting.queues.values())
+    if any(queue.sessions[-1].priority is Priority.LATE for queue in queues):
+        return []
+    gap_s = works[0].capacity.inter_token_s
+    return [
+        gap_s + (each.token_due - now - gap_s) / each.tokens_left
+        for work in works
+        for each in work.queues.ready
+        if each.request.options.max_tokens <= CATCH_UP_ROUNDS and each.tokens_left > 0
+    ]
 
 
 def _weight(sessions: Sequence[Session], epochs: Sequence[Epoch]) -> float:

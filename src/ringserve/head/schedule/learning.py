@@ -43,6 +43,7 @@ HANDOVER_GAIN = 0.03
 HANDOVER_STEP_S = 0.0005
 LEARN_EVERY_S = 0.025
 """Of running time. Learning from every brief step would slow their agent."""
+TINY = 1e-60
 _DRIFT = SPEED_DRIFT**2 + TERM_DRIFT**2 * np.eye(4)
 
 
@@ -123,10 +124,9 @@ class LearntCost(Cost):
             self._errors += (misses**2 / variances - self._errors) * ERROR_GAIN
         if not is_usual:
             variances += misses**2 / 4
-        # Terms that move together could otherwise run apart on noise, each cancelling the other.
+        # Neither a step nor a row is free, however the noise falls.
         least = np.maximum(terms[:, :2] / 2, terms[:, 1::-1] / 10_000)
         terms += spread * (misses / variances)[:, None]
-        np.maximum(terms, 0, out=terms)
         np.maximum(terms[:, :2], least, out=terms[:, :2])
         self._doubt += _DRIFT * _outer(terms) - _outer(spread) / variances[:, None, None]
         self._unlearnt_s = 0
@@ -138,14 +138,29 @@ class LearntCost(Cost):
             self._chosen = best
         recent = self._outliers[-OUTLIERS_THAT_COUNT:]
         self._speed = speed = statistics.median(recent) if len(recent) == OUTLIERS_THAT_COUNT else 1
-        fixed_s, row_s, *attention = self._terms[self._chosen].tolist()
-        variances = self._doubt[self._chosen].diagonal().tolist()[2:]
-        self.fixed_s, self.row_s = speed * fixed_s, speed * row_s
+        terms = _shown(self._terms[self._chosen], self._doubt[self._chosen])
+        self.fixed_s, self.row_s, self.read_s, self.attend_s = (speed * term for term in terms)
         self.knee_rows = int(KNEES[self._chosen])
-        self.read_s, self.attend_s = (
-            speed * term if term**2 > DEVIATIONS**2 * variance else 0
-            for term, variance in zip(attention, variances, strict=True)
-        )
+
+
+def _shown(estimate: npt.NDArray[np.float64], doubt: npt.NDArray[np.float64]) -> list[float]:
+    """The likeliest terms, if each attention term that the steps have not shown is 0.
+
+    Steps of one kind show only the two terms' sum, which then goes to the surer of them.
+    """
+    terms: list[float] = estimate.tolist()
+    least = [terms[0] / 2, terms[1] / 2, 0, 0]
+    rows = dict(enumerate(doubt[2:].tolist(), 2))
+    while rows:
+        sureness, weakest = min((terms[at] / math.sqrt(max(rows[at][at], TINY)), at) for at in rows)
+        if sureness > DEVIATIONS:
+            break
+        row = rows.pop(weakest)
+        for other in (terms, *rows.values()):
+            share = other[weakest] / max(row[weakest], TINY)
+            other[:] = (value - share * each for value, each in zip(other, row, strict=True))
+            other[weakest] = 0
+    return list(map(max, terms, least))
 
 
 def _outer(vectors: npt.NDArray[np.float64]) -> npt.NDArray[np.float64]:
