@@ -61,7 +61,6 @@ class Faults:
             "kill of a stage": lambda: self._kill_stage(self._stage()),
             "stages that outlive SIGKILL": self._wedge_stages,
             "ambush of a stage": self._ambush_stage,
-            "ambush of a fetch": self._ambush_fetch,
             "kill of an agent": self._kill_agent,
             "kill of a gateway": self._kill_gateway,
             "ambush of a gateway": self._ambush_gateway,
@@ -104,6 +103,8 @@ class Faults:
         self._kinds += self._losses * random.randint(0, 3)
         if only_resets:
             self._kinds = [("reset", self._reset)]
+        else:
+            cluster.site.on_fetch = self._ambush_fetch
 
     def narrow_to_rollouts(self) -> None:
         """Commands, and the faults that make them fail."""
@@ -243,24 +244,18 @@ class Faults:
         if victim := self._stage():
             victim[0].stages[victim[1]].after_notice = partial(strike, victim)
 
-    def _ambush_fetch(self) -> None:
-        """Strike as blocks come back from a host's memory."""
-
-        def strike(agent: Agent, victim: Victim) -> None:
-            kinds: list[tuple[str, Callable[[], Injected]]] = [
-                ("kill of a stage", partial(self._kill_stage, victim)),
-                ("pause of a stage", partial(self._pause_stage, victim)),
-                ("kill of an agent", partial(self._kill_agent, host=agent.name)),
-                ("reset", self._reset),
-            ]
-            if not self.stopped and victim[1] in agent.stages:
-                self._world.reached["fault in a fetch"] += 1
-                agent.keeper.flip(agent.stages[victim[1]].spilled, self._random.choice([0, 100]))
-                self._strike(*self._random.choice(kinds))
-
-        agent = self._agent()
-        for key, stage in agent.stages.items():
-            stage.before_move = partial(strike, agent, (agent, key))
+    def _ambush_fetch(self, host: str, key: tuple[RingId, int]) -> None:
+        agent = self._cluster.agents[host]
+        kinds: list[tuple[str, Callable[[], Injected]]] = [
+            ("kill of a stage", partial(self._kill_stage, (agent, key))),
+            ("pause of a stage", partial(self._pause_stage, (agent, key))),
+            ("kill of an agent", partial(self._kill_agent, host=host)),
+            ("reset", self._reset),
+        ]
+        if not self.stopped and key in agent.stages and self._world.chance(0.15):
+            self._world.reached["fault in a fetch"] += 1
+            agent.keeper.flip(agent.stages[key].spilled, self._random.choice([0, 100]))
+            self._strike(*self._random.choice(kinds))
 
     def _kill(self, process: Process, *, loses_disk: bool = False) -> bool:
         was_alive = process.alive

@@ -35,6 +35,8 @@ class Site:
     loaders: list[str]
     layer_s: float
     """What a turn costs for each layer. A row adds a hundredth of that."""
+    on_fetch: Callable[[str, tuple[RingId, int]], None] = lambda host, stage: None
+    """Called just before or just after a stage brings blocks back from its host's memory."""
     computed: set[tuple[RingId, int, bytes]] = field(default_factory=set)
     """The bytes of every whole block that each stage has made."""
     sizes: Sizes | None = None

@@ -4,6 +4,7 @@ import types
 from collections import deque
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from ringserve.backends.interface import DamagedError, Layout, ModelError, Numbers, Pin, Slice
@@ -81,7 +82,6 @@ class Stage(Process):
         super().__init__(site.world, employer.agent.machine)
         order = employer.order
         self.after_notice: Action | None = None
-        self.before_move: Action | None = None
         self.tier: Tier | None = None
         self.blocks = blocks
         self.spilled = spilled
@@ -184,9 +184,9 @@ class Stage(Process):
 
     def take(self, step: Order) -> None:
         self._steps.append(step)
-        if isinstance(step, Move) and step.direction is Direction.FETCH and self.before_move:
-            self.after(self.world.random.choice([0, 0.0002]), self.before_move)
-            self.before_move = None
+        if isinstance(step, Move) and step.direction is Direction.FETCH:
+            tell = partial(self._site.on_fetch, self._placed.host, (self._id, self.listed.index))
+            self.after(self.world.random.choice([0, 0.0002]), tell)
         self.after(0.0001, self._wake)
 
     async def _wait(self, seconds: float, enough: Callable[[], bool] = lambda: False) -> None:
