@@ -21,7 +21,7 @@ from ringserve.head.round import Round, has_prefill
 from ringserve.head.schedule.costs import Size
 from ringserve.head.schedule.planner import CATCH_UP_ROUNDS, Planner, RoundPlan, Workload
 from ringserve.head.schedule.rounds import MAX_STEP_ROWS, step_rows
-from ringserve.head.session import Session
+from ringserve.head.session import Priority, Session
 from ringserve.head.tables import size_of
 from ringserve.head.work import Work
 from ringserve.protocol.ring import MAX_BATCHES_IN_FLIGHT, Lane
