@@ -30,8 +30,7 @@ class Loader:
     async def run(self, cluster):
         async def hold(hello):
             self.callers.put_nowait(hello)
-            if self.hold:
-                await self.hold(hello)
+            return self.hold and await self.hold(hello)
 
         async def keep(made):
             self.links.put_nowait(made)
@@ -48,7 +47,7 @@ class Loader:
 def story(tmp_path, monkeypatch):
     """Runs a story of a node, a leader and a standby."""
     monkeypatch.setattr(redial, "KEEP_SILENT_S", HANG_S)
-    monkeypatch.setattr(waiting_room, "WAIT_S", HANG_S)
+    monkeypatch.setattr(waiting_room, "WAIT_S", 0.01)
     leader, standby = Loader("leader"), Loader("standby")
     leader.leads = True
     credentials.issue(tmp_path)
@@ -115,7 +114,7 @@ def test_a_standby_that_takes_the_lead_has_the_nodes_that_dialled_it_before(stor
         room = waiting_room.WaitingRoom()
         standby.hold = room.hold
         dialling = asyncio.create_task(link.dial(node, standby.address, "control"))
-        await standby.callers.get()
+        assert len({await standby.callers.get() for _ in range(5)}) == 1
         standby.leads = True
         room.follow(leads=True)
         assert (await dialling).peer.name == "standby"

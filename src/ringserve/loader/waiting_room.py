@@ -1,7 +1,7 @@
-"""A loader that does not lead keeps the nodes that dial it waiting, before it turns them away.
+"""A loader that does not lead keeps the nodes that dial it on the line.
 
 Nodes dial a standby because the leader has gone. So their handshakes are done while it waits for
-the lead, and each node makes one, however quickly it would dial again.
+the lead, and each node makes one, however long that takes.
 """
 
 import asyncio
@@ -9,7 +9,8 @@ from contextlib import suppress
 
 from ringserve.protocol.handshake import HANDSHAKE_S, Hello
 
-WAIT_S = HANDSHAKE_S / 2
+WAIT_S = HANDSHAKE_S / 3
+"""After each such wait the node is told why, so that it does not give up."""
 
 
 class WaitingRoom:
@@ -19,9 +20,11 @@ class WaitingRoom:
     def follow(self, *, leads: bool) -> None:
         self._leads.set() if leads else self._leads.clear()
 
-    async def hold(self, peer: Hello) -> None:
-        """An operator is told at once why there is no leader."""
-        if peer.role != "operator" and not self._leads.is_set():
-            with suppress(TimeoutError):
-                async with asyncio.timeout(WAIT_S):
-                    await self._leads.wait()
+    async def hold(self, peer: Hello) -> bool:
+        """Return whether to go on holding. An operator is told at once why nobody leads."""
+        if peer.role == "operator":
+            return False
+        with suppress(TimeoutError):
+            async with asyncio.timeout(WAIT_S):
+                await self._leads.wait()
+        return not self._leads.is_set()

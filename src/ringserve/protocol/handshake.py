@@ -92,6 +92,8 @@ class Hello(msgspec.Struct, frozen=True, tag=True):
 
 class Rejected(msgspec.Struct, frozen=True, tag=True):
     reason: str
+    for_now: bool = False
+    """Stay on the line, since another greeting follows."""
 
 
 GREETING = msgspec.msgpack.Decoder(Hello | Rejected)

@@ -20,7 +20,7 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import nullcontext, suppress
 from functools import partial
-from typing import NoReturn, TypeVar
+from typing import NoReturn, TypeGuard, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -75,6 +75,7 @@ MAX_CONNECTIONS = 8
 REKEY_BYTES = 64 << 30
 """TLS 1.3 allows one AES-GCM key 362 GiB (RFC 8446, section 5.5)."""
 OUTLAST_PAUSES: tuple[Purpose, ...] = "sessions", "ring", "rows"
+MAY_BE_HELD: tuple[Purpose, ...] = "control", "usage"
 MOVED = LENGTH.pack(0)
 IS_PATCH = 1 << 31
 _SILENT = "it took the connection, and then said nothing"
@@ -199,6 +200,10 @@ class Link:
         extra = self._writer.get_extra_info
         self._trust = Trust(extra("peercert"), extra("sslcontext"))
         greeting = await self.receive(GREETING, HANDSHAKE_S, MAX_HELLO_BYTES)
+        if dialled and _is_for_now(greeting):
+            log.info("waiting for a loader: %s", greeting.reason)
+        while dialled and _is_for_now(greeting):
+            greeting = await self.receive(GREETING, HANDSHAKE_S, MAX_HELLO_BYTES)
         self.peer = identity.check(greeting, self._trust.certificate, dialled=dialled)
 
     def _move(self, new: "Link") -> None:
@@ -272,6 +277,10 @@ class Link:
                 self._move(new)
 
 
+def _is_for_now(greeting: object) -> TypeGuard[Rejected]:
+    return isinstance(greeting, Rejected) and greeting.for_now
+
+
 _watched: dict[Identity, tuple[set[Link], asyncio.Task[None]]] = {}
 
 
@@ -334,7 +343,7 @@ async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
     tls = identity.cluster.tls(identity.role, server=False)
     sock = await tcp.connect(address, CONNECT_S)
     try:
-        async with asyncio.timeout(HANDSHAKE_S):
+        async with asyncio.timeout(HANDSHAKE_S) as limit:
             reader, writer = await asyncio.open_connection(sock=sock)
             link = Link(reader, writer)
             try:
@@ -342,6 +351,8 @@ async def _connect(identity: Identity, address: str, hello: Hello) -> Link:
                 writer.write(OPENINGS.get(hello.purpose, MESSAGES))
                 await writer.start_tls(tls)
                 link.send(hello)
+                if hello.purpose in MAY_BE_HELD:
+                    limit.reschedule(None)  # Each greeting has a limit of its own.
                 await link._greet(identity, hello.purpose)
                 if hello.probes:
                     await link._probe(address)
@@ -420,7 +431,7 @@ async def accept(
     sock: socket.socket,
     objection: Callable[[Hello], str | None],
     links: dict[Hello, Link],
-    hold: Callable[[Hello], Awaitable[None]] | None = None,
+    hold: Callable[[Hello], Awaitable[bool]] | None = None,
 ) -> Link | None:
     """Return a new link, or None if the connection renews one of `links`."""
     loop, reader = asyncio.get_running_loop(), asyncio.StreamReader()
@@ -437,8 +448,10 @@ async def accept(
         renewed = links.get(replace(peer, renews=False)) if peer.renews and peer.link else None
         if peer.renews and not renewed:
             raise RejectedError("there is no such link to renew")
-        if hold and not renewed:
-            await hold(peer)
+        while hold and not renewed and await hold(peer):
+            if reader.at_eof() or link.has_ended:
+                raise LinkError("the dialler has gone")
+            link.send(Rejected(objection(peer) or "", for_now=True))
         if reason := not renewed and objection(peer):
             raise RejectedError(reason)
     except BaseException as error:
@@ -494,39 +507,41 @@ async def serve(
     take_rows: Callable[[socket.socket], None] = socket.socket.close,
     take_weights: Callable[[socket.socket], None] = socket.socket.close,
     take_usage: Callable[[socket.socket], None] | None = None,
-    hold: Callable[[Hello], Awaitable[None]] | None = None,
+    hold: Callable[[Hello], Awaitable[bool]] | None = None,
 ) -> NoReturn:
     """Run `converse` on each link that is dialled, unless `objection` gives a reason not to.
 
     A link ends when `converse` returns or raises `LinkError`. Any other exception is a bug, and
     ends `serve`. A connection for rows, weights or usage is handed over before its TLS handshake.
-    A dialler that has proved who it is waits for `hold` before it is judged.
+    A dialler that has proved who it is is not judged for as long as `hold` returns true.
     """
     loop = asyncio.get_running_loop()
     lobby = Lobby(MAX_HANDSHAKES)
     links: dict[Hello, Link] = {}
 
-    async def secure(sock: socket.socket) -> Link | None:
+    async def secure(sock: socket.socket, limit: asyncio.Timeout) -> Link | None:
         tcp.tune(sock)
         kind = await loop.sock_recv(sock, 1)
         if kind == USAGE and not take_usage:
             kind = await loop.sock_recv(sock, 1)
         if kind == MESSAGES:
             lobby.spoke(sock, clock.now())
-            return await accept(identity, sock, objection, links, partial(proven, sock))
+            return await accept(identity, sock, objection, links, partial(proven, sock, limit))
         take = {ROWS: take_rows, WEIGHTS: take_weights, USAGE: take_usage}.get(kind)
         (take or socket.socket.close)(sock)
         return None
 
-    async def proven(sock: socket.socket, peer: Hello) -> None:
+    async def proven(sock: socket.socket, limit: asyncio.Timeout, peer: Hello) -> bool:
         lobby.proved(sock, clock.now())
-        if hold:
-            await hold(peer)
+        if not (hold and peer.purpose in MAY_BE_HELD):
+            return False
+        limit.reschedule(None)
+        return await hold(peer)
 
     async def attend(sock: socket.socket) -> None:
         try:
-            async with asyncio.timeout(HANDSHAKE_S):
-                link = await secure(sock)
+            async with asyncio.timeout(HANDSHAKE_S) as limit:
+                link = await secure(sock, limit)
         except (OSError, RingserveError) as error:
             log.debug("turned a connection away: %s", error)
             sock.close()

@@ -33,8 +33,8 @@ class Lobby:
             self._speaking[sock] = now + SLOW_S
 
     def proved(self, sock: socket.socket, now: float) -> None:
-        self._moves_until = now + SLOW_S
-        self.leave(sock)
+        if self._speaking.pop(sock, None):
+            self._moves_until = now + SLOW_S
 
     def leave(self, sock: socket.socket) -> None:
         self._silent.pop(sock, None)

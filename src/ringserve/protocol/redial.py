@@ -16,8 +16,9 @@ from functools import partial
 from typing import NoReturn
 
 from ringserve.protocol.control import SILENT_S
-from ringserve.protocol.handshake import HANDSHAKE_S, Identity, NameTakenError, Purpose
+from ringserve.protocol.handshake import Identity, NameTakenError, Purpose
 from ringserve.protocol.link import (
+    CHECK_S,
     FIRST_REDIAL_S,
     STALL_POLL_S,
     Link,
@@ -34,8 +35,8 @@ MAX_BACKOFF_S = 1.0
 KEEP_SILENT_S = 10.0
 """After this much more silence, or up to twice that, the link's own address is dialled again too.
 It may lead to another loader by now."""
-FOLLOW_S = HANDSHAKE_S / 2
-"""Another link waits this long for that, since a node that is turned away still has its usage."""
+FOLLOW_S = 20.0
+"""Another link waits up to thrice this, since a node that is turned away still has its usage."""
 
 _control_at: dict[Identity, defaultdict[str, asyncio.Event]] = {}
 """For each node: whether its link for control is to this address."""
@@ -67,16 +68,19 @@ async def dial_loader(
             await asyncio.Future()
         if purpose != "control" and identity in _control_at:
             with suppress(TimeoutError):
-                async with asyncio.timeout(FOLLOW_S):
+                async with asyncio.timeout(FOLLOW_S * random.uniform(1, 3)):
                     await _control_at[identity][address].wait()
         dialling = partial(dial, identity, address, purpose)
         return await keep_dialling(dialling, failed, began, _backoff_s)
 
     while True:
         # All at once, because a paused loader accepts the connection and then says nothing.
-        tries = [asyncio.create_task(keep_trying(at)) for at in identity.cluster.settings.loaders]
+        loaders = identity.cluster.settings.loaders
+        tries = [asyncio.create_task(keep_trying(at)) for at in loaders]
+        done: set[asyncio.Task[Link]] = set()
         try:
-            done, _ = await asyncio.wait(tries, timeout=HANDSHAKE_S, return_when="FIRST_COMPLETED")
+            while not done and loaders == identity.cluster.settings.loaders:
+                done, _ = await asyncio.wait(tries, timeout=CHECK_S, return_when="FIRST_COMPLETED")
         finally:
             for task in tries:
                 task.cancel()
