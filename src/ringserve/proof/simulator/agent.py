@@ -104,6 +104,7 @@ class Agent(Process):
     def _go_on_alone(self, stored: control.Assignment | None) -> None:
         if self.core.known is stored and (known := self._memos.memo.known):
             self.world.reached["agent went on from a memo"] += 1
+            self._site.require_news(self.machine, known)
             self._courier.assign(self._memos.memo.shares)
             self._feed(self.core.assign, known, self.clock)
 
@@ -181,6 +182,7 @@ class Agent(Process):
 
     def _store(self) -> None:
         self.disk.known = known = self._unstored.popleft()
+        self._site.confirmed[self.machine] = known
         self._feed(self.core.stored, known.sequence, "", self.clock)
 
     def _accept(self, end: End, greeting: tuple[Hello, str]) -> bool:

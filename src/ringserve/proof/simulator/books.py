@@ -297,7 +297,8 @@ class Books:
         with self._db.transaction():
             accounts = read_accounts(self._db, self._workers)
         known = {number for number, each in accounts.items() if each.run.since < NEVER}
-        world.require(self._workers <= known or gaps, "a run had work, and nothing awaits its log")
+        may_miss = gaps and (self._may_lack or not are_all_back)
+        world.require(self._workers <= known or may_miss, "nothing awaits a run that had work")
         world.reached["usage incomplete" if gaps else "usage complete"] += 1
         # Once every log has been read again, a loss of the store has cost nothing.
         is_rebuilt = are_all_back and not self._may_lack and all(g.cause == LOST for g in gaps)

@@ -108,6 +108,7 @@ class Gateway(Process):
     def go_on(self, begin_usage: Callable[[float], bool]) -> None:
         memo = self._memos.take_over(self.core.rings.known, self.clock, begin_usage)
         self.world.reached["gateway went on from a memo"] += bool(memo.known)
+        self._site.require_news(self.machine, memo.known)
         self._feed(self.core.go_on, self.clock, memo)
 
     def _join(self) -> None:
@@ -296,6 +297,7 @@ class Gateway(Process):
                     self.after(0.001, partial(self._drained, host))
                 case do.ToLoader(message):
                     self._memos.note(self.core.rings.in_force, self.core.drained)
+                    self._site.confirmed[self.machine] = self.core.rings.in_force
                     self._loader.send(message)
                 case do.Dial(host, address):
                     self._dial(host, address)

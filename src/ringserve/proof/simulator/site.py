@@ -15,7 +15,7 @@ from ringserve.proof.simulator.network import Network
 from ringserve.proof.simulator.usage import Usage
 from ringserve.proof.simulator.world import Action, World
 from ringserve.protocol.cluster import Role
-from ringserve.protocol.control import Join, Load
+from ringserve.protocol.control import Assignment, Join, Load
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import WIRE_VERSION, Hello, Purpose
 from ringserve.weights.choices import Miss
@@ -44,6 +44,7 @@ class Site:
     stages: dict[StageProcess, None] = field(default_factory=dict)
     images: dict[str, Images] = field(default_factory=dict)
     """What the newest agent on each machine holds as a standby."""
+    confirmed: dict[str, Assignment | None] = field(default_factory=dict)
     couriers: dict[str, Callable[..., Generator[float, None, Miss | None]]] = field(
         default_factory=dict
     )
@@ -62,6 +63,12 @@ class Site:
     def first_names(self) -> list[str]:
         """One for each model."""
         return self.names[:1] if self.renames else self.names
+
+    def require_news(self, machine: str, known: Assignment | None) -> None:
+        """A process that goes on with no loader must know all that its machine has confirmed."""
+        if known and (last := self.confirmed.get(machine)):
+            is_behind = (known.term, known.sequence) < (last.term, last.sequence)
+            self.world.require(not is_behind, f"{machine} went on from an old assignment")
 
     def hello(self, role: Role, name: str, incarnation: int, purpose: Purpose) -> Hello:
         return Hello(WIRE_VERSION, __version__, "simulated", role, name, incarnation, purpose)
