@@ -50,4 +50,21 @@ A `replace` edited every target of the model, but for one that used the new host
 the loader cannot know that two hosts' stages fit on one, and for an amendment, whose two rings may trade hosts one move at a time. So a
 move now records whether it is part of a `replace`. Reading for the same mistake found a second: a ring that was retired before its own
 move was made kept the old host as the way back.
+The simulator found a third once returned hosts were used early: a `replace` whose move the loader had already made succeeded, and left the host free to return.
 
+## Measured
+
+`ringserve bench fault`, seed 1, one run each, on 5 cores of a busy machine with under 1% stolen. Links were timed at 5 to 8 Gbit/s there, so the mirrors were slow.
+
+| | p99 gap | Trouble | Lost |
+|---|---|---|---|
+| `lose-rack`, with one mirror, beside other tests | 20.2 s | To the window's end | 0 |
+| `lose-rack`, with two, and that hour's changes to scheduling | 9.9 s | 10 s | 0 |
+| `lose-second-host`, when the returned host still waited for `lost_s` | 26.2 s | 30 s | 0 |
+| `lose-host-long` | 25.6 s | 25 s, and one late request at 75 s | 0 |
+
+The second host's 10 s of loading remain, since 30 s stage only half the model. The long contexts are bound by [the mirror's link](mirror.md#long-contexts).
+
+On real processes, nine nodes that booted 3 s apart moved nothing, with the loader first or nearly last. With one host dead for good, the ring served 12 s after the last
+boot. Eight hosts and 24 bursty processes on one core moved nothing in 100 s. Two stages that were stopped together left in two moves, 3 s apart: the later one gets no rows, and so
+shows nothing, until the earlier one has been replaced.

@@ -234,6 +234,7 @@ def _standbys(row: RingRow) -> str:
     hosts = ", ".join(
         host + (staging(*row.staged[host]) if host in row.staged else "") for host in row.standby
     )
+    hosts = hosts or "a returned host" * bool(row.mirrored)
     return hosts + (f", cache {row.mirrored:.0%} mirrored" if row.mirrored else "")
 
 
