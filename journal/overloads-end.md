@@ -16,10 +16,12 @@ So every cure is a probe. We did not try to recognise a retry by its prompt, sin
 | Lift, and read its queue in turn with new prompts | 4,643 | 3,862 | |
 | ... but only once the lift has failed | | | 3,955 |
 | Lift, and refuse a queue of over 2 s that it leaves | 4,824 | 4,106 | 4,183 |
+| ... of over half of `queue_s` (chosen) | 4,767 | | 4,183 |
 
 We guessed that reading a lift's queue would cost 4 s of the ring, and it cost about 12. So a long one is refused after all. At 2 s that delayed
-refusals in a slight overload too, so the product draws the line at half of `queue_s`. That last step was not measured.
-The crowd's refusals now end 22 s after it has gone.
+refusals in a slight overload too, so the product draws the line at half of `queue_s`.
+The crowd's refusals now end 22 s after it has gone. Whole reloads (`bench/simulated_reload.py`) are as before: 98.6% good at 4,130 offered,
+and 82.5% for 82.6% at 4,740.
 
 ## What tipped the loops in
 
