@@ -62,3 +62,26 @@ def test_a_ring_learns_a_knee_and_forecasts_its_trips_by_it():
     assert trips_s == pytest.approx([0.068, 0.072, 0.14], rel=0.03)
     ring.run(11)
     assert all(request.good for request in requests)
+
+
+def test_a_long_cached_context_waits_for_room_until_its_deadline_and_slows_no_stream():
+    limits = Limits(context_tokens=131_072, cache_rows=140_000)
+    ring = ModelRing(Shape(**LONG | {"limits": limits}))
+    context = array("I", range(100_000))
+    ring.ask(context, 1)
+    ring.run(9)
+    holder = ring.ask(60_000, 170)
+    ring.run(7)
+    turn = ring.ask(context + context[:20_000], 30)
+    ring.run(26)
+    assert holder.gap < 0.115
+    assert turn.good
+    assert turn.first > turn.arrived + limits.queue_s
+
+
+def test_short_answers_make_up_their_first_wait_beside_a_long_prompt():
+    ring = ModelRing(Shape(**LONG))
+    ring.ask(128_000, 1)
+    short = offer(ring, 3.7, 7, 100, 14)
+    ring.run(12)
+    assert all(request.good for request in short)

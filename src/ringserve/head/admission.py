@@ -46,7 +46,7 @@ class Admission:
     def judge(self, session: Session, limits: Limits, trip_s: float, now: float) -> float | None:
         """Give a new session its deadlines. To refuse it, return when its client should retry."""
         work, request = self._work, session.request
-        allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000
+        allowed_s = limits.first_token_s + _length_s(session, limits)
         session.deadline = session.token_due = now - request.waited_s + allowed_s
         if len(work.sessions) >= MAX_SESSIONS:
             return 1
@@ -85,6 +85,10 @@ class Admission:
         longest_s = max(longest_s, min(limits.queue_s, LEAST_ROUNDS * work.capacity.inter_token_s))
         # Safeguard: a long wait is refused at once
         accepted = wait_s <= longest_s
+        # A long, cached context may wait for room as long as its length has added to its deadline.
+        reading_s = work.capacity.rows_for(session) / work.capacity.prefill_rows_per_s
+        spare_s = _length_s(session, limits) - reading_s
+        longest_s = max(longest_s, min(spare_s, limits.longest_wait_s))
         # Safeguard: a prompt that would find no room is refused at once
         if accepted and work.room.will_fit(session, longest_s / max(trip_s, 1e-6)):
             return None
@@ -218,7 +222,14 @@ class Admission:
                 return True
             # Letting others pass excuses a long wait only while some do pass.
             stuck_s = min(session.tenant.stuck_s, self._served_s - session.opened_at)
-            is_stuck = stuck_s > limits.queue_s and session.refusable
+            is_stuck = (
+                stuck_s > max(limits.queue_s, _length_s(session, limits)) and session.refusable
+            )
             return is_stuck and not self._work.room.is_within_share(session)
 
         return [each for each in self._work.waiting if is_overdue(each)]
+
+
+def _length_s(session: Session, limits: Limits) -> float:
+    """What a prompt's length adds to the target for its first token."""
+    return len(session.tokens) * limits.first_token_row_ms / 1000

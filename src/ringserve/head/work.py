@@ -164,14 +164,8 @@ class Work:
 
     @property
     def rows_to_plan(self) -> int:
-        """Those that wait, unless for a turn to end. Slowing its streams would only waste it."""
-        waiting = self.waiting
-        is_held = (
-            self.allocator.turns
-            and not waiting.started
-            and any(each.lacks_room for each in waiting)
-        )
-        return 0 if is_held else waiting.rows
+        """Those that wait, unless for room in the cache, which slower streams would free later."""
+        return sum(each.unsent_rows for each in self.waiting if each.started or not each.lacks_room)
 
     def tick(self, limits: Limits, passed_s: float, served_s: float, now: float) -> None:
         """`served_s` is the clock of time served, which has moved on by `passed_s`."""
