@@ -56,6 +56,9 @@ shared two cores of a busy machine, and single rounds ranged from 0.6 to 1.8.
 | 10,000 words of instructions | 2.1 / 2.7 ms | 1.12 / 1.14 | 1.15 / 1.06 |
 | 20 tools and 10 calls, on SmolLM2's tokenizer | 5.7 / 5.6 ms | 1.06 / 1.11 | 0.94 / 0.98 |
 
+Two later runs of the first four rows gave medians from 0.94 to 1.16. Earlier full runs had stalled, which showed that
+a stage's learnt cost ran away on steps of 90 µs; the table's rows come from separate, shorter runs.
+
 A whole response with long instructions first cost 1.32. It repeats them, and a body left in pieces of 512 bytes so that a cut one is billed
 exactly. Pieces that add no token now leave together.
 
