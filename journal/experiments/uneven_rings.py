@@ -22,7 +22,6 @@ RINGS, GATEWAYS, WARM_S, WINDOW_S = 8, 4, 70, 110
 CASES = {
     "even": [1] * 8,
     "uneven": [1.4, 1.2, 1.1, 1, 1, 1, 1, 1],
-    "spells": [1] * 8,  # Every 10 s, one ring is 1.5 times slower for that long.
 }
 
 

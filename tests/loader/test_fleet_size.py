@@ -86,6 +86,15 @@ def test_a_step_of_a_rollout_works_out_only_its_own_hosts_assignments(monkeypatc
     assert for_each_host(16) < 1.2 * for_each_host(4)
 
 
+def test_the_hosts_of_a_ring_hear_that_it_drains():
+    world = World()
+    world.load(plan("a"))
+    world["g1"].busy = True
+    world.save(plan("b", rings_at_a_time=1))
+    world.run(1)
+    assert [state.name for *_, state in world["h1"].rings()] == ["DRAINING", "SERVING"]
+
+
 def sharing(count, done_bytes):
     """Every host has a folder by the model's name, and so much of its one byte."""
     rings = {f"r{number}": f"h{number:02}" for number in range(count)}
