@@ -60,6 +60,8 @@ TICK_S = 0.02
 """How often to call `tick` when there is no news."""
 REVIEW_S = 0.1
 """The most time between commits, each of which also shows the standbys that the leader is alive."""
+JUDGE_S = 0.001
+"""At rest the judges of health pause this long for each node, up to the time between statuses."""
 LISTEN_S = 2.0
 QUIET_S = 0.6
 """Listening goes on while nodes arrive at shorter intervals than this."""
@@ -486,7 +488,7 @@ class Loader:
         if has_news or review.timed or self._listening or not self.sure:
             return True
         review.now = now
-        if now - self._judged_at >= SAMPLE_S:
+        if now - self._judged_at >= min(max(SAMPLE_S, JUDGE_S * len(self._nodes)), STATUS_S):
             self._judge_hosts()
         return review.timed
 

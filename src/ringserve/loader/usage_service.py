@@ -46,6 +46,8 @@ STRAGGLER_S = 1.0
 TICK_S = 1.0
 LIFE_S = 5.0
 """How often a node hears from the ledger, at least."""
+SHARE_S = 0.005
+"""With no news from the journal, all accounts are read again after this long for each run."""
 QUIET_S = 60.0
 MAX_BOOKED_BYTES = 128 << 20
 """Of logs, in one transaction."""
@@ -360,7 +362,7 @@ class LedgerService:
         self._rewinds = [gap for gap in found if gap.cause == gaps.CLOCK]
         self._losses = [gap for gap in found if gap.cause != gaps.CLOCK]
         self._shared = journaled
-        self._share_at = clock.now() + TICK_S
+        self._share_at = clock.now() + max(TICK_S, SHARE_S * len(journaled.runs))
 
     async def _book(self) -> None:
         await self._loader.ask()
