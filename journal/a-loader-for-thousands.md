@@ -54,6 +54,8 @@ after each change. That found a bug at once: retiring a ring that had moved take
 Reviews that slowed to 2 a second during long waits ended two tested drains late, and were taken out. So a fleet with a broken ring is still reviewed
 ten times a second, in at most a quarter of the loader's time.
 
+A swap of 84 rings, four at a time, took 44 s among light nodes that load at once. Checking room for only a host's own stages then cut its reconciler from 25 to 8 ms.
+
 Three costs grew with the square of the fleet: all assignments were worked out at each step of a rollout, each host was told of all holders of a
 model and of new routes whenever any host came or went, and saving a load compared every pair of rings (1 s at 334 rings).
 
@@ -89,3 +91,20 @@ Expiry deleted 2,000 details a booking, which would have fallen behind. It now a
 nor was a ledger of more than a million requests, whose index no longer fits in the cache.
 
 ## Results
+
+| | 1,000 hosts, SQLite | Three loaders on PostgreSQL | 1,000 stages on 500 hosts, SQLite | Four times that | Four times, PostgreSQL |
+|---|---|---|---|---|---|
+| Cores at rest | 0.21 | 0.26* | 0.16 | 0.54* | 0.54* |
+| Cores with traffic | 0.64 | 0.55 | 0.51 | 1.14 | 1.06 |
+| Longest wait to be booked, steady | 1.0 s | 0.8 s | 0.8 s | 3.8 s | 4.3 s |
+| A usage report | 3.7 s | 4.7 s | 2.7 s | 16 s | 26 s |
+| Slowest `status` in a reload | 1.4 s | 1.5 s | | 2.3 s | 2.6 and 3.6 s |
+| After the pause: all joined, all answered | None left, 1.4 s | 4.1, 5.2 s | | None left, 2.4 s | 22, 26 s |
+| After the kill: a leader, all joined, all answered | 1.2, 4.6, 5.4 s | 2.7, 5.2, 6.8 s | | 2.1, 11, 12 s | 2.3, 13, 15 s |
+
+\* Before the judges and the ledger's check of accounts slowed down in large fleets, which took the first column from 0.28.
+The last column's last two rows are of a run with little traffic. No load failed.
+
+`weights-fleet` with 40 real rings and `--layer-mb 1` kept the six cores full. On `c23142a` all 241 hosts hung up as the load was saved, and 172 once more
+soon after. A third of the loader's samples were in sending, as one of thousands of processes that wanted a core. Now no host lost its link.
+Both fetched in about 100 s. 84 rings did not fit those cores.

@@ -23,5 +23,6 @@ The share of later turns that moved, and of requests that were good. Each is one
 | And first turns leave for a gain of 0.15 s | 1.2%, 99.8% | | |
 | **Or first turns even out `capacity_used`** | 0.8%, 99.8% | 1.7%, 99.5% | 0.5%, 99.9% |
 
-Never moving would leave a conversation on a ring that is really sick, so the last rule was chosen. `ringserve_gateway_later_turns_total` now counts
+Never moving would leave a conversation on a ring that is really sick, so the last rule was chosen. As built, it moved 2.0% at 1,220, with 99.3% good.
+On seed 2 it moved 1.8% with 99.6% good, against 8.1% and 99.4%. `ringserve_gateway_later_turns_total` now counts
 the causes in the field. No real fleet has run the new rule.

@@ -107,7 +107,7 @@ def run(rule, case, rate, seed):
 
     def say(number, prefix, history, turns, is_later):
         conversation = Conversation(number, prefix, len(history) * is_later)
-        view = rng.choice(pools).pick(conversation, homes)
+        view, _ = rng.choice(pools).pick(conversation, homes)
         prompt = history + tokens(turns[0].user)
         view.unreported_rows += len(prompt)
         view.unreported_sessions += 1

@@ -141,9 +141,10 @@ def _has_bytes(ring: Seen, hosts: set[str], others: Collection[Seen]) -> bool:
     """Whether each of the ring's devices on these hosts can hold its stage beside the others'."""
     namesakes = (each for each in others if each.name == ring.name and each.id != ring.id)
     rings = {each.id: each.placed for each in (ring, *namesakes) if each.placed}
-    for index in range(len(ring.placed.ring.stages) if ring.placed else 0):
+    stages = ring.placed.ring.stages if ring.placed and len(rings) > 1 else ()
+    for index in (index for index, stage in enumerate(stages) if stage.host in hosts):
         there = {key: each for key, each in rings.items() if hosts_at(each.ring, index) & hosts}
-        found = fit(index, list(there.values())) if ring.id in there and len(there) > 1 else None
+        found = fit(index, list(there.values())) if len(there) > 1 else None
         # A third set of weights would leave the caches next to nothing, so it borrows none.
         # Safeguard: a third set of weights waits for room
         if found and found.borrowed and (found.weight_sets > 2 or not found.is_possible):
