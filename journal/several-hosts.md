@@ -61,6 +61,7 @@ The simulator found a third once returned hosts were used early: a `replace` who
 | `lose-rack`, with one mirror, beside other tests | 20.2 s | To the window's end | 0 |
 | `lose-rack`, with two, and that hour's changes to scheduling | 9.9 s | 10 s | 0 |
 | `lose-second-host`, when the returned host still waited for `lost_s` | 26.2 s | 30 s | 0 |
+| `lose-second-host`, as built | 25.3 s | 25 s | 0 |
 | `lose-host-long` | 25.6 s | 25 s, and one late request at 75 s | 0 |
 
 The second host's 10 s of loading remain, since 30 s stage only half the model. The long contexts are bound by [the mirror's link](mirror.md#long-contexts).
