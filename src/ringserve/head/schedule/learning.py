@@ -19,6 +19,7 @@ import numpy as np
 import numpy.typing as npt
 
 from ringserve.head.schedule.costs import Cost, Size
+from ringserve.rows import PROBE_ROWS
 
 KNEES = np.array([0, 64, 90, 128, 180, 256, 360, 512])
 LEAST_NOISE = 0.05
@@ -81,6 +82,9 @@ class LearntCost(Cost):
         doubt = np.outer(row_s, (0, 1, *ATTENTION_DOUBT))
         doubt[:, 0], doubt[0, 1] = cost.fixed_s * LEAST_NOISE / 2, row_s[0] / 5
         self._doubt = _outer(doubt) * np.eye(4)
+        # A knee that the probes have ruled out must not explain a stage that has just slowed down.
+        rise = cost.of(Size(PROBE_ROWS)) / cost.of(Size(1)) - 1
+        self._errors[1:] = 1 + (rise / LEAST_NOISE) ** 2
 
     def observe_handover(self, seconds: float) -> None:
         usual_s = min(max(seconds, 0), 3 * self.handover_s + HANDOVER_STEP_S)
