@@ -21,13 +21,13 @@ from contextlib import suppress
 import compare
 
 from ringserve.proof.bench.traffic import ChatTraffic
-from ringserve.proof.bench.workloads import WHOLE_RELOAD, WORKLOADS
+from ringserve.proof.bench.workloads import CHAT_RELOAD_WARM_S, WHOLE_RELOAD, WORKLOADS
 
 FIRST_TOKEN_S = 1.3
 GAP_S = 0.19
 """Usual near the knee. They decide only when later turns are expected."""
 STEADY = WORKLOADS["chat"][1]
-RELOAD = WHOLE_RELOAD | {"window": 300}
+RELOAD = WHOLE_RELOAD | {"warm": CHAT_RELOAD_WARM_S, "window": 300}
 CHAT_FIELDS = (
     "rate={traffic[rate]:.0f} offered={offered_tokens_per_s:.0f} good={good_share:.2%}",
     "worst={worst_10_s[good_share]:.0%}@{worst_10_s[from_s]:.0f} misses={misses}",
@@ -35,7 +35,8 @@ CHAT_FIELDS = (
     "first120={first_120_s[good_share]:.1%}@{first_120_s[offered_tokens_per_s]:.0f}",
     "reload_s={reload[took_s]:.0f}",
     "staged_s={reload[prepared_s]:.0f}",
-    "gb={counted_gb[device]:.1f}",
+    "gb={counted_gb[device]:.1f}/{counted_gb[host]:.0f}",
+    "live={live_tokens:.0f}",
 )
 FAULT_FIELDS = (
     "offered={offered_tokens_per_s:.0f} trouble_s={fault[trouble_s]}",
@@ -101,7 +102,8 @@ def line(figures: compare.Figures) -> str:
         "misses": ",".join(f"{why}:{n}" for why, n in figures.get("misses", {}).items()),
         "by_size": "/".join(f"{100 * size['good_share']:.0f}" for size in sizes),
     }
-    own = CHAT_FIELDS if figures.get("traffic", {}).get("rate") else LOOP_FIELDS
+    is_judged = figures.get("traffic", {}).get("rate") or "live_tokens" in figures
+    own = CHAT_FIELDS if is_judged else LOOP_FIELDS
     parts = []
     for field in ("{fault[kind]}", *(FAULT_FIELDS if "fault" in figures else own), *COMMON_FIELDS):
         with suppress(KeyError, TypeError):

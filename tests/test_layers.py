@@ -96,6 +96,14 @@ def test_an_agent_and_the_stages_that_it_forks_hold_no_http_or_sql():
     assert within(loaded, (*banned, "ringserve.gateway", "ringserve.system.sql")) == []
 
 
+def test_every_command_loads_with_no_extra_installed():
+    extras = "psycopg patroni etcd huggingface_hub jinja2 ml_dtypes tokenizers opentelemetry torch"
+    absent = dict.fromkeys([*extras.split(), "httpx", "openai", "pytest", "transformers"])
+    commands = ", ".join(f"ringserve.cli.{path.stem}" for path in SOURCE.glob("cli/[!_]*.py"))
+    program = f"import sys; sys.modules.update({absent}); import {commands}"
+    subprocess.run([sys.executable, "-c", program], check=True)
+
+
 def test_no_statement_needs_a_newer_sqlite_than_rhel_9_has():
     strings = (
         node.value

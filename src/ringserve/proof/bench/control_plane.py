@@ -1,7 +1,5 @@
 """Three loaders on the replicated store, and the loss of all that leads."""
 
-import psycopg
-
 from ringserve.loader.replicated import folders, members
 from ringserve.proof.local import LocalCluster, Node, wait_for
 from ringserve.proof.machines import Network
@@ -37,6 +35,8 @@ def deploy(cluster: LocalCluster, network: Network) -> None:
 
 def leaders(cluster: LocalCluster) -> list[Node]:
     """The leading loader, the store's primary, and the etcd member on the primary's machine."""
+    import psycopg  # Other benchmarks need no extra.
+
     url = (cluster.folder / "store" / folders.LOADERS / "url").read_text().strip()
     with psycopg.connect(url, target_session_attrs="read-write") as connection:
         host = connection.info.host
