@@ -47,6 +47,7 @@ QWEN3_235B_FP8 = {
     "quantization_config": {"quant_method": "fp8", "fmt": "e4m3", "weight_block_size": [128, 128]},
 }
 HOSTS = "h1 h1 h2 h2 h3 h3 h4 h4"
+SIZE = "check", "--config-only"
 
 
 def planned(cluster, config, **tables):
@@ -62,7 +63,7 @@ def planned(cluster, config, **tables):
 def test_the_stages_of_a_large_model_add_up_to_its_published_size(
     cluster, config, weights, weight_bytes
 ):
-    checked = cluster.json("check", planned(cluster, config))
+    checked = cluster.json(*SIZE, planned(cluster, config))
     assert checked["config_only"]
     total = sum(stage["weight_bytes"] for stage in checked["stages"])
     assert total == pytest.approx(weights * weight_bytes, rel=0.01)
@@ -71,9 +72,9 @@ def test_the_stages_of_a_large_model_add_up_to_its_published_size(
 def test_a_reload_fits_just_the_devices_that_have_what_an_overlap_needs(cluster):
     def check(device_gb):
         tables = {"llama": {"device_gb": device_gb}, "limits": {"cache_rows": 500_000}}
-        return cluster.run("check", planned(cluster, MIXTRAL_8X22B, **tables), check=False)
+        return cluster.run(*SIZE, planned(cluster, MIXTRAL_8X22B, **tables), check=False)
 
-    stages = cluster.json("check", planned(cluster, MIXTRAL_8X22B))["stages"]
+    stages = cluster.json(*SIZE, planned(cluster, MIXTRAL_8X22B))["stages"]
     least_gb = max(stage["overlap_bytes"] for stage in stages) / 1e9
     assert "fits in device_gb = 141, with whole caches" in check(141).stdout
     assert "A reload of ring east borrows" in check(least_gb + 0.01).stdout
@@ -91,17 +92,25 @@ def test_the_sizes_are_those_of_the_weights_and_nothing_serves_without_them(clus
     held_bytes = sum(array.nbytes for name, array in held if not name.startswith("file/"))
     assert whole["stages"][0]["weight_bytes"] == pytest.approx(held_bytes, rel=0.03)
     (folder / "model.safetensors").unlink()
-    assert cluster.json("check", plan) == whole | {"config_only": True} != whole
+    assert cluster.json(*SIZE, plan) == whole | {"config_only": True} != whole
     assert "neither model.safetensors" in cluster.run("plan", "manifest", plan, check=False).stderr
     with pytest.raises(ModelError, match=r"only config\.json was read"):
         backend.verify(folder, backend.outline(folder, {}), range(1))
 
 
-def test_a_model_with_some_of_its_shards_is_sized_only_on_request(cluster):
+@pytest.mark.parametrize(
+    ("missing", "named"),
+    [("model-1.*", "model-1.safetensors"), ("model-*", "model-0.safetensors"), ("model*", SIZE[1])],
+)
+def test_a_model_that_lacks_weights_fails_the_check_and_is_sized_only_on_request(
+    cluster, missing, named
+):
     folder = tiny_model(cluster.root / "tiny", shards=3)
-    (folder / "model-1.safetensors").unlink()
+    for path in folder.glob(missing):
+        path.unlink()
     plan = cluster.plan(ring("r", "h1", 3), model=folder)
-    assert "model-1.safetensors" in cluster.run("check", plan, check=False).stderr
+    refused = cluster.run("check", plan, check=False)
+    assert refused.returncode and named in refused.stderr
     assert "from config.json alone" in cluster.run("check", plan, "--config-only").stdout
 
 

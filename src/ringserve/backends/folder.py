@@ -76,20 +76,12 @@ def _cure(path: Path, error: OSError) -> str:
     return ""
 
 
-def has_only_config(folder: Path) -> bool:
-    """Whether a folder has config.json, and no weights in any format."""
-    names = {path.name for path in folder.glob("*")}
-    if CONFIG not in names or any(name.endswith(_OTHER_WEIGHTS) for name in names):
-        return False
-    return not any(is_present(folder / shard) for shard in set(read_index(folder).values()))
-
-
 def lack_of_weights(names: Iterable[str]) -> str:
     """Say why a folder with these files has no weights that can be loaded."""
     problem = f"it has neither {WEIGHTS} nor {INDEX}"
     others = sorted(name for name in names if name.endswith(_OTHER_WEIGHTS))
     if not others:
-        return problem
+        return f"{problem}; `check --config-only` sizes a plan without them"
     if others[0].endswith(".safetensors"):
         return f"{problem}; rename {others[0]} if it is the whole model, or else add the index"
     return f"{problem}; convert {others[0]} with `save_pretrained` in transformers"

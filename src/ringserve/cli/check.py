@@ -16,7 +16,7 @@ from ringserve.protocol.cluster import SETTINGS_FILE
 from ringserve.protocol.control import Load
 from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostsChecked
 from ringserve.protocol.plan import diff
-from ringserve.protocol.plan.file import lacks_weights, outline_plan
+from ringserve.protocol.plan.file import outline_plan
 from ringserve.protocol.plan.fit import Placed, check_fit
 from ringserve.protocol.plan.schema import Plan, Stage
 from ringserve.protocol.plan.values import PlanError
@@ -142,10 +142,9 @@ def _obstacles(checked: HostsChecked, shortfall: str) -> str:
 
 def _read(args: argparse.Namespace) -> tuple[Plan, Pin, memory.Footprints]:
     """Also return what this machine can tell of each stage's memory."""
-    needs_digests = args.hosts or args.manifest
-    if args.config_only and needs_digests:
+    if args.config_only and (args.hosts or args.manifest):
         raise RingserveError("--config-only goes with neither --hosts nor --manifest")
-    if args.config_only or (not needs_digests and lacks_weights(args.plan)):
+    if args.config_only:
         plan, pin, known = outline_plan(args.plan)
         return changes.on_given_hosts(args, plan), pin, lambda _, s: known.get((s.layers, s.device))
     plan, pin = changes.given_plan(args)

@@ -11,7 +11,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from ringserve.backends import hub
-from ringserve.backends.folder import CONFIG, digest, has_only_config
+from ringserve.backends.folder import CONFIG, digest
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Pin
 from ringserve.backends.pieces import MANIFEST, take_inventory
@@ -143,16 +143,6 @@ def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]
         else:
             model = _published_manifest(written) or _pin_model(path, written)
         return _completed(document, written, model), model.pin
-
-
-def lacks_weights(path: Path) -> bool:
-    """Whether the plan names a folder with no weights, which `outline_plan` can size."""
-    with naming(path):
-        model, base = parse_plan(parse_toml(read_file(path))).model, path.absolute().parent
-        if is_url(model) or hub.is_name(model, base):
-            return False
-        folder = resolve_model(model, base)
-        return has_only_config(folder) and bool(backend_for(folder).outline(folder, {}))
 
 
 def outline_plan(path: Path) -> tuple[Plan, Pin, dict[tuple[range, str], Footprint]]:
