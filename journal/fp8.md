@@ -34,7 +34,20 @@ SmolLM2-135M-Instruct was written by `compressed-tensors` 0.21 with its presets,
 | By block of 64 | 0.00024 | 98% | 0.014 | 0.020 |
 
 So activations stay in float32, which is closer to the original model. Whatever changes more than precision, such as a
-rotation, sparsity or a zero point, is refused. So is a quantized cache.
+rotation, sparse storage or a zero point, is refused. So is a quantized cache.
 
 No publisher's own FP8 repository could be had here. Names and settings come from the libraries' source, and from configurations
 quoted in public code and bug reports. `fbgemm_fp8` and per-tensor `fp8` have been run only on files that our tests wrote.
+
+## A second model's tests
+
+It wrote 200 random models with `transformers`, of 1 to 65 experts and odd shapes, most of them then in FP8. Of those, 16 were
+refused by name, for fused experts or blocks that do not divide a matrix. The other 184 agreed within 0.001.
+
+Two configurations that are quoted in public were refused, and are now taken. Qwen3-Coder spells out three settings that
+change nothing, and LLM Compressor once wrote a `sparsity_config` of the format `dense` into its quantized models. A pattern
+in an `ignore` list could also run without end, so each match now has a second. That is wall time, which a paused host
+used up in a trial, so a match is tried twice.
+
+`check` at first sized any folder with no weights, and succeeded. A script that gates a load on it would then pass a model whose
+download had only begun, where the last release failed it. Sizing now needs `--config-only`.

@@ -70,12 +70,29 @@ def test_threads_change_no_bit_however_the_rows_are_spread(tmp_path, prompt):
         ({"moe_intermediate_size": 40}, "moe_intermediate_size"),
         ({"mlp_only_layers": []}, r"layers\.1\.mlp"),
         ({"shared_expert_intermediate_size": 64}, "shared_expert_intermediate_size"),
+        ({"use_qk_norm": False}, "use_qk_norm"),
+        ({"qkv_bias": True}, "qkv_bias"),
         ({"model_type": "qwen3"}, "num_experts"),
     ],
 )
 def test_settings_that_the_weights_do_not_bear_out_are_refused_by_name(tmp_path, change, named):
     edit_json(tiny_model(tmp_path, **QWEN3_MOE) / "config.json", **change)
     with pytest.raises(ModelError, match=named):
+        Reference(tmp_path)
+
+
+def test_the_settings_that_qwen3_coder_spells_out_change_nothing(tmp_path):
+    [plain] = logits_of(tiny_model(tmp_path, **QWEN3_MOE), [range(20)])
+    spelt = {"qkv_bias": False, "use_qk_norm": True, "shared_expert_intermediate_size": 0}
+    edit_json(tmp_path / "config.json", **spelt)
+    assert logits_of(tmp_path, [range(20)])[0].tobytes() == plain.tobytes()
+
+
+def test_the_refusal_of_fused_experts_says_how_to_convert_them(tmp_path):
+    with edit_tensors(tiny_model(tmp_path, **MIXTRAL)) as tensors:
+        downs = [f"model.layers.0.block_sparse_moe.experts.{n}.w2.weight" for n in range(4)]
+        tensors["model.layers.0.mlp.experts.down_proj"] = np.stack([*map(tensors.pop, downs)])
+    with pytest.raises(ModelError, match=r"experts\.down_proj.*save_pretrained"):
         Reference(tmp_path)
 
 

@@ -3,9 +3,12 @@
 import json
 import shutil
 from contextlib import contextmanager
+from itertools import chain, repeat
+from unittest import mock
 
 import numpy as np
 import pytest
+import regex
 import safetensors.numpy
 
 pytest.importorskip("tokenizers")
@@ -28,6 +31,7 @@ from tests.backends.models import (
 
 KINDS = {"BF16": "bfloat16", "F32": "float32", "F8_E4M3": "float8_e4m3fn"}
 DOWN = "model.layers.2.mlp.experts.7.down_proj.weight"
+STORED_DENSELY = {"format": "dense", "global_sparsity": 0.14, "sparsity_structure": "unstructured"}
 
 
 @contextmanager
@@ -64,6 +68,8 @@ def assert_same_bits_in_float32(folder):
         ({}, FP8["fbgemm"]),
         ({}, FP8["tensors"] | {"weight_block_size": None}),
         ({}, compressed_tensors(strategy="tensor")),
+        ({}, compressed_tensors() | {"sparsity_config": STORED_DENSELY}),
+        ({}, compressed_tensors(["re:(?i).*O_PROJ"])),
         (MIXTRAL, compressed_tensors(strategy="block", block_structure=[16, 16])),
     ],
 )
@@ -98,6 +104,14 @@ def test_only_the_modules_that_a_scheme_lists_are_left_out(tmp_path, scheme, pla
     assert {f"{parts[2]}.{parts[4].removesuffix('_proj')}" for parts in found} == plain
 
 
+def test_a_pause_during_a_match_refuses_no_model(tmp_path):
+    tiny_model(tmp_path, **QWEN3_MOE_FP8)
+    paused_once = chain([TimeoutError], repeat(mock.DEFAULT))
+    with mock.patch("regex.match", wraps=regex.match, side_effect=paused_once) as match:
+        assert Reference(tmp_path).pin.layers == 3
+    assert match.called
+
+
 def test_the_pin_covers_an_experts_scales(tmp_path):
     backend = backend_for(tiny_model(tmp_path, **QWEN3_MOE_FP8))
     pin = backend.pin(tmp_path, {})
@@ -122,6 +136,9 @@ def test_the_pin_covers_an_experts_scales(tmp_path):
         (FP8["blocks"] | {"weight_block_size": [16, 16]}, "weight_scale_inv .* shape"),
         (FP8["blocks"] | {"modules_to_not_convert": ["k_proj"]}, "k_proj must be too"),
         (FP8["blocks"] | {"modules_to_not_convert": ["("]}, "malformed"),
+        (compressed_tensors(["re:a{99999999999}"]), "malformed"),
+        (compressed_tensors(["re:" + "(" * 2000 + ")" * 2000]), "malformed"),
+        (compressed_tensors([r"re:(.*)(.|..|\D|\S)*\1\d$"]), "pattern takes over 1 s"),
         (FP8["blocks"] | {"modules_to_not_convert": []}, "o_proj.weight .* calls for F8_E4M3"),
         (None, "weight_scale, for which config.json has no place"),
         (compressed_tensors(type="int"), "'int'"),

@@ -192,6 +192,11 @@ class Checkpoint:
             )
         used = slice_shapes(self.config, range(self.config.num_hidden_layers), EMBEDDING, OUTPUT)
         for name in sorted(stored - used.keys()):
+            if name.endswith(".experts.down_proj"):
+                raise ModelError(
+                    f"{folder} holds {name}, but each expert needs tensors of its own; "
+                    "`save_pretrained` in transformers writes those by default"
+                )
             if name.startswith("model.layers.") and not name.endswith(_UNREAD):
                 raise ModelError(f"{folder} holds {name}, for which {files.CONFIG} has no place")
         if self.config.tie_word_embeddings and {EMBEDDING, OUTPUT} <= stored:

@@ -144,9 +144,10 @@ class Config(_Settings, frozen=True):
 
 
 def check_settings(path: Path, written: dict[str, Any]) -> None:
-    mixture = _family(path, written).mixture
+    family = _family(path, written)
+    own = *family.only, *(family.mixture.settings if family.mixture else ())
     known = *_Settings.__struct_fields__, *_INERT, *_ONLY, *_FOLDED, "quantization_config"
-    refuse_unknown(path, written, {*known, *(mixture.settings if mixture else ())})
+    refuse_unknown(path, written, {*known, *own})
     rotary = parse_config(path, written).rope_parameters
     if rotary.attn_factor != 1:
         raise ModelError(
@@ -168,7 +169,7 @@ def parse_config(path: Path, written: dict[str, Any]) -> Config:
     values = family.defaults | given
     if family.qkv_bias:
         values.pop("attention_bias", None)  # It has its biases whatever this says.
-    for key, supported in _ONLY.items():
+    for key, supported in (_ONLY | family.only).items():
         if values.get(key, supported) != supported:
             raise ModelError(f"{path}: {key} = {values[key]} is not supported")
     if family.window_is_optional and not values.get("use_sliding_window"):

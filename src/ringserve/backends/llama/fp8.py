@@ -5,13 +5,14 @@ float32, as when `transformers` dequantizes a model, so their scales are not rea
 changes anything but the precision of the weights and of their inputs is refused.
 """
 
-import re
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
 import ml_dtypes
 import numpy as np
+import regex
 from msgspec import Meta, Struct
 
 from ringserve.backends.folder import convert
@@ -23,6 +24,8 @@ SCALE = "_scale"
 ACTIVATION_SCALES = ".input_scale", ".input_scale_ub", ".activation_scale"
 SCALE_LIMIT = 256
 """The native kernel multiplies each scale by 2^120, and that must stay finite."""
+MATCH_LIMIT_S = 1
+"""For matching one module's name. Publishers' lists take under a millisecond."""
 
 _Block = tuple[Annotated[int, Meta(ge=1)], Annotated[int, Meta(ge=2, multiple_of=2)]]
 _WHOLE = 0
@@ -36,12 +39,18 @@ class Fp8(Struct, frozen=True):
 
     def scale_shape(self, module: str, shape: tuple[int, ...]) -> tuple[int, ...] | None:
         """Return None for a projection that is not in FP8."""
-        if not re.match(self.modules, module):
+        if not self._covers(module):
             return None
         cuts = [divmod(size, step or size) for size, step in zip(shape, self.block, strict=True)]
         if any(rest for _, rest in cuts):
             raise ModelError(f"FP8 blocks of {self.block} do not divide {module}, of shape {shape}")
         return tuple(count for count, _ in cuts)
+
+    def _covers(self, module: str) -> bool:
+        for _ in range(2):  # The limit is in wall time, so a host's pause may end the first try.
+            with suppress(TimeoutError):
+                return bool(regex.match(self.modules, module, timeout=MATCH_LIMIT_S))
+        raise ModelError(f"quantization_config: a pattern takes over {MATCH_LIMIT_S} s on {module}")
 
 
 class _Strict(Struct, forbid_unknown_fields=True):
@@ -97,11 +106,18 @@ class _Group(_Strict):
     input_activations: Any = None
 
 
+class _Sparsity(Struct):
+    """Zeros that are stored like any other weight. The other fields only count them."""
+
+    format: Literal["dense"]
+
+
 class _CompressedTensors(_Strict, tag_field="quant_method", tag="compressed-tensors"):
     format: Literal["float-quantized", "naive-quantized"]
     config_groups: dict[str, _Group]
     ignore: list[str] = []
     quantization_status: Literal["compressed", "frozen"] = "compressed"
+    sparsity_config: _Sparsity | None = None
     global_compression_ratio: Any = None
     version: Any = None
 
@@ -113,7 +129,7 @@ class _CompressedTensors(_Strict, tag_field="quant_method", tag="compressed-tens
         def pattern(target: str) -> str:
             if target == "Linear":
                 return ""
-            return target[3:] if target.startswith("re:") else f"{re.escape(target)}$"
+            return target[3:] if target.startswith("re:") else f"{regex.escape(target)}$"
 
         groups = list(self.config_groups.values())
         targets = "|".join(pattern(each) for group in groups for each in group.targets)
@@ -126,9 +142,9 @@ def parse_scheme(path: Path, written: Any) -> Fp8:
     problem = f"{path}: this quantization_config is not supported"
     scheme: Fp8 = convert(_without_blanks(written), methods, problem).scheme()
     try:
-        re.compile(scheme.modules)
-    except re.error as error:
-        raise ModelError(f"{problem}: a module's pattern is malformed: {error.msg}") from error
+        regex.compile(scheme.modules)
+    except (regex.error, RecursionError) as error:
+        raise ModelError(f"{problem}: a module's pattern is malformed: {error}") from error
     return scheme
 
 
@@ -141,7 +157,7 @@ def _without_blanks(value: Any) -> Any:
 
 def _all_but(modules: Sequence[str]) -> str:
     """As in `transformers`, each is a pattern for a module or its parent, or the end of a name."""
-    return "".join(rf"(?!(?:{each})(?:(?<=\.)|\.|$)|.*{re.escape(each)}$)" for each in modules)
+    return "".join(rf"(?!(?:{each})(?:(?<=\.)|\.|$)|.*{regex.escape(each)}$)" for each in modules)
 
 
 def with_scales(values: Array, scales: Array) -> Array:

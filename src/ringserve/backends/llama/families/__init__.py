@@ -23,6 +23,8 @@ class Mixture(Struct, frozen=True):
 class Family(Struct, frozen=True):
     defaults: dict[str, Any] = {}
     """What `transformers` takes for a missing setting, where that is not as for Llama."""
+    only: dict[str, Any] = {}
+    """Settings that `transformers` ignores, each with the value that says what it does anyway."""
     qkv_bias: bool = False
     head_norms: bool = False
     """Each query and each key is normed before it is rotated."""

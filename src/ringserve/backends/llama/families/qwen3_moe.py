@@ -11,6 +11,7 @@ FAMILY = Family(
         "moe_intermediate_size": 768,
         "norm_topk_prob": False,
     },
+    only={"qkv_bias": False, "use_qk_norm": True, "shared_expert_intermediate_size": 0},
     head_norms=True,
     window_is_optional=True,
     mixture=Mixture(
