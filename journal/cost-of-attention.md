@@ -16,6 +16,9 @@ decode in streams of the mean context, so the arithmetic of rounds stayed as it 
 | Chat at 5,045 | 97.5, 96.1 | 97.8, 96.3 |
 | Chat at about 10,000, with an H200's knee | 45.0, 57.9 | 88.4, 90.9 (the first learner) |
 
+One short pair of real runs on four cores, at 3,480 tokens/s, missed no limit before or after. But the median gap went from 166 to 171 ms, and
+the agents' CPU from 136 to 154 µs a row. The later build also had the host tier, and the two causes were not separated.
+
 ## The learner
 
 The old rule moved each term in proportion to itself, so one that starts at 0 never grows. A Kalman filter knows which terms it has not
@@ -68,5 +71,5 @@ Scored for 330 s after 240, one run each, with no cost for attention. "Before" h
 | The tier and four terms | | | | 86.6 |
 | That, shorter rounds, and the final learner | | 99.2 | 99.3 | 94.7 |
 
-At 94.7% good that is 1.31 times. By replaying the hashes, a cache of 1.5 million rows finds 9% of prompt tokens, one of 6 million 27%,
+At 94.7% good that is 1.31 times. "Before" was 99.4% good at 362, so at 99% it is over 1.5 times. By replaying the hashes, a cache of 1.5 million rows finds 9% of prompt tokens, one of 6 million 27%,
 and an endless one 40%. So the tier is worth 1.25 times, and little in the trace's first 260 requests.
