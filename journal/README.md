@@ -25,6 +25,11 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [Late prompts get what the others leave](one-admission-rule.md) |  |
 | [An answer that has begun finishes, in a cache that is kept full](full-cache.md) |  |
 | [Why `saturate` is not twice Ray](saturate.md) | Its figures are of loopback; [links](links.md) has shaped hosts |
+| [Learning a cost with a knee and a term for context](cost-of-attention.md) |  |
+| [A tier of the cache in host memory](host-tier.md) |  |
+| [Evicting by what will be used](eviction.md) |  |
+| [Reloading under agents on a full device](reloading-agents.md) |  |
+| [An overload is lifted now and then](overloads-end.md) |  |
 
 ## The data path
 
@@ -49,6 +54,8 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [Asking the stages what they hold](survey.md) |  |
 | [A lost host's cache: a partial mirror, or split replay](mirror.md) |  |
 | [A host that is sick but not dead](sick-hosts.md) |  |
+| [Several hosts at once](several-hosts.md) |  |
+| [A restart on the same boot is a pause](restarts-with-no-loader.md) |  |
 
 ## Loads and moves
 
@@ -67,6 +74,7 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [Signed news](signed-news.md) | Only tombstones are merged: see [marks](marks.md) |
 | [Rotating credentials](credentials.md) |  |
 | [Running a cluster on one machine](local-cluster.md) | Stages outlive their agent: see [keeper](keeper.md) |
+| [A loader for thousands of nodes](a-loader-for-thousands.md) |  |
 
 ## The gateway
 
@@ -86,6 +94,11 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [No event loop waits for anything outside its process](event-loops.md) |  |
 | [Streams that outlive their gateway](resumed-streams.md) |  |
 | [A full gateway refuses at once](full-gateway.md) |  |
+| [The Responses and Messages APIs](apis-of-agents.md) |  |
+| [Several choices are one sequence, merged at the head](several-choices.md) |  |
+| [A turn tokenizes only what it adds](long-prompts-at-the-gateway.md) |  |
+| [Later turns and slow rings](later-turns-and-slow-rings.md) |  |
+| [The gateway keeps its own HTTP server](our-http-server-against-uvicorn.md) |  |
 
 ## Usage and monitoring
 
@@ -97,6 +110,7 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [Usage: exact counts without a log of rows](usage.md) | [the usage log](usage-log.md) replaced its gaps and its token counts |
 | [Problems from what clients get](symptoms.md) |  |
 | [The live page and its credential](live-page.md) |  |
+| [One account explains a request, in the log and in spans](explaining-a-request.md) |  |
 
 ## Models
 
@@ -112,6 +126,9 @@ in [`experiments/`](experiments). The [manual](../README.md#manual) describes to
 | [All of a chat's text reaches the prompt](all-of-a-chat-s-text.md) |  |
 | [One commit for a name, and true causes for files](one-commit-for-a-name.md) |  |
 | [The stand-in's kernel and delay](stand-in-kernel.md) |  |
+| [Mixtures of experts](experts.md) |  |
+| [Checkpoints in FP8](fp8.md) |  |
+| [Why there is no back end for GPUs](no-gpu-yet.md) |  |
 
 ## Measuring
 
