@@ -1,11 +1,11 @@
-"""What many choices cost other tenants, and each other, on a ring that computes nothing."""
+"""What choices and scores cost other tenants, and each other, on a ring that computes nothing."""
 
 import pytest
 
 from ringserve.backends.answer import Options
 from ringserve.backends.choices import Choices
 from tests.head.ring import Pipeline
-from tests.schedule.model_ring import ModelRing, Shape
+from tests.schedule.model_ring import ModelRing, Shape, offer
 
 
 def choices(rows, tokens, n):
@@ -22,6 +22,30 @@ def test_a_flood_of_choices_costs_another_tenant_none_of_its_targets(tokens):
     ring.run(11)
     assert any(each.refused == each.arrived for each in flood)
     assert all(each.count == 40 and not each.late and each.gap <= 0.2 for each in quiet)
+
+
+def beside_scores(per_s, rows, tokens):
+    """Another tenant's requests over 20 s, in a flood of rows that each cost as much as eight."""
+    ring = ModelRing(Shape((8,) * 4, 1, row_us=25, score_us=1400))
+    evaluation = Choices((500,) * 8, (Options(1),) * 8, scored=1)
+    flood = offer(ring, 3, 20, 8 * 500, 1, choices=evaluation)
+    requests = offer(ring, per_s, 20, rows, tokens, tenant="other")
+    ring.run(20)
+    assert any(each.count for each in flood) and any(each.refused < ring.now for each in flood)
+    assert not ring.report(1).slow_stages
+    return ring, requests
+
+
+def test_a_flood_of_scores_costs_another_tenant_none_of_its_targets():
+    ring, requests = beside_scores(2, 300, 40)
+    ring.run(10)
+    assert all(each.good for each in requests)
+
+
+def test_a_flood_of_scores_leaves_another_flood_half_of_the_rings_time():
+    _, requests = beside_scores(12, 500, 1)
+    # The ring has time for 177 of these prompts, since a ninth goes on the steps' fixed cost.
+    assert sum(each.count for each in requests) == pytest.approx(177 / 2, rel=0.15)
 
 
 def test_choices_that_outgrow_the_cache_together_take_turns_and_all_end():

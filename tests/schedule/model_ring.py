@@ -30,7 +30,7 @@ from ringserve.protocol.plan.schema import Limits, Plan, Ring, Stage
 from ringserve.protocol.ring import LEAD_S, Lane
 from ringserve.protocol.sessions import Ended, Open, Tokens
 from ringserve.protocol.tier import MOVE, Direction
-from ringserve.rows import ENTRY, PROBE, SAMPLE
+from ringserve.rows import ENTRY, PROBE, SAMPLE, SCORE
 
 ROW_BYTES = 16384
 RESIZE_S = 0.001
@@ -47,6 +47,8 @@ class Shape:
     row_us: float = 5
     read_ns: float = 0
     attend_ns: float = 0
+    score_us: float = 0
+    """What a scored row adds to the last stage's step."""
     knee_rows: int = 0
     """So many rows of a step are free, as on a GPU that waits for its weights meanwhile."""
     hop_ms: float = 0.2
@@ -323,7 +325,7 @@ class ModelRing:
         return Moved(len(places), (), np.count_nonzero(held))
 
     def _run_step(self, host, order):
-        shape, index, tokens = self.shape, order.index, []
+        shape, index, tokens, sampling_s = self.shape, order.index, [], 0.0
         batches = [buffer.batch for buffer in order.buffers]
         rows, last = sum(batch.rows for batch in batches), index == len(shape.layers) - 1
         layer_s = shape.batch_ms / 1000 + max(0, rows - shape.knee_rows) * shape.row_us / 1e6
@@ -335,6 +337,7 @@ class ModelRing:
             if last:
                 table = self._tables.pop((batch.ring, batch.lane, batch.number))
                 samples = np.count_nonzero(table["flags"] & SAMPLE)
+                sampling_s += int(np.count_nonzero(table["flags"] & SCORE)) * shape.score_us / 1e6
                 if shape.check_order and not table["flags"][0] & PROBE:
                     for session, position in table[["session", "position"]].tolist():
                         assert self._position.get(session, position) == position, "a row overtook"
@@ -344,7 +347,7 @@ class ModelRing:
             self.rows_run += rows
             self.steps[batches[0].lane] += 1
         seconds = shape.layers[index] * layer_s * self.slowdown[index] + self._jitter_s() / 2
-        seconds += self.stalls.pop(index, 0)
+        seconds += sampling_s + self.stalls.pop(index, 0)
         stage, flag_s = (order.ring, index), min(shape.flag_ms, shape.handover_ms) / 1000
         waits = self._stage_free[stage], *(self._opens[flag] for flag in order.after)
         start = self._awake(host, max(self.now + self._wake_s(), max(waits) + flag_s))
@@ -354,7 +357,7 @@ class ModelRing:
         if 0 < order.notice_s < seconds:
             notice = NearlyDone(self._flag(end))
             self._call_at(start + order.notice_s + self._wake_s(), *said, notice)
-        self._call_at(end + self._wake_s(), *said, Done(end - start, tokens))
+        self._call_at(end + self._wake_s(), *said, Done(end - start, tokens, sampling_s=sampling_s))
 
     def _flag(self, set_at):
         self._opens[flag := len(self._opens) + 1] = set_at

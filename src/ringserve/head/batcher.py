@@ -134,7 +134,7 @@ class Batcher:
         start = session.sent
 
         def plain_rows(count: int) -> float:
-            return self._capacity.plain_rows(start, start + count)
+            return self._capacity.plain_rows(session, start, start + count)
 
         if (left := rows - plain_rows(session.unsent_rows)) >= 0:
             return session.unsent_rows, left
@@ -159,7 +159,8 @@ class Batcher:
         capacity, waiting = self._capacity, self._queues.waiting_for(session)
         span = self._take(session, rows, lane)
         taken = session.sent - span[1]
-        waiting.served(session, taken)
+        # Safeguard: tenants share prefill by its cost
+        waiting.served(session, taken, capacity.plain_rows(*span))
         if not session.unsent_rows:
             if session in waiting.urgent:  # Another's turn must not throw all that reading away.
                 self._allocator.give_turn(session, len(session.tokens))

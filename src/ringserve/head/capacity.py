@@ -54,22 +54,22 @@ class Capacity:
         self.spare_rows_per_s = spare / weight
         self.late_s = LATE_QUEUES * plan.conditions.limits.queue_s
 
-    def plain_rows(self, start: int, end: int) -> float:
-        """Of one sequence's positions from `start` to just before `end`."""
+    def plain_rows(self, session: Session, start: int, end: int) -> float:
+        """Of a session's positions from `start` to just before `end`."""
         cost = self.cost
-        has_attention = cost.read_s or cost.attend_s  # Admission asks this of whole queues.
-        return cost.plain_rows(size_between(start, end)) if has_attention else end - start
+        may_differ = cost.read_s or cost.attend_s or session.choice  # Admission asks this often.
+        return self.plain_rows_of([(session, start, end)]) if may_differ else end - start
 
     def plain_rows_of(self, spans: Sequence[Span]) -> float:
         return self.cost.plain_rows(size_of(spans))
 
     def recompute_s(self, start: int, end: int) -> float:
         """How much of the ring's time it takes to compute those positions."""
-        return self.plain_rows(start, end) * self.cost.row_s
+        return self.cost.plain_rows(size_between(start, end)) * self.cost.row_s
 
     def rows_for(self, session: Session) -> float:
         """A session's unsent rows, as a count of rows of the average cost."""
-        return self.plain_rows(session.sent, len(session.tokens)) / self.weight
+        return self.plain_rows(session, session.sent, len(session.tokens)) / self.weight
 
     @property
     def round_rows(self) -> float:

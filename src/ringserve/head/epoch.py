@@ -74,8 +74,8 @@ class Epoch:
         """The head sets these three with each heartbeat."""
         self.flights: dict[Lane, deque[Flight]] = {lane: deque() for lane in Lane}
         self.decode_steps = 0
-        self.prefill_rows = self.prefill_positions = 0.0
-        """These three count what is in flight in each lane."""
+        self.prefill_rows = self.prefill_positions = self.prefill_scored = 0.0
+        """These four count what is in flight in each lane."""
         self.moved = False
         """A batch has left or returned since the head last looked."""
         self._sent = dict.fromkeys(Lane, 0)
@@ -118,6 +118,7 @@ class Epoch:
         size = size_of(spans)
         self.prefill_rows += sign * size.rows
         self.prefill_positions += sign * size.positions
+        self.prefill_scored += sign * size.scored
 
     def _send(
         self, lane: Lane, spans: list[Span], table: bytes, hint: Hint, follows: int, now: float
@@ -144,6 +145,7 @@ class Epoch:
             attachment_bytes=len(attached),
             context=int(size.context),
             positions=int(size.positions),
+            scored=int(size.scored),
             shared_context=before[-1][2] - 1 if goes_on else 0,
         )
         return batch, table + attached

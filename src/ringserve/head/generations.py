@@ -7,6 +7,7 @@ then by the priority and the deadline of the session that would run.
 import math
 from collections.abc import Sequence
 
+from ringserve.head.capacity import Capacity
 from ringserve.head.epoch import Epoch
 from ringserve.head.session import Priority
 from ringserve.head.tables import Span
@@ -38,9 +39,8 @@ class Generations:
 
         return sorted(epochs, key=order)
 
-    def served(self, spans: Sequence[Span]) -> None:
+    def served(self, spans: Sequence[Span], capacity: Capacity) -> None:
         for session, start, end in spans:
             if session.tenant.name in self._virtual_times:
-                self._virtual_times[session.tenant.name] += (
-                    end - start
-                ) / session.tenant.share.weight
+                rows = capacity.plain_rows(session, start, end)
+                self._virtual_times[session.tenant.name] += rows / session.tenant.share.weight

@@ -34,9 +34,8 @@ def find_urgent(
     top_speed = capacity.most_rows_per_s
 
     def due_at(session: Session) -> float:
-        rows = (
-            0 if session.ending.count else capacity.plain_rows(session.cached, len(session.tokens))
-        )
+        end = len(session.tokens)
+        rows = 0 if session.ending.count else capacity.plain_rows(session, session.cached, end)
         return session.silent_since + max(
             USABLE * limits.silence_s, rows / (LONG_PROMPT_SPEED * top_speed)
         )
@@ -46,7 +45,7 @@ def find_urgent(
     for session in sorted((each for each in waiting if each.has_begun), key=due_at):
         groups[None if session.ending.count else session.tenant].append(session)
     for tenant, group in groups.items():
-        unsent = (capacity.plain_rows(each.sent, len(each.tokens)) for each in group)
+        unsent = (capacity.plain_rows(each, each.sent, len(each.tokens)) for each in group)
         ends = zip(group, accumulate(unsent), strict=True)
         speeds = [rows / max(due_at(each) - served_s, 1e-9) / top_speed for each, rows in ends]
         late = (count for count, speed in enumerate(speeds, 1) if speed > URGENT_SPEED)

@@ -23,12 +23,14 @@ def rows_of(spans: Sequence[Span]) -> int:
 
 
 def size_of(spans: Sequence[Span]) -> Size:
-    rows = context = positions = 0
-    for _, start, end in spans:
+    rows = context = positions = scored = 0
+    for session, start, end in spans:
         rows += end - start
         context += end - 1
         positions += (end - start) * (start + end - 1)
-    return Size(rows, context, positions // 2)
+        if session.choice:
+            scored += len(session.choice.to_score(start, end))
+    return Size(rows, context, positions // 2, scored)
 
 
 def cut(spans: list[Span], most: int) -> list[list[Span]]:

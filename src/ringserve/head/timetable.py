@@ -209,7 +209,7 @@ class Timetable:
             spans = work.batcher.take_prefill(room, Lane.PREFILL, now, _not_riding(work))
             taken = work.capacity.plain_rows_of(spans)
             self._planner.prefilled.add(taken, now)
-            self._generations.served(spans)
+            self._generations.served(spans, work.capacity)
             spans += work.batcher.take_warming(room - taken, Lane.PREFILL, now)
             if spans:
                 hint = this.hint(0 if epoch.work.queues.streams else math.inf)
@@ -270,13 +270,15 @@ def _lone_rows(epochs: Sequence[Epoch]) -> float:
         return 0
     [session] = works[0].sessions.values()
     start = session.cached if session.started else session.sent
-    return works[0].capacity.plain_rows(start, len(session.tokens))
+    return works[0].capacity.plain_rows(session, start, len(session.tokens))
 
 
 def _flying_rows(epochs: Sequence[Epoch]) -> float:
     """The plain rows in the prefill lane."""
     return sum(
-        epoch.work.capacity.cost.plain_rows(Size(epoch.prefill_rows, 0, epoch.prefill_positions))
+        epoch.work.capacity.cost.plain_rows(
+            Size(epoch.prefill_rows, 0, epoch.prefill_positions, epoch.prefill_scored)
+        )
         for epoch in epochs
     )
 

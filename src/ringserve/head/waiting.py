@@ -1,7 +1,7 @@
 """The sessions that wait for prefill, and the order in which they run.
 
-1. By tenant: the one that has had the fewest rows for its weight goes first. So a flood, and the
-   replay of a flood, delay only their sender.
+1. By tenant: the one that has had the fewest plain rows for its weight goes first. So a flood, and
+   the replay of a flood, delay only their sender.
 2. Within a tenant, by `Priority`, and then by deadline.
 
 A late prompt thus gets only what the others leave. Once its second deadline has passed too, it
@@ -35,7 +35,7 @@ class TenantQueue:
 
     tenant: Tenant
     virtual_time: float
-    """The rows that the tenant has had, divided by its weight."""
+    """The plain rows that the tenant has had, divided by its weight."""
     weight: float
     """The tenant's weight when the queue was made."""
     sessions: list[Session] = field(default_factory=list)
@@ -145,7 +145,7 @@ class Waiting:
         for session in queue.sessions[start:end]:
             session.deadline = now
 
-    def served(self, session: Session, rows: int) -> None:
+    def served(self, session: Session, rows: int, plain_rows: float) -> None:
         queue = self.queues[session.tenant.name]
         self._skip_to(queue)
         weight = session.tenant.queue_weight
@@ -153,8 +153,8 @@ class Waiting:
             odds = self.urgent_share / (1 - self.urgent_share)
             weight = max(weight, odds * (self._weights - queue.weight))
         self._turns.remove(queue)
-        queue.virtual_time += rows / weight
-        self._virtual_time += rows / (self._weights + max(0, weight - queue.weight))
+        queue.virtual_time += plain_rows / weight
+        self._virtual_time += plain_rows / (self._weights + max(0, weight - queue.weight))
         bisect.insort(self._turns, queue, key=_VIRTUAL_TIME)
         queue.owed_rows = rows if session.priority is Priority.LATE else queue.owed_rows - rows
         session.tenant.stuck_s = 0

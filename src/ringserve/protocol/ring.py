@@ -43,7 +43,7 @@ Demand = tuple[int, ...]
 First comes each `Need`, then headroom, and then idle blocks from the newest to the oldest.
 """
 
-_COST = struct.Struct("<I8f")
+_COST = struct.Struct("<I9f")
 
 
 class Lane(IntEnum):
@@ -95,7 +95,8 @@ class Batch(Struct, frozen=True, array_like=True):
     """The size of what it carries to the last stage beside its rows. See `attachments`."""
     context: int = 0
     positions: int = 0
-    """What its attention costs by. See `schedule.costs.Size`."""
+    scored: int = 0
+    """What it costs by, besides its rows. See `schedule.costs.Size`."""
     shared_context: int = 0
     """The part of the last batch's `context` that this one's repeats, if they run in one step."""
 
@@ -127,6 +128,7 @@ class StageCost(NamedTuple):
     knee_rows: float = 0
     read_s: float = 0
     attend_s: float = 0
+    score_s: float = 0
 
     def pack(self) -> bytes:
         return _COST.pack(*self)

@@ -39,4 +39,4 @@ def use(conditions: Conditions, tokens_per_s: float, prefill_rows_per_s: float) 
     costs = conditions.costs
     if round_at(share).link_bound:
         return Use(share, ("link", costs.links_row_s.index(costs.slowest_link_row_s)))
-    return Use(share, ("stage", costs.stages.index(costs.dearest)))
+    return Use(share, ("stage", costs.dearest_index))

@@ -1,16 +1,17 @@
 """What a step costs on each of a ring's resources: its device slots and the links between them.
 
     seconds = fixed_s + row_s * (rows past the knee) + read_s * context + attend_s * positions
+              + score_s * scored
 
 Every cost is learnt by timing real steps (see `learning`), so no plan needs tuning. Prefill is
-planned in *plain rows*: its rows, and as many more as would take the time of their attention.
+planned in *plain rows*: its rows, and as many more as would take the time of the last three terms.
 """
 
 import copy
 import math
 import statistics
 from collections.abc import Iterable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 
 from ringserve.protocol.ring import Batch, StageCost
@@ -29,6 +30,8 @@ class Size(NamedTuple):
     """The sum of each sequence's newest position: how much of the KV cache the step reads."""
     positions: float = 0
     """The sum of all rows' positions."""
+    scored: float = 0
+    """How many rows give the log probability of a prompt's next token."""
 
 
 def size_between(start: int, end: int) -> Size:
@@ -38,12 +41,13 @@ def size_between(start: int, end: int) -> Size:
 
 def growing_sizes(batches: Iterable[Batch]) -> Iterator[Size]:
     """Of a step, as each of these consecutive batches joins it."""
-    rows = context = positions = 0
+    rows = context = positions = scored = 0
     for batch in batches:
         context += batch.context - (batch.shared_context if rows else 0)
         rows += batch.rows
         positions += batch.positions
-        yield Size(rows, context, positions)
+        scored += batch.scored
+        yield Size(rows, context, positions, scored)
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,6 +84,8 @@ class Cost:
     attend_s: float = 0
     handover_s: float = 0
     """What passing a step to the stage and back adds. It says nothing of the stage's speed."""
+    score_s: float = 0
+    """Only the last stage has it. It belongs to no layer, and so is not among the `terms`."""
 
     @property
     def terms(self) -> tuple[float, float, float, float, float]:
@@ -91,13 +97,14 @@ class Cost:
 
     def of(self, size: Size) -> float:
         past_knee = max(0, size.rows - self.knee_rows)
-        return self.fixed_s + past_knee * self.row_s + self._attention_s(size)
+        return self.fixed_s + past_knee * self.row_s + self._extra_s(size)
 
     def plain_rows(self, size: Size) -> float:
-        return size.rows + (self._attention_s(size) / self.row_s if self.row_s else 0)
+        return size.rows + (self._extra_s(size) / self.row_s if self.row_s else 0)
 
-    def _attention_s(self, size: Size) -> float:
-        return size.context * self.read_s + size.positions * self.attend_s
+    def _extra_s(self, size: Size) -> float:
+        attention_s = size.context * self.read_s + size.positions * self.attend_s
+        return attention_s + size.scored * self.score_s
 
     def curve(self, context: float = 0, link_row_s: float = 0) -> Curve:
         """With the handover: for plain rows, or else for streams that each have this context."""
@@ -106,7 +113,7 @@ class Cost:
 
     def reported(self, stage: int, link_fixed_s: float = 0, link_row_s: float = 0) -> StageCost:
         line = self.fixed_s, self.row_s, self.handover_s
-        return StageCost(stage, *line, link_fixed_s, link_row_s, *self.terms[2:])
+        return StageCost(stage, *line, link_fixed_s, link_row_s, *self.terms[2:], self.score_s)
 
 
 class RingCosts:
@@ -117,11 +124,16 @@ class RingCosts:
 
     def __init__(self, costs: Sequence[StageCost], layers: Sequence[int]) -> None:
         self.stages = stages = [
-            Cost(c.fixed_s, c.row_s, c.knee_rows, c.read_s, c.attend_s, c.handover_s) for c in costs
+            Cost(c.fixed_s, c.row_s, c.knee_rows, c.read_s, c.attend_s, c.handover_s, c.score_s)
+            for c in costs
         ]
         self.links_row_s = [cost.link_row_s for cost in costs]
         """What a row costs between each stage and the next, which on one host is nothing."""
-        self.dearest = max(stages, key=lambda c: c.handover_s + c.of(Size(MAX_BATCH_ROWS)))
+        dearest = max(stages, key=lambda c: c.handover_s + c.of(Size(MAX_BATCH_ROWS)))
+        self.dearest_index = stages.index(dearest)
+        last_spare_s = max(0, dearest.row_s - stages[-1].row_s)
+        self.dearest = replace(dearest, score_s=max(0, stages[-1].score_s - last_spare_s))
+        """The slowest stage's cost, but scored rows go no faster than the last stage runs them."""
         self.slowest_stage = self.dearest.curve()
         self.slowest_stage_row_s = max(cost.row_s for cost in stages)
         """Noise can give the slowest stage a large fixed cost and rows that look free."""

@@ -1,6 +1,6 @@
 """Learns a stage's `Cost` from the times of its steps.
 
-- For a given knee, a step's time is linear in the other four terms. So each of `KNEES` has a Kalman
+- For a given knee, a step's time is linear in the other five terms. So each of `KNEES` has a Kalman
   filter, and the one that has forecast best gives the cost.
 - A filter knows which terms it has not seen at work. The first long context is therefore put down
   to attention, and does not make the stage look slow.
@@ -27,8 +27,9 @@ LEAST_NOISE = 0.05
 SPEED_DRIFT = 0.005
 TERM_DRIFT = 0.002
 """How far all terms together, and each by itself, may move from one step to the next."""
-ATTENTION_DOUBT = (1 / 300, 1 / 1000)
-"""Of `read_s` and `attend_s` before any step has shown them, in rows. Small models are dearest."""
+UNSEEN_DOUBT = (1 / 300, 1 / 1000, 20)
+"""Of `read_s`, `attend_s` and `score_s` before any step has shown them, in rows. Small models are
+dearest."""
 DEVIATIONS = 3.0
 """A filter explains a time that is this near its forecast. An attention term counts once it is so
 far from 0, since what noise suggests in short contexts would be huge in a long one."""
@@ -45,15 +46,15 @@ HANDOVER_STEP_S = 0.0005
 LEARN_EVERY_S = 0.025
 """Of running time. Learning from every brief step would slow their agent."""
 TINY = 1e-60
-_DRIFT = SPEED_DRIFT**2 + TERM_DRIFT**2 * np.eye(4)
+_DRIFT = SPEED_DRIFT**2 + TERM_DRIFT**2 * np.eye(5)
 
 
 class LearntCost(Cost):
     def __init__(self) -> None:
         super().__init__()
-        self._terms = np.zeros((len(KNEES), 4))
-        """For each knee: `fixed_s`, `row_s`, `read_s` and `attend_s`."""
-        self._doubt = np.zeros((len(KNEES), 4, 4))
+        self._terms = np.zeros((len(KNEES), 5))
+        """For each knee: `fixed_s`, `row_s`, `read_s`, `attend_s` and `score_s`."""
+        self._doubt = np.zeros((len(KNEES), 5, 5))
         """Their covariance."""
         self._errors = np.ones(len(KNEES))
         self._chosen = 0
@@ -76,12 +77,12 @@ class LearntCost(Cost):
     def start_from(self, cost: Cost) -> None:
         self.fixed_s, self.row_s, self.knee_rows, self.read_s, self.attend_s = cost.terms
         self._chosen = int(np.abs(KNEES - cost.knee_rows).argmin())
-        self._terms[:] = cost.fixed_s, cost.row_s, cost.read_s, cost.attend_s
+        self._terms[:] = cost.fixed_s, cost.row_s, cost.read_s, cost.attend_s, self.score_s
         # No probe passes a knee. Beyond one, a step's time is about in proportion to its rows.
         row_s = np.maximum(cost.row_s, cost.fixed_s / np.where(KNEES, KNEES, KNEES[-1]))
-        doubt = np.outer(row_s, (0, 1, *ATTENTION_DOUBT))
+        doubt = np.outer(row_s, (0, 1, *UNSEEN_DOUBT))
         doubt[:, 0], doubt[0, 1] = cost.fixed_s * LEAST_NOISE / 2, row_s[0] / 5
-        self._doubt = _outer(doubt) * np.eye(4)
+        self._doubt = _outer(doubt) * np.eye(5)
         # A knee that the probes have ruled out must not explain a stage that has just slowed down.
         rise = cost.of(Size(PROBE_ROWS)) / cost.of(Size(1)) - 1
         self._errors[1:] = 1 + (rise / LEAST_NOISE) ** 2
@@ -143,17 +144,19 @@ class LearntCost(Cost):
         recent = self._outliers[-OUTLIERS_THAT_COUNT:]
         self._speed = speed = statistics.median(recent) if len(recent) == OUTLIERS_THAT_COUNT else 1
         terms = _shown(self._terms[self._chosen], self._doubt[self._chosen])
-        self.fixed_s, self.row_s, self.read_s, self.attend_s = (speed * term for term in terms)
+        self.fixed_s, self.row_s, self.read_s, self.attend_s, self.score_s = (
+            speed * term for term in terms
+        )
         self.knee_rows = int(KNEES[self._chosen])
 
 
 def _shown(estimate: npt.NDArray[np.float64], doubt: npt.NDArray[np.float64]) -> list[float]:
-    """The likeliest terms, if each attention term that the steps have not shown is 0.
+    """The likeliest terms, if each of the last three that the steps have not shown is 0.
 
-    Steps of one kind show only the two terms' sum, which then goes to the surer of them.
+    Steps of one kind show only two terms' sum, which then goes to the surer of them.
     """
     terms: list[float] = estimate.tolist()
-    least = [terms[0] / 2, terms[1] / 2, 0, 0]
+    least = [terms[0] / 2, terms[1] / 2, 0, 0, 0]
     rows = dict(enumerate(doubt[2:].tolist(), 2))
     while rows:
         sureness, weakest = min((terms[at] / math.sqrt(max(rows[at][at], TINY)), at) for at in rows)

@@ -336,8 +336,10 @@ class Supervisor:
             # A prompt's steps differ too much with its length for one to be called late.
             if first.lane is Lane.DECODE:
                 self._stalled_s += _stall_s(done.late_s + layers_s, self._layers_cost.of(step.size))
-            self.cost.observe(step.size, seconds)
-            self._layers_cost.observe(step.size, layers_s)
+            unscored = step.size._replace(scored=0)  # Scores must not excuse layers that are slow.
+            is_last = self.index == len(self.ring.stages) - 1
+            self.cost.observe(step.size if is_last else unscored, seconds)
+            self._layers_cost.observe(unscored, layers_s)
         else:
             self.cost.calibrate(step.size.rows, seconds)
             self._layers_cost.calibrate(step.size.rows, layers_s)
