@@ -87,6 +87,13 @@ def test_an_echo_with_no_answer_is_billed_for_its_prompt(ring, prompt, logprobs)
     assert (usage["completion_tokens"], usage["rows"]) == (0, len(prompt) - 1)
 
 
+def test_choices_with_no_answer_add_no_rows_to_their_prompts(ring):
+    body = {"prompt": ["one", "three"], "echo": True, "max_tokens": 0, "logprobs": 0, "n": 3}
+    assert len(ring.whole(body)["choices"]) == 6
+    usage = ring.usage()
+    assert (usage["rows"], usage["repeated_rows"]) == (8 - 2, 0)
+
+
 @pytest.mark.parametrize("stream", [False, True])
 @pytest.mark.parametrize(("room", "billed"), [(0, 0), (1, 100)])
 def test_the_prompts_are_billed_once_a_score_has_left(ring, stream, room, billed):

@@ -4,6 +4,7 @@ import pytest
 
 from ringserve.backends.answer import Options
 from ringserve.backends.choices import Choices
+from ringserve.head.backlog import BURST_QUEUES
 from tests.head.ring import Pipeline
 from tests.schedule.model_ring import ModelRing, Shape, offer
 
@@ -46,6 +47,16 @@ def test_a_flood_of_scores_leaves_another_flood_half_of_the_rings_time():
     _, requests = beside_scores(12, 500, 1)
     # The ring has time for 177 of these prompts, since a ninth goes on the steps' fixed cost.
     assert sum(each.count for each in requests) == pytest.approx(177 / 2, rel=0.15)
+
+
+def test_a_short_first_prompt_takes_no_list_past_the_limit_on_its_tenants_queue():
+    ring, lengths = Pipeline(2, 0.02, 0.001), (2, *[1000] * 31)
+    long_list = Choices(lengths, (Options(1),) * 32)
+    for _ in range(30):
+        ring.ask(sum(lengths), 1, choices=long_list)
+        ring.run(1)
+    limit_rows = BURST_QUEUES * ring.limits.queue_s / 0.001
+    assert ring.head.work.waiting.rows < limit_rows + 2 * sum(lengths)  # The oldest and the newest.
 
 
 def test_choices_that_outgrow_the_cache_together_take_turns_and_all_end():

@@ -79,7 +79,8 @@ class Admission:
             backlog.since = self._served_s
         wait_s = tenant.stuck_s
         is_strict = backlog.clears(self._served_s) or limits.queue_s < limits.first_token_s
-        if is_strict or session.priority is Priority.LATE:
+        # That a group's first session is on time says nothing of the others.
+        if is_strict or session.priority is Priority.LATE or session.seats > 1:
             wait_s = max(wait_s, self._wait_s(tenant, queues, session.unsent_rows))
         longest_s = backlog.limit_s(limits.queue_s, wait_s if queues else 0, self._served_s)
         longest_s = max(longest_s, min(limits.queue_s, LEAST_ROUNDS * work.capacity.inter_token_s))
