@@ -2,11 +2,12 @@ import json
 import os
 import subprocess
 import sys
-from collections import Counter
+from itertools import count, islice
 
 import pytest
 
 from ringserve.gateway.api.ids import parse_completion_id
+from ringserve.proof.simulator.aims import AIMS, aim_of
 from ringserve.proof.simulator.run import simulate, write_models
 from ringserve.proof.simulator.usage import Usage
 from ringserve.usage.search import Search
@@ -16,7 +17,6 @@ RUNS_A_TEST = 50
 MUST_BE_REACHED = [
     "piece from a host",
     "piece from a loader",
-    "round of fetching failed",
     "stage waited for its weights",
     "weights pruned",
     "pause",
@@ -40,11 +40,7 @@ MUST_BE_REACHED = [
     "replace done",
     "lost host",
     "hung host of a rack",
-    "move from several hosts",
-    "site without power",
-    "second fault in a takeover",
     "kill of a loader in a move",
-    "kill of a host in a move",
     "delay",
     "slow",
     "empty disk",
@@ -62,32 +58,20 @@ MUST_BE_REACHED = [
     "bursts of loss",
     "slow link",
     "stages that outlive SIGKILL",
-    "other weights refused",
     "unload unloaded",
     "amend saved",
     "drain done",
-    "promote saved",
-    "abort unloaded",
     "rollback saved",
-    "request after a rollback",
     "load failed",
-    "good weights loaded again",
-    "ring returned",
     "model renamed",
     "loader halted",
-    "recovered with loads",
-    "recovered with none",
     "agent fenced by a peer",
     "output held for want of a lease",
     "step announced",
     "results recorded by a second host",
     "batch not started at an unset flag",
-    "rows that never came",
-    "loader deposed",
     "epoch closed",
     "stream replayed",
-    "several choices replayed",
-    "stream taken up by another gateway",
     "key bound elsewhere",
     "key given back",
     "prompt tokens cached",
@@ -97,10 +81,25 @@ MUST_BE_REACHED = [
     "blocks fetched from host memory",
     "blocks that could not move",
     "fault in a fetch",
-    "host memory full",
     "device shared by borrowing",
     "stage started from shared weights",
 ]
+RARE = {
+    "recoveries": ["recovered with loads", "recovered with none"],
+    "failed swaps": ["good weights loaded again"],
+    "elections": ["loader deposed"],
+    "canaries": ["promote saved", "abort unloaded"],
+    "other weights": ["other weights refused"],
+    "fetches": ["round of fetching failed"],
+    "rollbacks": ["request after a rollback"],
+    "amendments": ["ring returned"],
+    "streams": ["stream taken up by another gateway", "rows that never came"],
+    "replays": ["several choices replayed", "host memory full"],
+    "moves": ["kill of a host in a move"],
+    "racks": ["move from several hosts"],
+    "takeovers": ["second fault in a takeover", "site without power"],
+}
+"""By the aim whose seeds must reach them. Whatever under one run in 20 reaches belongs here."""
 
 
 @pytest.fixture(scope="module")
@@ -119,13 +118,14 @@ def test_a_load_whose_last_phase_was_fetching_outlives_its_nodes_reports(models)
     assert not simulate(244095251310, models).failure
 
 
-def test_every_fault_and_fence_is_reached(models):
-    reached = Counter()
-    for seed in range(1000, 1600):
-        reached += simulate(seed, models).reached
-        if all(reached[name] for name in MUST_BE_REACHED):
+@pytest.mark.parametrize("aim", [None, *AIMS])
+def test_every_fault_and_fence_is_reached(models, aim):
+    missing = set(RARE[aim] if aim else MUST_BE_REACHED)
+    for seed in islice((each for each in count(1000) if aim_of(each) is AIMS.get(aim)), 600):
+        missing -= simulate(seed, models).reached.keys()
+        if not missing:
             break
-    assert [name for name in MUST_BE_REACHED if not reached[name]] == []
+    assert not missing
 
 
 def _is_hash(line):

@@ -23,6 +23,7 @@ class CorrelatedFaults(Faults):
             "site's power lost": self._cut_power,
             "second fault in a takeover": self._ambush_takeover,
         }
+        self._all_kinds |= kinds
         if not only_resets:
             del self._kinds[self._random.randint(0, 8) :]
             self._kinds += self._random.sample(list(kinds.items()), self._random.randint(1, 3))

@@ -95,7 +95,12 @@ class Faults:
             kinds["old disk"] = partial(self._kill_agent, disk="old")
             kinds["replaced while paused"] = self._replace_paused
             kinds["replaced while cut off"] = self._replace_cut_off
-        self._all_kinds = kinds
+        self._all_kinds: dict[str, Callable[[], Injected]] = {
+            **kinds,
+            LOST_JOURNAL: self._lose_journal,
+            "ambush of a load": self._ambush_load,
+            "canary": partial(self._load, held=1),
+        }
         # Runs that each leave out some kinds reach states that a run with all of them rarely does.
         self._kinds = random.sample(list(kinds.items()), random.randint(3, len(kinds)))
         self._kinds += [("load", self._load)] * random.randint(0, 2)
@@ -106,12 +111,13 @@ class Faults:
         else:
             cluster.site.on_fetch = self._ambush_fetch
 
+    def narrow_to(self, *kinds: str) -> None:
+        self._kinds = [(kind, self._all_kinds[kind]) for kind in kinds]
+
     def narrow_to_rollouts(self) -> None:
         """Commands, and the faults that make them fail."""
-        kinds = [(kind, self._all_kinds[kind]) for kind in IN_ROLLOUTS]
-        kinds.append(("ambush of a load", self._ambush_load))
-        self._kinds = kinds + [("load", self._load), ("rollback", self._all_kinds["rollback"])] * 3
-        self._kinds += [("amend", self._all_kinds["amend"])] * self._random.choice([0, 6])
+        amends = ["amend"] * self._random.choice([0, 6])
+        self.narrow_to(*IN_ROLLOUTS, "ambush of a load", *["load", "rollback"] * 3, *amends)
         self._kinds += self._losses
 
     def _ambush_load(self) -> Injected:
@@ -512,8 +518,8 @@ class Faults:
         agent.disk.other_weights = True
         return "stage", agent.name, lambda: setattr(agent.disk, "other_weights", False)
 
-    def _load(self) -> Injected:
-        self._cluster.operator.load(self._cluster.operator.plan(), hold=self._world.chance(0.2))
+    def _load(self, held: float = 0.2) -> Injected:
+        self._cluster.operator.load(self._cluster.operator.plan(), hold=self._world.chance(held))
         return None
 
     def _lose_host(self) -> Injected:

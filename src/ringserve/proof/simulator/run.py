@@ -15,6 +15,7 @@ from ringserve.proof.history import Event, Exchange, LoadCommand, Settled, Unloa
 from ringserve.proof.mix import Mix
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.simulator.agent import Disk
+from ringserve.proof.simulator.aims import MIX, Aim, aim_of
 from ringserve.proof.simulator.clients import Clients
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.correlated import CorrelatedFaults
@@ -30,7 +31,7 @@ SETTLE_S = 150
 ONLY_RESETS_SHARE = 0.08
 ROLLBACKS_SHARE = 0.8
 CORRELATED_SHARE = 0.15
-MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1, several=0.1)
+AIMED_S = 15
 
 
 @dataclass(frozen=True)
@@ -63,9 +64,9 @@ def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None 
 
 def _play(cluster: Cluster) -> list[Event]:
     world = cluster.world
-    random = world.random
     operator = cluster.operator
-    if Random(f"racks {world.seed}").random() < CORRELATED_SHARE:
+    aim = aim_of(world.seed)
+    if aim.has_spares if aim else Random(f"racks {world.seed}").random() < CORRELATED_SHARE:
         operator.spares = ("s1", "s2")
         for host in operator.spares:
             cluster.start_agent(host, host, Disk())
@@ -74,6 +75,35 @@ def _play(cluster: Cluster) -> list[Event]:
     for name in cluster.site.first_names:
         operator.load(operator.plan(name))
     world.run_until(lambda: operator.generations, SETTLE_S, "the first load is not saved")
+    if aim:
+        _strike_at(cluster, rules, aim)
+    else:
+        _strike_anywhere(cluster, rules)
+    for gateway in cluster.gateways.values():
+        gateway.count_fences()
+    cluster.books.tick(ask=True)
+    world.history.append(cluster.site.usage.report())
+    world.reached["limit: unload lost with the journal"] += len(cluster.lost_unloads)
+    world.reached["limit: load lost with the journal, and its number"] += len(cluster.lost_loads)
+    return [
+        _for_the_checker(cluster, event) if isinstance(event, LoadCommand) else event
+        for event in world.history
+        if not _is_lost(cluster, event)
+    ]
+
+
+def _strike_at(cluster: Cluster, rules: Rollbacks, aim: Aim) -> None:
+    _settle(cluster, rules)
+    cluster.world.run_for(1)
+    faults = CorrelatedFaults(cluster, only_resets=False)
+    faults.narrow_to(*aim.kinds)
+    faults.start(aim.mean_gap_s)
+    _endure(cluster, rules, faults, aim.requests_per_s, AIMED_S, aim.mix)
+
+
+def _strike_anywhere(cluster: Cluster, rules: Rollbacks) -> None:
+    world, operator = cluster.world, cluster.operator
+    random = world.random
     world.run_for(random.choice([0, 2]))
     only_resets = world.chance(ONLY_RESETS_SHARE)
     if only_resets:
@@ -92,17 +122,6 @@ def _play(cluster: Cluster) -> list[Event]:
             faults.narrow_to_rollouts()
             faults.start(mean_gap_s=random.choice([0.7, 2]))
             _endure(cluster, rules, faults, 1, random.uniform(10, 30))
-    for gateway in cluster.gateways.values():
-        gateway.count_fences()
-    cluster.books.tick(ask=True)
-    world.history.append(cluster.site.usage.report())
-    world.reached["limit: unload lost with the journal"] += len(cluster.lost_unloads)
-    world.reached["limit: load lost with the journal, and its number"] += len(cluster.lost_loads)
-    return [
-        _for_the_checker(cluster, event) if isinstance(event, LoadCommand) else event
-        for event in world.history
-        if not _is_lost(cluster, event)
-    ]
 
 
 def _for_the_checker(cluster: Cluster, load: LoadCommand) -> LoadCommand:
@@ -136,10 +155,15 @@ def _is_lost(cluster: Cluster, event: Event) -> bool:
 
 
 def _endure(
-    cluster: Cluster, rules: Rollbacks, faults: Faults, requests_per_s: float, seconds: float
+    cluster: Cluster,
+    rules: Rollbacks,
+    faults: Faults,
+    requests_per_s: float,
+    seconds: float,
+    mix: Mix = MIX,
 ) -> None:
     world = cluster.world
-    clients = Clients(world, cluster.gateways, cluster.site.names, MIX)
+    clients = Clients(world, cluster.gateways, cluster.site.names, mix)
     clients.on_call = rules.called
     clients.start(requests_per_s)
     world.run_for(seconds)

@@ -1,0 +1,43 @@
+"""Runs that have only the few kinds of fault which lead to some rare state.
+
+Other runs reach such a state once in 30 to 300 seeds. A seed alone says what its run aims at, so a
+test can pick its seeds whatever the runs then draw.
+"""
+
+from dataclasses import dataclass, replace
+
+from ringserve.proof.mix import Mix
+from ringserve.proof.simulator.faults import LOST_JOURNAL
+
+MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1, several=0.1)
+
+
+@dataclass(frozen=True)
+class Aim:
+    kinds: tuple[str, ...]
+    mean_gap_s: float = 1.5
+    requests_per_s: float = 0.5
+    has_spares: bool = False
+    mix: Mix = MIX
+
+
+AIMS = {
+    "recoveries": Aim((LOST_JOURNAL, "load", "unload", "pause of a gateway"), 0.7),
+    "failed swaps": Aim(("ambush of a load",), 5),
+    "elections": Aim(("pause of a loader", "load"), 0.7),
+    "canaries": Aim(("canary",), 5),
+    "other weights": Aim(("other weights", "load")),
+    "fetches": Aim(("one-way cut", "one-way cut", "load"), 0.7),
+    "rollbacks": Aim(("load", "rollback"), 3, 2),
+    "amendments": Aim(("amend",)),
+    "streams": Aim(("ambush of a gateway", "ambush of a stage"), requests_per_s=2),
+    "replays": Aim(("kill of an agent",), 3, 2, mix=replace(MIX, several=0.8)),
+    "moves": Aim(("ambush of a move",)),
+    "racks": Aim(("lost rack", "hung rack"), 8, has_spares=True),
+    "takeovers": Aim(("second fault in a takeover", "site's power lost"), 8, has_spares=True),
+}
+
+
+def aim_of(seed: int) -> Aim | None:
+    """The last hundred seeds of each thousand take the aims in turn."""
+    return [*AIMS.values()][seed % len(AIMS)] if seed % 1000 >= 900 else None
