@@ -47,6 +47,8 @@ LEARN_EVERY_S = 0.025
 """Of running time. Learning from every brief step would slow their agent."""
 TINY = 1e-60
 _DRIFT = SPEED_DRIFT**2 + TERM_DRIFT**2 * np.eye(5)
+_SLACK = 1 + 1e-7 * np.eye(5)
+"""Many like steps tie the terms so closely that rounding alone would make a variance negative."""
 
 
 class LearntCost(Cost):
@@ -134,6 +136,7 @@ class LearntCost(Cost):
         terms += spread * (misses / variances)[:, None]
         np.maximum(terms[:, :2], least, out=terms[:, :2])
         self._doubt += _DRIFT * _outer(terms) - _outer(spread) / variances[:, None, None]
+        self._doubt *= _SLACK
         self._unlearnt_s = 0
         return bool(is_explained)
 
