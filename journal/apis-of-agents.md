@@ -29,7 +29,7 @@ Two numbers depend on how tokens were batched, which differs in a resumed stream
 |---|---|---|
 | Anthropic's tool runner asks for a stored `thread` | Running it. Every other call of that SDK had passed | Refuse with the `error_code` after which it goes on without one |
 | OpenAI's clients raise on an event only if it has an `error` key, which this API's error event lacks | Reading the client | The event has both forms |
-| Codex offers namespaces, and a web search of stored pages | Others' bug reports and captured requests | Namespaces are flattened. That one search is left out, and any other hosted tool is refused. llama.cpp skips them all, but then an answer that never searched looks like one that did |
+| Codex offers namespaces, and a web search of stored pages | Others' bug reports and captured requests | Namespaces are flattened. Every hosted tool is refused. llama.cpp skips them, as we first did with that search, but then an answer that never searched looks like one that did |
 | Claude Code begins `system` with a label that changes in each request | The same | It is left out. Otherwise no turn would find its cache |
 | Both APIs allow system messages in mid-chat, and strict templates raise on them | The clients' types | Such a message becomes the user's, only if no other form fits |
 | Vercel's AI SDK sends earlier items by reference | Running it | A 400 that says to set `store` to false, with which it works. The text is not in the request, so nothing else can help |
@@ -39,6 +39,9 @@ Two numbers depend on how tokens were batched, which differs in a resumed stream
 **No `thinking` is not `reasoning_effort: "none"`.** Programs read `content[0].text`, so an unasked thinking block breaks them, and we first
 turned thinking off. But for a template with no switch, "none" appends an empty block if the vocabulary has the tag, even if the model never thinks.
 That would have changed the default prompt of such models. Now only the template's own switch is set, and any thinking that still comes is hidden.
+
+**`budget_tokens` was accepted and ignored.** A model could then think, and be billed, up to `max_tokens`, and give no answer. Refusing the field would
+refuse every request with `thinking` enabled. So the last stage forces the closing tag, from the answer's tokens alone, which a replay has too.
 
 **Renaming errors as they left.** A chat's `max_tokens` is `max_output_tokens` here. A client that sent `max_tokens` by mistake was then
 told that `max_output_tokens` is not supported. Errors are now renamed where the chat's code raises them.

@@ -4,10 +4,12 @@ import json
 
 import pytest
 
+from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.cli.reference import answer
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import tokenize
+from ringserve.gateway.api.tokenize import JOBS
 from ringserve.gateway.conversation import answer_key, recognise
 from tests.api.turns import scripted
 from tests.backends.models import CALLING_TEMPLATES
@@ -153,7 +155,7 @@ def test_each_tool_choice_allows_what_it_names(api, choice, names, must_call):
     )
 
 
-def test_what_codex_sends_by_default_is_taken():
+def test_what_codex_sends_with_its_search_off_is_taken():
     agents = {"type": "namespace", "name": "agents", "description": "Helpers.", "tools": [ONLY_F]}
     ask = read(
         "responses",
@@ -162,7 +164,7 @@ def test_what_codex_sends_by_default_is_taken():
             {"type": "reasoning", "summary": [], "content": None, "encrypted_content": "x"},
             said("user", text("Hi", "input_text")),
         ],
-        tools=[ONLY_F, agents, {"type": "web_search", "external_web_access": False}],
+        tools=[ONLY_F, agents],
         reasoning={"summary": "auto"},
         store=False,
         include=["reasoning.encrypted_content"],
@@ -172,7 +174,6 @@ def test_what_codex_sends_by_default_is_taken():
     assert ask.messages == (("developer", "Sandboxed."), ("user", "Hi"))
     assert [each.name for each in ask.extras.constraint.functions] == ["f", "agents.f"]
     assert "Helpers." in ask.extras.chat.tools[1]["function"]["description"]
-    assert b"web_search" not in ask.translation.repeated
 
 
 def test_what_claude_code_sends_by_default_is_taken_and_its_label_stays_out_of_the_prompt():
@@ -224,8 +225,15 @@ def test_a_late_system_message_is_the_user_s_where_the_template_takes_none(tmp_p
     assert "system<:>A\n\nB<|end|><|start|>user<:>C\n\nD<|end|>" in model.tokenizer.decode(ids)
 
 
-def test_the_model_is_told_that_a_tool_failed():
-    failed = {"type": "tool_result", "tool_use_id": "a", "content": "No city", "is_error": True}
+def test_a_system_message_for_one_turn_is_not_shown_in_the_next():
+    once = said("system", text("B")) | {"clear_at": "next_user_message"}
+    turns = [said("user", text("A")), once, said("assistant", text("C")), said("user", text("D"))]
+    assert [words for _, words in read("messages", messages=[*turns, once]).messages] == [*"ACDB"]
+
+
+@pytest.mark.parametrize("sign", [{"is_error": True}, {"status": "failed"}])
+def test_the_model_is_told_that_a_tool_failed(sign):
+    failed = {"type": "tool_result", "tool_use_id": "a", "content": "No city"} | sign
     [message] = read("messages", messages=[said("user", failed)]).extras.chat.messages
     assert message["content"] == "Error:\nNo city"
 
@@ -233,6 +241,8 @@ def test_the_model_is_told_that_a_tool_failed():
 IMAGE = {"type": "image", "source": {"type": "url", "url": "x"}}
 SHOWN = {"type": "tool_result", "tool_use_id": "a", "content": [IMAGE]}
 FOUND = {"type": "web_search_tool_result", "content": {"error_code": "unavailable"}}
+BY_CODE = {"allowed_callers": ["programmatic"]}
+HARDER = said("system") | {"output_config": {"effort": "high"}}
 REFUSED = {
     "responses": [
         ({"previous_response_id": "resp_1"}, "previous_response_id", "stored state"),
@@ -245,6 +255,10 @@ REFUSED = {
         ({"input": None}, "input", "missing"),
         ({"input": []}, "input", "`input` needs"),
         ({"tools": [ONLY_F, {"type": "web_search"}]}, "tools[1]", "web_search"),
+        ({"tools": [{"type": "web_search", "external_web_access": False}]}, "tools[0]", "search"),
+        ({"tools": [ONLY_F | BY_CODE]}, "tools[0].allowed_callers", "direct"),
+        ({"reasoning": {"mode": "pro"}}, "reasoning.mode", "pro"),
+        ({"reasoning": {"context": "all_turns"}}, "reasoning.context", "all_turns"),
         ({"tools": [{"type": "custom", "name": "c"}]}, "tools[0]", "custom"),
         ({"tools": [ONLY_F | {"name": f"f{n}"} for n in range(129)]}, "tools", "128"),
         ({"tool_choice": {"type": "file_search"}}, "tool_choice", "file_search"),
@@ -268,6 +282,10 @@ REFUSED = {
         ({"messages": [said("user")] * 8193}, "messages", "8192"),
         ({"tools": [{"type": "web_search_20250305", "name": "s"}]}, "tools[0]", "web_search"),
         ({"tools": [TOOL, TOOL]}, "tools[1].name", "unique"),
+        ({"tools": [TOOL | BY_CODE]}, "tools[0].allowed_callers", "direct"),
+        ({"output_config": {"task_budget": {"total": 9}}}, "output_config.task_budget", "null"),
+        ({"output_config": {"effort": "vast"}}, "output_config.effort", "vast"),
+        ({"messages": [HARDER]}, "messages[0].output_config", "output_config"),
         ({"container": "c"}, "container", "stored state"),
         ({"mcp_servers": [{"url": "x"}]}, "mcp_servers", "not supported"),
         ({"context_management": {"edits": [{"type": "compact"}]}}, "context_management", "compact"),
@@ -286,6 +304,13 @@ def test_what_cannot_be_done_is_refused_by_its_own_api_s_name(api, body, param, 
     error = json.loads(APIS[api].error_body(refusal.value))["error"]
     assert (refusal.value.status, error["type"]) == (400, "invalid_request_error")
     assert error["param"] == param and words in error["message"]
+
+
+def test_a_count_is_refused_by_its_own_api_s_name():
+    body = {"input": "Hi", "text": {"format": {"type": "json_object"}}}
+    job = JOBS[b"/v1/responses/input_tokens"](json.dumps(body).encode())
+    with pytest.raises(ApiError, match=r"`text\.format` is not supported"):
+        job.answer(StandInTokenizer(), 99)
 
 
 def places(value):

@@ -49,6 +49,16 @@ class Chat(Struct, frozen=True, omit_defaults=True):
         return Chat([{"role": role, "content": text} for role, text in messages])
 
 
+class ThinkingBudget(Struct, frozen=True):
+    tokens: int
+    """How many may come before the closing tag."""
+    tags: ThinkTags
+    opened: bool
+    """The prompt ends with the opening tag."""
+    closing: tuple[int, ...]
+    """The ids of the closing tag."""
+
+
 class Sampling(Struct, frozen=True, omit_defaults=True):
     """How tokens are picked, beyond `answer.Options`. Fields that a request has keep its names."""
 
@@ -67,6 +77,7 @@ class Sampling(Struct, frozen=True, omit_defaults=True):
     """The tokens that mark a tool call have their text even if they are special."""
     spelled_tokens: tuple[int, ...] = ()
     """Special tokens that have their text too, as when a stop string holds it."""
+    thinking: ThinkingBudget | None = None
 
 
 class Features(Protocol):

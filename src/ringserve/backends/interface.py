@@ -156,6 +156,8 @@ class Tokenizer(Protocol):
     """Whether a request with no seed gets one of its own, instead of 0."""
     has_chat: bool = True
     """False for a model that takes only plain completions."""
+    limits_thinking: bool = False
+    """Whether the last slice honours `Sampling.thinking`, or the model never thinks."""
     features: Features | None = None
 
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:

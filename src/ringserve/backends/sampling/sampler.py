@@ -26,6 +26,7 @@ from ringserve.backends.interface import Floats, PromptError, Token
 from ringserve.backends.sampling import grammar
 from ringserve.backends.sampling.draw import GREEDY_BELOW, exact_log, log_total, pick
 from ringserve.backends.sampling.matcher import GrammarError
+from ringserve.backends.sampling.thinking import Thought
 from ringserve.backends.text.vocabulary import Vocabulary
 from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, SCORE, Table, TokenIds
 
@@ -68,7 +69,12 @@ def pack(sampling: Sampling, prompt_tokens: int, min_tokens: int) -> bytes:
 
 class _Session:
     def __init__(
-        self, session: int, order: _Order, history: list[int], masks: grammar.Masks | None
+        self,
+        session: int,
+        order: _Order,
+        history: list[int],
+        masks: grammar.Masks | None,
+        texts: list[bytes],
     ) -> None:
         """`history` has the tokens up to the first row to sample, with that row's."""
         self.id = session
@@ -80,6 +86,7 @@ class _Session:
         self._min_tokens = order.min_tokens
         answer = history[order.prompt_tokens :]
         self._counts = Counter(answer)
+        self._thought = Thought(sampling.thinking, texts, answer) if sampling.thinking else None
         self._seen = np.unique(
             np.array(history if sampling.repetition_penalty != 1 else [], np.intp)
         )
@@ -93,6 +100,8 @@ class _Session:
             self._counts[token] += 1
             if self.masks:
                 self.masks.take(token)
+            if self._thought:
+                self._thought.take(token)
         if self.sampling.repetition_penalty != 1 and token not in self._seen:
             self._seen = np.append(self._seen, token)
         self.position += 1
@@ -106,6 +115,9 @@ class _Session:
             np.copyto(logits, -np.inf, where=~allowed)
         if self.position - self._prompt_tokens < self._min_tokens:
             logits[stop_tokens] = -np.inf
+        forced = self._thought.forced() if self._thought else None
+        if forced is not None and logits[forced] > -np.inf:  # A grammar first ends a character.
+            logits[:forced] = logits[forced + 1 :] = -np.inf
 
     def weigh(self, logits: Floats) -> None:
         sampling = self.sampling
@@ -215,7 +227,7 @@ class Sampler:
         history = self._cache.history(row.slot, row.position).tolist()
         earlier, masks = self._resuming.pop(row.seat, (None, None))
         if not order.sampling.grammar:
-            return _Session(row.session, order, history, None)
+            return _Session(row.session, order, history, None, self._texts)
         answer = history[order.prompt_tokens :]
         wanted = order.sampling.grammar, answer
         if earlier != wanted:
@@ -223,7 +235,7 @@ class Sampler:
         if masks and not masks.caught_up():
             self._resuming[row.seat] = wanted, masks
             return None
-        return _Session(row.session, order, history, masks) if masks else None
+        return _Session(row.session, order, history, masks, self._texts) if masks else None
 
     def _pick(self, row: _Row, logits: Floats, session: _Session | None) -> tuple[int, bool]:
         """Return a token, and whether it is one with which the model ends the answer."""

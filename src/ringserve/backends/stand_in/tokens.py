@@ -20,7 +20,7 @@ _OPENINGS = [b" " + first + second for second in _SYLLABLES for first in _SYLLAB
 
 class StandInTokenizer:
     random_seed = False
-    has_chat = True
+    has_chat = limits_thinking = True
     features: Features | None = None
 
     def chat(self, messages: Sequence[tuple[str, str]]) -> TokenIds:

@@ -48,7 +48,7 @@ _BLUNT = "\ue000"
 
 class LlamaTokenizer:
     random_seed = True
-    can_continue = can_score = True
+    can_continue = can_score = limits_thinking = True
 
     def __init__(self, checkpoint: TextFiles) -> None:
         self.vocabulary = vocabulary = Vocabulary(checkpoint)

@@ -83,7 +83,7 @@ _ONLY_ONE = """
 """
 _NO_LIMIT = """
     adaptive_target n_predict num_predict reasoning_budget reasoning_budget_tokens thinking_budget
-    thinking_budget_tokens thinking_token_budget
+    thinking_budget_tokens
 """
 _EITHER_WAY = """
     return_flat_raw_top_logprobs_b64 return_mm_kwargs spaces_between_special_tokens

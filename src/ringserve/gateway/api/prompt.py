@@ -14,7 +14,7 @@ from msgspec.structs import asdict, replace
 
 from ringserve.backends.answer import Options
 from ringserve.backends.choices import Choices
-from ringserve.backends.features import Chat, Features
+from ringserve.backends.features import Chat, Features, ThinkingBudget
 from ringserve.backends.interface import PromptError, Tokenizer
 from ringserve.gateway.api.blocks import BlockEncoder, SummarizedText
 from ringserve.gateway.api.choices import ChoicesText, Echo, Several
@@ -146,6 +146,8 @@ def _ids(ask: Ask, tokenizer: Tokenizer) -> TokenIds:
     continues = extras.chat and extras.chat.continue_final_message
     if continues and not getattr(features, "can_continue", False):  # A plug-in need not say.
         raise unsupported("continue_final_message", "is not supported by this model")
+    if extras.thinking_budget is not None and not getattr(tokenizer, "limits_thinking", False):
+        raise unsupported("thinking_token_budget", "is not supported by this model")
     if features is None and extras is not PLAIN and (param := _beyond_plain(extras)):
         raise unsupported(param, "is not supported by this model")
     with blaming(_field(ask)):
@@ -298,12 +300,22 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
             grammar=grammar(constraint, features.call_format, block.opened, block.tags),
             spell_markers=calling is not None,
             spelled_tokens=_spelled_tokens(ask, features),
+            thinking=_budget(ask.extras.thinking_budget, thinking, features),
         )
         sampler = features.sampler(sampling, len(prompt.tokens), ask.min_tokens)
     logprobs = sampling.logprobs is not None
     options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
     prompt = replace(prompt, options=options, style=Style(thinking, calling, logprobs))
     return replace(prompt, style=_style(prompt, options.seed))
+
+
+def _budget(
+    tokens: int | None, thinking: Thinking | None, features: Features
+) -> ThinkingBudget | None:
+    if tokens is None or thinking is None:
+        return None
+    closing = features.text(thinking.tags[1], False).tolist()
+    return ThinkingBudget(tokens - len(closing), thinking.tags, thinking.opened, tuple(closing))
 
 
 def _spelled_tokens(ask: Ask, features: Features) -> tuple[int, ...]:

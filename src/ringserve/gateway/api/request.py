@@ -82,6 +82,7 @@ class Extras(Struct, frozen=True, omit_defaults=True):
     echo: bool = False
     more_prompts: tuple[str | tuple[int, ...], ...] = ()
     """Those after the first, of a list."""
+    thinking_budget: int | None = None
 
     @property
     def choices(self) -> int:
@@ -226,6 +227,7 @@ class ChatBody(Settings):
     add_generation_prompt: bool | None = None
     add_special_tokens: bool | None = None
     reasoning_effort: str | None = None
+    thinking_token_budget: Limit | None = None
     reasoning_format: str | None = None
     separate_reasoning: bool | None = None
     include_reasoning: bool | None = None
@@ -283,7 +285,8 @@ def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
     shown = _shown(body) if is_chat else PLAIN.thinking
     skip = body.skip_special_tokens is not False
     sampling, choices = _sampling(body, is_chat), (int(body.n or 1), bool(body.echo), prompts[1:])
-    extras = Extras(chat, add_special_tokens, sampling, constraint, shown, skip, *choices)
+    budget = _limit(body.thinking_token_budget)
+    extras = Extras(chat, add_special_tokens, sampling, constraint, shown, skip, *choices, budget)
     plain = extras == PLAIN
     salts = [body.cache_salt or "", body.extra_key or ""]
     usage = body.stream_options or _StreamOptions()
@@ -319,7 +322,10 @@ def _max_tokens(body: ChatBody, default: int | None) -> int | None:
         if getattr(body, name) == 0 and not body.echo:
             raise invalid(name, f"must be at least 1, or {UNSET} for no limit, or 0 with `echo`")
     limits = body.max_completion_tokens, body.max_tokens
-    limit = next((each for each in limits if each is not None), default)
+    return _limit(next((each for each in limits if each is not None), default))
+
+
+def _limit(limit: float | None) -> int | None:
     return None if limit is None or limit == UNSET else int(limit)
 
 
@@ -386,6 +392,8 @@ def _prompts(body: ChatBody) -> tuple[str | tuple[int, ...], ...]:
     for name in ("messages", "tools", "chat_template_kwargs"):
         if getattr(body, name):
             raise unsupported(name, "is for /v1/chat/completions")
+    if _limit(body.thinking_token_budget) is not None:
+        raise unsupported("thinking_token_budget", "is for /v1/chat/completions")
     return prompts
 
 

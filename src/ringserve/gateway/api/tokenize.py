@@ -14,6 +14,7 @@ from ringserve.backends.features import Features
 from ringserve.backends.interface import Tokenizer
 from ringserve.gateway.api import request
 from ringserve.gateway.api.anthropic import request as anthropic
+from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.fields import unsupported
 from ringserve.gateway.api.prompt import blaming, check_count, tokenize
 from ringserve.gateway.api.responses import request as responses
@@ -39,6 +40,13 @@ class Job(Struct, frozen=True):
     """The template of an answer that is only the count."""
 
     def answer(self, tokenizer: Tokenizer, context_tokens: int) -> bytes:
+        try:
+            return self._answer(tokenizer, context_tokens)
+        except ApiError as error:
+            translation = None if isinstance(self.source, list) else self.source.translation
+            raise (translation.renamed(error) if translation else error) from None
+
+    def _answer(self, tokenizer: Tokenizer, context_tokens: int) -> bytes:
         """A prompt may be longer than the context: finding that out is a use of `/tokenize`."""
         if isinstance(self.source, list):
             features = _features(tokenizer, "tokens")

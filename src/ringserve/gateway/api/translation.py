@@ -1,6 +1,7 @@
 """Reads a request of another API as the chat that says the same.
 
 One conversation then has one prompt, one cache and one answer, whichever API it comes by.
+A nested option that a chat cannot honour has a type that admits only its neutral values.
 """
 
 from collections.abc import Iterable, Mapping
@@ -110,6 +111,14 @@ def function_tool(
     given = {"name": name, "description": description, "parameters": parameters, "strict": strict}
     function = {key: value for key, value in given.items() if value is not None}
     return {"type": "function", "function": function}
+
+
+def check_direct(param: str, defer_loading: bool | None, callers: list[str] | None) -> None:
+    """The model sees every tool from the start, and may call it itself."""
+    if defer_loading:
+        raise unsupported(f"{param}.defer_loading", "is not supported")
+    if callers is not None and "direct" not in callers:
+        raise unsupported(f"{param}.allowed_callers", 'is not supported, except with "direct"')
 
 
 def chat_of(body: Settings, turns: Turns, tools: list[dict[str, Any]]) -> ChatBody:

@@ -24,6 +24,7 @@ from ringserve.gateway.api.translation import (
     Fields,
     Turns,
     chat_of,
+    check_direct,
     function_tool,
     only_functions,
     only_text,
@@ -51,11 +52,14 @@ class _Block(Struct):
     tool_use_id: Name | None = None
     content: "str | list[_Block] | _Unread | None" = None
     is_error: bool | None = None
+    status: Literal["completed", "failed"] | None = None
 
 
 class _Message(Struct):
     role: Literal["user", "assistant", "system"]
     content: str | list[_Block]
+    clear_at: Literal["never", "next_user_message"] | None = None
+    output_config: Annotated[dict[str, Any], Meta(max_length=0)] | None = None
 
 
 class _Tool(Struct):
@@ -66,6 +70,7 @@ class _Tool(Struct):
     input_examples: list[dict[str, Any]] | None = None
     strict: bool | None = None
     defer_loading: bool | None = None
+    allowed_callers: list[str] | None = None
 
 
 class _Choice(Struct):
@@ -77,11 +82,13 @@ class _Choice(Struct):
 class _Thinking(Struct):
     type: Literal["enabled", "adaptive", "disabled"]
     display: Name | None = None
+    budget_tokens: Limit | None = None
 
 
 class _Output(Struct):
-    effort: Name | None = None
+    effort: Literal["low", "medium", "high", "xhigh", "max"] | None = None
     format: ResponseFormat | None = None
+    task_budget: None = None
 
 
 class _Edit(Struct):
@@ -112,6 +119,7 @@ _NAMES = {
     r"continue_final_message": "messages[-1].role",
     r"stop": "stop_sequences",
     r"reasoning_effort": "output_config.effort",
+    r"thinking_token_budget": "thinking.budget_tokens",
     r"response_format.*": "output_config.format",
     r"(tools\[\d+\])\.function(\.name)?.*": r"\1\2",
 }
@@ -164,7 +172,10 @@ def _turns(body: _Body) -> Turns:
         texts = _texts(body.system, "system")
         if texts := [text for text in texts if not _ATTRIBUTION.fullmatch(text)]:
             turns.say("system", texts)
+    last_user = max((at for at, m in enumerate(body.messages) if m.role == "user"), default=0)
     for index, message in enumerate(body.messages):
+        if message.clear_at == "next_user_message" and index < last_user:
+            continue
         if isinstance(message.content, str):
             turns.say(message.role, [message.content])
         else:
@@ -190,7 +201,8 @@ def _add_blocks(turns: Turns, role: str, blocks: list[_Block], index: int) -> No
                 if not block.tool_use_id:
                     raise invalid(param, "needs a `tool_use_id`")
                 result = _texts(block.content or "", f"{param}.content")
-                turns.result(block.tool_use_id, ["Error:", *result] if block.is_error else result)
+                has_failed = block.is_error or block.status == "failed"
+                turns.result(block.tool_use_id, ["Error:", *result] if has_failed else result)
             case _, "thinking" | "redacted_thinking" | "tool_use" | "tool_result":
                 raise invalid(param, f"is a {block.type} block in a message of the {role}")
             case _:
@@ -221,8 +233,7 @@ def _function(tool: _Tool, index: int) -> dict[str, Any]:
         raise only_functions(f"tools[{index}]", tool.type)
     if not tool.name:
         raise invalid(f"tools[{index}]", "needs a `name`")
-    if tool.defer_loading:
-        raise unsupported(f"tools[{index}].defer_loading", "is not supported")
+    check_direct(f"tools[{index}]", tool.defer_loading, tool.allowed_callers)
     description = tool.description
     if tool.input_examples:
         description = f"{description or ''}\n\nExamples: {encode(tool.input_examples).decode()}"
@@ -242,6 +253,7 @@ def _set_thinking(chat: ChatBody, body: _Body) -> None:
     if body.thinking and body.thinking.type != "disabled":
         effort = body.output_config.effort if body.output_config else None
         chat.reasoning_effort = effort or "default"
+        chat.thinking_token_budget = body.thinking.budget_tokens
         chat.include_reasoning = body.thinking.display != "omitted"
     else:
         chat.reasoning_effort = "none" if body.thinking else UNASKED

@@ -20,6 +20,7 @@ from ringserve.gateway.api.translation import (
     Fields,
     Turns,
     chat_of,
+    check_direct,
     function_tool,
     only_functions,
     only_text,
@@ -58,7 +59,7 @@ class _Tool(Struct, omit_defaults=True):
     parameters: dict[str, Any] | None = None
     strict: bool | None = None
     defer_loading: bool | None = None
-    external_web_access: bool | None = None
+    allowed_callers: list[str] | None = None
     tools: "list[_Tool] | None" = None
 
 
@@ -82,8 +83,11 @@ class _Text(Struct, omit_defaults=True):
     verbosity: Name | None = None
 
 
-class _Reasoning(Struct):
+class _Reasoning(Struct, omit_defaults=True):
     effort: Name | None = None
+    mode: Literal["standard"] | None = None
+    context: Literal["auto"] | None = None
+    experimental: None = None
 
 
 class _StreamOptions(Struct):
@@ -203,8 +207,6 @@ def _functions(tools: list[_Tool], namespaces: dict[str, str]) -> list[dict[str,
     """A chat has no namespaces. One becomes part of each name, and of the first description."""
     functions = []
     for index, tool in enumerate(tools):
-        if _is_idle(tool):
-            continue
         if tool.type != "namespace":
             functions.append(_function(tool, f"tools[{index}]"))
             continue
@@ -215,11 +217,6 @@ def _functions(tools: list[_Tool], namespaces: dict[str, str]) -> list[dict[str,
     return functions
 
 
-def _is_idle(tool: _Tool) -> bool:
-    """Codex offers a search of only the server's stored pages by default, and there are none."""
-    return tool.type == "web_search" and tool.external_web_access is False
-
-
 def _function(
     tool: _Tool, param: str, namespace: str | None = None, preface: str | None = None
 ) -> dict[str, Any]:
@@ -227,8 +224,7 @@ def _function(
         raise only_functions(param, tool.type)
     if not tool.name:
         raise invalid(param, "needs a `name`")
-    if tool.defer_loading:
-        raise unsupported(f"{param}.defer_loading", "is not supported")
+    check_direct(param, tool.defer_loading, tool.allowed_callers)
     description = f"{preface}\n\n{tool.description or ''}" if preface else tool.description
     return function_tool(
         _full_name(namespace, tool.name), description, tool.parameters, tool.strict
@@ -255,7 +251,7 @@ def _chosen(choice: _Choice) -> Function:
 def _repeated(body: _Body) -> bytes:
     fields = {
         "instructions": body.instructions,
-        "tools": [tool for tool in body.tools or () if not _is_idle(tool)],
+        "tools": body.tools or (),
         "tool_choice": body.tool_choice or "auto",
         "parallel_tool_calls": body.parallel_tool_calls is not False,
         "text": body.text or {"format": {"type": "text"}},

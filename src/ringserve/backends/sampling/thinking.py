@@ -1,0 +1,29 @@
+"""Ends a model's thinking at the request's budget, by making the closing tag its only choice."""
+
+from ringserve.backends.features import ThinkingBudget
+
+
+class Thought:
+    """One answer so far. As at the gateway, thinking is only what begins it."""
+
+    def __init__(self, budget: ThinkingBudget, texts: list[bytes], answer: list[int]) -> None:
+        self._budget = budget
+        self._texts = texts
+        self._tokens = answer.copy()
+        self._text = bytearray().join(texts[token] for token in answer)
+
+    def take(self, token: int) -> None:
+        self._tokens.append(token)
+        self._text += self._texts[token]
+
+    def forced(self) -> int | None:
+        """The closing tag's next token, if the budget is spent and the model still thinks."""
+        budget, tokens = self._budget, self._tokens
+        opener, closer = (tag.encode() for tag in budget.tags)
+        if len(tokens) < budget.tokens or closer in self._text:
+            return None
+        if not (budget.opened or self._text.lstrip(b" \t\r\n").startswith(opener)):
+            return None
+        closing = list(budget.closing)
+        begun = (count for count in range(1, len(closing)) if tokens[-count:] == closing[:count])
+        return closing[max(begun, default=0)]

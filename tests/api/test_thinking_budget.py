@@ -1,0 +1,61 @@
+"""A model that would think for ever answers once the request's budget is spent."""
+
+import json
+
+import pytest
+
+from ringserve.backends.features import THINK, THOUGHT, ThinkingBudget
+from ringserve.backends.sampling.thinking import Thought
+from ringserve.cli.reference import answer
+from ringserve.gateway.api.errors import ApiError
+from tests.api.turns import HI, THINKS, choice, scripted, tools
+
+BROODS = [["<:>", THINK, "so ", "and ", "so ", "and ", "so ", "and ", "so "], ["<asked>", THINK]]
+
+
+def message(model, budget):
+    thinking = {"type": "enabled", "budget_tokens": budget}
+    body = {"messages": HI, "temperature": 0, "max_tokens": 40, "thinking": thinking}
+    return json.loads(answer(model, json.dumps(body).encode(), 999, "m", "messages"))
+
+
+@pytest.fixture
+def model(tmp_path):
+    return scripted(tmp_path, *BROODS, [THINK, "so "], [THOUGHT, "12"])
+
+
+def test_a_message_thinks_within_its_budget_and_then_answers(model):
+    assert message(model, 40)["stop_reason"] == "max_tokens"
+    said = message(model, 4)
+    thought, text = said["content"]
+    assert (thought["thinking"], text["text"]) == ("so and ", "12")
+    assert said["usage"]["output_tokens_details"] == {"thinking_tokens": 4}
+
+
+def test_a_budget_holds_under_a_strict_tool_s_grammar(model):
+    said = choice(model, tools=tools(strict=True), thinking_token_budget=3)["message"]
+    assert (said["reasoning"], said["content"]) == ("so ", "12")
+
+
+def test_thinking_that_the_prompt_opened_is_closed_with_a_tag_of_many_tokens(tmp_path):
+    model = scripted(tmp_path, BROODS[0], template=THINKS)
+    said = choice(model, thinking_token_budget=10, separate_reasoning=False)["message"]
+    assert said["content"].startswith("so and </think>")
+
+
+def test_an_answer_that_does_not_begin_with_thinking_is_left_alone(tmp_path):
+    model = scripted(tmp_path, ["<:>", "Use ", THINK, "so ", "12"])
+    assert choice(model, thinking_token_budget=1)["message"]["content"] == "Use <think>so 12"
+
+
+def test_a_replay_goes_on_from_any_place_in_the_tag():
+    texts, tokens = [b"<think>", b"a", b"</", b"think", b">"], [0, 1, 1, 2, 3, 4, 1]
+    budget = ThinkingBudget(3, (THINK, THOUGHT), False, (2, 3, 4))
+    forced = [Thought(budget, texts, tokens[:count]).forced() for count in range(8)]
+    assert forced == [None, None, None, 2, 3, 4, None, None]
+
+
+def test_a_model_that_cannot_keep_a_budget_refuses_it(model):
+    model.tokenizer.limits_thinking = False
+    with pytest.raises(ApiError, match=r"`thinking\.budget_tokens` is not supported"):
+        message(model, 4)
