@@ -314,6 +314,8 @@ def test_a_text_in_remembered_parts_has_the_ids_of_the_whole(style, monkeypatch)
     assert sum(count > 1 for count in counts) > 2000, (
         "too few texts were cut for this to show anything"
     )
+    PartTokenizer(tokenizers.Tokenizer.from_str(written), 1000, {}).ids("<s>b<s>b", False)
+    assert counts[-1] == 1, "with no memo, parts only cost time"
 
 
 def test_a_turn_tokenizes_only_what_its_owner_has_not_sent_before():

@@ -1,13 +1,17 @@
 """Each request's account says where its time went, in the access log and in spans."""
 
 import asyncio
+import errno
+import io
 import json
 import os
 import queue
+import socket
 import threading
 from collections import Counter
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
 
 import httpx
 import pytest
@@ -19,7 +23,7 @@ from ringserve.gateway.explain.access_log import AccessLog
 from ringserve.gateway.explain.account import PHASES, Account
 from ringserve.gateway.explain.entry import Entry
 from ringserve.proof.local import HANG_S, wait_for
-from ringserve.protocol.sessions import Ended, Tokens
+from ringserve.protocol.sessions import Ended, Progress, Tokens
 from tests.gateway.rig import SERVING, Rig, load
 from tests.gateway.wire import HELLO
 
@@ -78,6 +82,16 @@ def test_an_outage_before_the_first_token_is_not_called_prefill(prefill_s, expec
     assert seconds(account, rig.now) == {"waiting": 1, **expected}
 
 
+def test_a_prefill_that_its_client_gives_up_on_is_not_called_waiting():
+    rig = Rig(load(1, a=SERVING))
+    account = asked(rig)
+    ring, session = rig.opens[0].ring, rig.opens[0].session
+    for prefill_s in ({}, {session: 0.5}, {session: 1.5}):
+        rig.wait(1)
+        rig.hear(Progress(ring, [session], [session], prefill_s))
+    assert seconds(account, rig.now) == {"waiting": 1.5, "prefill": 1.5}
+
+
 def lines_of(path):
     return [json.loads(line) for line in path.read_bytes().split(b"\n")[:-1]]
 
@@ -120,6 +134,18 @@ def test_each_request_has_one_line_without_its_text_or_key(start, tmp_path):
     assert answer["choices"][0]["message"]["content"].split()[0] not in path.read_text()
 
 
+def test_a_resumed_stream_begins_in_recovery(start, tmp_path):
+    process, url = start("--access-log", path := tmp_path / "access")
+    body = HELLO | {"stream": True, "max_tokens": 5, "ignore_eos": True}
+    text = httpx.post(url + CHAT, json=body, timeout=HANG_S).text
+    resume = {"Last-Event-ID": text.split("id: ")[1].split()[0]}
+    httpx.post(url + CHAT, json=body, headers=resume, timeout=HANG_S).raise_for_status()
+    process.terminate()
+    process.wait(HANG_S)
+    _, resumed = lines_of(path)
+    assert resumed["recovery_s"] > resumed["waiting_s"] + resumed["prefill_s"] == 0
+
+
 @contextmanager
 def collector():
     received = queue.SimpleQueue()
@@ -144,13 +170,15 @@ def test_spans_join_the_callers_trace_unless_it_is_not_sampled(start, tmp_path):
         options = "--otlp-traces-endpoint", address, "--access-log", (path := tmp_path / "access")
         _, url = start(*options, prefix=["env", "OTEL_BSP_SCHEDULE_DELAY=50"])
         for parent in (f"00-{'1' * 32}-{PARENT}-00", f"00-{TRACE}-{PARENT}-01", "nonsense"):
-            httpx.post(url + CHAT, json=HELLO, headers={"traceparent": parent}, timeout=HANG_S)
+            headers = {"traceparent": parent, "tracestate": "A MALFORMED STATE"}
+            httpx.post(url + CHAT, json=HELLO, headers=headers, timeout=HANG_S)
         spans = []
         while sum(span.name == f"POST {CHAT}" for span in spans) < 2:
             where, span = received.get(timeout=HANG_S)
             assert where == "/v1/traces"
             spans.append(span)
     wait_for(lambda: len(lines_of(path)) == 3, "three lines")
+    assert "MALFORMED" not in (tmp_path / "gateway.log").read_text()
     _, joined, alone = lines_of(path)
     assert {span.trace_id.hex() for span in spans} == {TRACE, alone["trace_id"]}
     *phases, whole = [span for span in spans if span.trace_id.hex() == TRACE]
@@ -174,6 +202,36 @@ def test_the_log_keeps_two_files_of_a_limited_size(tmp_path, monkeypatch):
         log.add(ENTRY)
         asyncio.run(log.close())
     assert {path.name: len(lines_of(path)) for path in tmp_path.iterdir()} == {"log": 1, "log.1": 3}
+
+
+def test_a_disk_that_fills_leaves_no_half_line(tmp_path, monkeypatch):
+    class Filling(io.FileIO):
+        def write(self, data):
+            if self.tell() >= room:
+                raise OSError(errno.ENOSPC, "no space")
+            return super().write(data[: room - self.tell()])
+
+    monkeypatch.setattr(access_log, "open", lambda *given, **_: Filling(*given), raising=False)
+    log = AccessLog(path := tmp_path / "log")
+    for room in (500, 500, 5000):  # noqa: B007
+        log.add(ENTRY)
+        asyncio.run(log.close())
+    assert len(lines_of(path)) == 2
+
+
+def test_standard_output_may_be_a_socket_as_under_systemd():
+    ours, theirs = socket.socketpair()
+    log, before = AccessLog(Path("/dev/stdout")), os.dup(1)
+    with ours, theirs:
+        os.dup2(theirs.fileno(), 1)
+        try:
+            log.check()
+            log.add(ENTRY)
+            asyncio.run(log.close())
+        finally:
+            os.dup2(before, 1)
+            os.close(before)
+        assert b'"method":"POST"' in ours.recv(9999, socket.MSG_DONTWAIT)
 
 
 def test_a_stalled_file_blocks_nobody_and_what_it_misses_is_counted(tmp_path, monkeypatch, caplog):

@@ -46,6 +46,7 @@ class Request:
     times: list = field(default_factory=list)
     progress: list = field(default_factory=list)
     advances: list = field(default_factory=list)
+    prefill_s: float = 0
     cached: int = 0
     finished: bool = False
     ended: str = ""
@@ -301,6 +302,8 @@ class Pipeline:
                     self.requests[session].progress.append(self.now)
                 for session in message.advancing:
                     self.requests[session].advances.append(self.now)
+                for session, prefill_s in message.prefill_s.items():
+                    self.requests[session].prefill_s = prefill_s
             case Tokens():
                 for session, index, token, _, finish in message.tokens:
                     request = self.requests[session]

@@ -59,6 +59,7 @@ def test_a_long_prompt_reports_progress_only_while_the_ring_moves():
     request = ring.ask(30_000, 2)
     ring.run(6)
     assert len(request.progress) >= 5
+    assert 4 < request.prefill_s <= 6
     ring.stopped = True
     ring.run(4)
     heard = len(request.progress)

@@ -52,6 +52,10 @@ class Memo:
             return ids
 
 
+def is_in_use() -> bool:
+    return _in_use.get() is not None
+
+
 def joined(way: Hashable, parts: Iterable[str], encode: Callable[[str], TokenIds]) -> TokenIds:
     """The ids of all the parts. `way` stands for `encode`, whose tokenizer must not be kept."""
     if (in_use := _in_use.get()) is None:

@@ -89,7 +89,7 @@ class Answers:
     def arrive(self, now: float, arrival: Arrival) -> None:
         request, refusal = make_request(now, arrival, self._random)
         self.requests[arrival.client] = request
-        arrival.account.enter(request.arrived_at, "waiting")
+        arrival.account.enter(request.arrived_at, "recovery" if arrival.position else "waiting")
         if refusal:
             self.fail(request, refusal)
         else:
@@ -136,10 +136,10 @@ class Answers:
                 if index > len(draft.tokens):
                     self._replay(now, request, ring)
                 continue
-            if not request.is_decoding:
-                request.note_decode(now, message.prefill_s.get(session, 0))
             position = request.arrival.position
             is_known = position is not None and index < position.end
+            if not (request.is_decoding or is_known):
+                request.note_decode(now, message.prefill_s.get(session, 0))
             if not index:
                 request.note_first_token(now, draft, message.cached.get(session, 0))
                 self._tally.first_token(now, request, draft)
@@ -176,6 +176,8 @@ class Answers:
             request = self._sessions.get(session)
             if request and request.ring and admits(request.ring.id, message.ring):
                 request.progress_at = now
+                if session in message.prefill_s:
+                    request.note_prefill(now - message.prefill_s[session])
                 made, losses = request.losses
                 if session in advancing and (losses <= MAX_REREADS or made != request.made):
                     request.advanced_at = now

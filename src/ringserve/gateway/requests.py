@@ -234,11 +234,15 @@ class Request:
             # The least count of all sendings is billed, so an edited id gains nothing.
             draft.cached_tokens = min(draft.cached_tokens, position.cached_tokens)
 
+    def note_prefill(self, began_at: float) -> None:
+        """A prefill that was broken, or that repeats what the client has, counts as recovery."""
+        if not (self.made or self.arrival.position) and began_at >= self.broken_at:
+            self.arrival.account.enter(began_at, "prefill")
+
     def note_decode(self, now: float, prefill_s: float) -> None:
-        """Take its first token, or the first since a break. A broken prefill counts as recovery."""
+        """Take the first token that is new to its client, or the first since a break."""
         self.is_decoding = True
-        if not self.made and now - prefill_s >= self.broken_at:
-            self.arrival.account.enter(now - prefill_s, "prefill")
+        self.note_prefill(now - prefill_s)
         self.arrival.account.enter(now, "decode")
 
     def note_break(self, now: float) -> None:

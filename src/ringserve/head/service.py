@@ -220,9 +220,9 @@ class Service:
             for whole in abandoned:
                 self._close(whole)
             self.make_room()
-        self._report_progress(in_flight=in_flight)
+        self._report_progress(now, in_flight=in_flight)
 
-    def _report_progress(self, *, in_flight: bool) -> None:
+    def _report_progress(self, now: float, *, in_flight: bool) -> None:
         work = self.work
         if self.served_s < self._progress_at + min(PROGRESS_S, self.limits.stall_s / 4):
             return
@@ -235,6 +235,7 @@ class Service:
         self._progress_rows = self.totals.rows_done
         silent: defaultdict[int, list[int]] = defaultdict(list)
         advancing: defaultdict[int, list[int]] = defaultdict(list)
+        prefill_s: defaultdict[int, dict[int, float]] = defaultdict(dict)
         # Only so much is ahead of these, so every row that returns brings them nearer.
         long_ago = self.served_s - self.limits.longest_wait_s
         in_line = {each for each in work.waiting if each.has_begun and each.silent_since < long_ago}
@@ -244,9 +245,12 @@ class Service:
                 silent[whole.gateway].append(whole.id)
                 if session.read_at >= since or session in in_line:
                     advancing[whole.gateway].append(whole.id)
+                if session.first_sent_at is not None:
+                    prefill_s[whole.gateway].setdefault(whole.id, now - session.first_sent_at)
             session.progress_mark = session.made
         for gateway, ids in silent.items():
-            self._out.append((gateway, Progress(self._ring, ids, advancing[gateway])))
+            progress = Progress(self._ring, ids, advancing[gateway], prefill_s[gateway])
+            self._out.append((gateway, progress))
 
     # Results
 

@@ -193,6 +193,8 @@ class Progress(Struct, frozen=True, tag=True):
     advancing: list[int]
     """Those whose own rows were read, or whose turn has come nearer. Their longest silence starts
     again."""
+    prefill_s: dict[int, float] = {}
+    """As in `Tokens`, for those whose first rows have come back."""
 
 
 class RingReport(Struct, frozen=True, tag=True):

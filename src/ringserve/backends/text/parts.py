@@ -29,7 +29,9 @@ class PartTokenizer:
 
     def ids(self, text: str, add_special_tokens: bool) -> TokenIds:
         # What is added, such as a first token, belongs to the whole and not to each part.
-        cuts = () if add_special_tokens else (each.start() for each in self._start.finditer(text))
+        # Many small parts cost ten times as much as the whole, which only a memo repays.
+        is_whole = add_special_tokens or not memo.is_in_use()
+        cuts = () if is_whole else (each.start() for each in self._start.finditer(text))
         parts = (text[start:end] for start, end in pairwise([0, *cuts, len(text)]))
         encode = partial(self._encode, add_special_tokens)
         return memo.joined((self._name, add_special_tokens), parts, encode)

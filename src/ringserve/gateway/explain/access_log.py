@@ -5,6 +5,7 @@ import os
 import stat
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Protocol
@@ -18,6 +19,8 @@ FILE_NAME = "access.jsonl"
 MAX_BYTES = 128 << 20
 """A longer file is renamed to end in `.1`, in place of the one before."""
 MAX_WAITING = 20_000
+_INHERITED = {Path("/dev/stdout"): 1, Path("/dev/stderr"): 2}
+"""These cannot be opened again if they are a socket, as under systemd, or another user's pipe."""
 
 log = logging.getLogger(__name__)
 _open: Callable[[str, int], int] = partial(os.open, mode=0o640)
@@ -81,9 +84,20 @@ class AccessLog:
         self._problem = problem
 
     def _append(self, data: bytes) -> None:
+        if descriptor := _INHERITED.get(self._path):
+            with open(descriptor, "wb", closefd=False) as file:
+                file.write(data)
+            return
         # Opened each time, so that the operator's own tools may move the file too.
-        with open(self._path, "ab", opener=_open) as file:
-            file.write(data)
+        with open(self._path, "ab", buffering=0, opener=_open) as raw:
+            size = os.fstat(raw.fileno()).st_size
+            try:
+                while data:
+                    data = data[raw.write(data) :]
+            except OSError:
+                with suppress(OSError):
+                    raw.truncate(size)  # Half a line would spoil the next one too.
+                raise
         facts = self._path.lstat()
         if stat.S_ISREG(facts.st_mode) and facts.st_size > MAX_BYTES:
             self._path.replace(f"{self._path}.1")

@@ -4,6 +4,7 @@ Spans are made once the request has ended, from its account, and so cost the str
 the interpreter's lock. The SDK reads its own `OTEL_` variables, such as those of the sampler.
 """
 
+import logging
 from typing import Any
 
 from opentelemetry.context import Context
@@ -36,6 +37,8 @@ ATTRIBUTES = {
 
 class Spans:
     def __init__(self, url: str, gateway: str) -> None:
+        # It would quote each malformed `tracestate`, with which any stranger could fill the disk.
+        logging.getLogger("opentelemetry.trace.span").setLevel(logging.ERROR)
         own = Resource.create({"service.name": "ringserve", "service.instance.id": gateway})
         # At exit the SDK would wait for a collector that is down.
         self._provider = TracerProvider(
