@@ -238,6 +238,13 @@ def test_the_model_is_told_that_a_tool_failed(sign):
     assert message["content"] == "Error:\nNo city"
 
 
+def test_results_are_shown_in_the_order_of_their_calls():
+    calls = [{"type": "function_call", "call_id": n, "name": "f"} for n in "abc"]
+    results = [{"type": "function_call_output", "call_id": n, "output": n} for n in "cxab"]
+    ask = read("responses", input=[*calls, *results, *calls[::-1], *results])
+    assert "".join(words for _, words in ask.messages) == "abcxcbax"
+
+
 IMAGE = {"type": "image", "source": {"type": "url", "url": "x"}}
 SHOWN = {"type": "tool_result", "tool_use_id": "a", "content": [IMAGE]}
 FOUND = {"type": "web_search_tool_result", "content": {"error_code": "unavailable"}}
@@ -262,6 +269,7 @@ REFUSED = {
         ({"tools": [{"type": "custom", "name": "c"}]}, "tools[0]", "custom"),
         ({"tools": [ONLY_F | {"name": f"f{n}"} for n in range(129)]}, "tools", "128"),
         ({"tool_choice": {"type": "file_search"}}, "tool_choice", "file_search"),
+        ({"prompt_cache_options": {"prewarm": True}}, "prompt_cache_options.prewarm", "support"),
         ({"truncation": "auto"}, "truncation", "disabled"),
         ({"top_logprobs": 2}, "top_logprobs", "not supported"),
         ({"include": ["message.output_text.logprobs"]}, "include", "log probabilities"),
@@ -275,6 +283,7 @@ REFUSED = {
     "messages": [
         ({"max_tokens": None}, "max_tokens", "missing"),
         ({"messages": []}, "messages", "at least one"),
+        ({"messages": [said("assistant", {"type": "redacted_thinking"})]}, "messages", "at least"),
         ({"messages": [said("user", IMAGE)]}, "messages[0].content[0]", "image"),
         ({"messages": [said("user", SHOWN)]}, "messages[0].content[0].content[0]", "image"),
         ({"messages": [said("assistant", FOUND)]}, "messages[0].content[0]", "web_search"),

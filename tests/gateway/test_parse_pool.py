@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import weakref
 from functools import partial
 
 from ringserve.backends.prompts import SCHEMA_LIMITS
@@ -76,3 +77,38 @@ def test_no_schema_is_compiled_for_an_owner_that_left_while_its_job_ran():
     begun = []
     asyncio.run(main())
     assert begun == ["stayed"]
+
+
+def test_a_refusal_that_follows_from_another_error_keeps_nothing_of_its_request():
+    def refuse(request):
+        try:
+            raise ApiError("invalid_value", "no", param="messages")
+        except ApiError:
+            raise ApiError("invalid_value", "no", param="input") from None
+
+    async def main():
+        pool, results, request = ParsePool(), asyncio.Queue(), {"megabytes"}
+        freed, loop = asyncio.Event(), asyncio.get_running_loop()
+        weakref.finalize(request, loop.call_soon_threadsafe, freed.set)
+        pool.add("a", 1, partial(refuse, request), results.put_nowait)
+        del request
+        running = asyncio.create_task(pool.run())
+        refusal = await results.get()
+        await asyncio.wait_for(freed.wait(), 30)
+        running.cancel()
+        return refusal
+
+    assert asyncio.run(main()).param == "input"
+
+
+def test_a_bug_in_reading_one_request_fails_only_that_request(caplog):
+    async def main():
+        pool, results = ParsePool(), asyncio.Queue()
+        pool.add("a", 1, [].pop, results.put_nowait)
+        running, result = asyncio.create_task(pool.run()), asyncio.create_task(results.get())
+        await asyncio.wait([running, result], return_when="FIRST_COMPLETED")
+        assert running.cancel()
+        return result.result()
+
+    assert asyncio.run(main()).status == 500
+    assert "IndexError" in caplog.text

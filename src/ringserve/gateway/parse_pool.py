@@ -9,6 +9,7 @@
 """
 
 import asyncio
+import logging
 import time
 from collections import Counter
 from collections.abc import Callable, Hashable
@@ -28,6 +29,7 @@ SCHEMA_LANES = 4
 SCHEMA_LANES_A_TENANT = 2
 
 T = TypeVar("T")
+log = logging.getLogger(__name__)
 
 
 class _Job(NamedTuple):
@@ -149,4 +151,8 @@ def _timed(work: Callable[[], T]) -> tuple[T | ApiError | Postponed, float]:
     try:
         return work(), time.thread_time() - began
     except (ApiError, Postponed) as error:
+        error.__context__ = None  # Its traceback too would keep the request alive in a cycle.
         return error.with_traceback(None), time.thread_time() - began
+    except Exception:  # A job changes nothing, and its client would resend it to every gateway.
+        log.exception("reading a request failed")
+        return ApiError("internal_error", "reading the request failed"), time.thread_time() - began

@@ -151,9 +151,10 @@ def parse(data: bytes | bytearray, *, to_count: bool = False) -> Ask:
         if body.tool_choice:
             _choose(chat, body.tool_choice)
         _set_thinking(chat, body)
-        last = turns.messages[-1]
-        if last.role == "assistant" and last.content and not last.tool_calls:
-            chat.continue_final_message = True
+        chat.continue_final_message = any(
+            last.role == "assistant" and last.content and not last.tool_calls
+            for last in turns.messages[-1:]
+        )
         return translated(chat, labels, _TRANSLATION)
 
 

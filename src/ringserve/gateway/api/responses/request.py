@@ -94,6 +94,10 @@ class _StreamOptions(Struct):
     include_event_ids: bool | None = None
 
 
+class _CacheOptions(Struct):
+    prewarm: bool | None = None
+
+
 class _Body(Settings):
     input: str | list[_Item] | None = None
     instructions: str | None = None
@@ -107,6 +111,7 @@ class _Body(Settings):
     include: list[str] | None = None
     stream_options: _StreamOptions | None = None
     metadata: dict[str, Any] | None = None
+    prompt_cache_options: _CacheOptions | None = None
 
 
 _NAMES = {
@@ -117,7 +122,7 @@ _NAMES = {
     r"tools\[\d+\]\.function.*": "tools",
 }
 _FIELDS = Fields(
-    read=set(_Body.__struct_fields__) - {"metadata"},
+    read=set(_Body.__struct_fields__) - {"metadata", "prompt_cache_options"},
     stored=("previous_response_id", "conversation", "prompt", "background"),
     neutral={"truncation": ("disabled",), "context_management": ([],)},
 )
@@ -148,6 +153,8 @@ def parse(data: bytes | bytearray) -> Ask:
 def _check_options(body: _Body) -> None:
     if body.text and body.text.verbosity not in (None, "medium"):
         raise unsupported("text.verbosity", 'is not supported, except as "medium"')
+    if body.prompt_cache_options and body.prompt_cache_options.prewarm:
+        raise unsupported("prompt_cache_options.prewarm", "is not supported")
     if body.include and "message.output_text.logprobs" in body.include:
         raise unsupported("include", "asks for log probabilities; use /v1/chat/completions")
     if body.stream_options and body.stream_options.include_event_ids is False:
