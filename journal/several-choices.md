@@ -48,10 +48,25 @@ A scored row is a sampled row whose token is given, so no slice changed. It cann
 Scores are entries of the merged sequence, so a replay scores only what is left.
 
 - SmolLM2-135M took 0.73 to 0.79 s of CPU to read 512 rows, and 2.0 s to score them: its output layer is large for its size.
-  The planner and tenants' shares count a scored row as a plain one. That is a miss, though the output layer of a large model is about 1% of it.
 - Fewer temporary arrays took `log_total` from 1.5 to 0.9 ms on 49,152 random logits, with the same bits in 3,000 trials.
 - A gateway takes 3.5 us for each score as it comes, and then writes the body in one go: 2 ms for 8 prompts of 512 tokens, and 125 ms
   at the limit. It was 340 ms at twice that, which is why the limit was halved.
+
+## What scores cost other tenants
+
+At first a scored row counted as a plain one. But all of its extra time falls on the last stage, so on four stages SmolLM2's is 7.4 rows there.
+Stages now learn it as a fifth term of their cost, and tenants share prefill by time. A fixed factor would suit only one model and split.
+
+Four simulated stages at 200 us a row (`tests/schedule/model_ring.py`), flooded for 20 s with lists of scored prompts. Before; after:
+
+| A score adds | A quiet tenant's good answers, of 40 | Rows a second for a second flood, of plain prompts |
+|---|---|---|
+| No scores | 40; 40 | 2,200; 2,200 |
+| 1.6 rows | 40; 40 | 1,250; 2,200 |
+| 6.4 rows | 0; 40 | 525; 2,200 |
+| 20 rows | 0; 38 | 200; 2,050 |
+
+In the last case the head also named the last stage as slow, in 6 of 20 reports, and now in none. Health never counted the time of logits.
 
 ## lm-evaluation-harness 0.4.13
 
@@ -66,6 +81,10 @@ Across `promote`, with no retries, 14 scores equalled the old generation's bit f
 
 ## What went wrong
 
+- A list whose first prompt was short was always on time, so lists were taken until their tenant's queue was 845 s long.
+  Any request of several choices now meets the limit on that queue.
+- A list that does not fit the cache holds nearly all its tokens until its last prompt is read. They then left at once, and with
+  log probabilities could be more than the 64 MiB at which a link is ended. They now leave at 4 MiB a second. The head still holds them meanwhile.
 - With a new schema, `n: 3` gave one choice. Work that waits for a compiler resumes from where it was postponed, which was inside the
   loop over prompts. Only the test on real processes has that pool, and it found this.
 - On the tests' plain pipeline, a flood of choices seemed to stretch another tenant's gaps to 0.86 s. So did a flood of plain requests,

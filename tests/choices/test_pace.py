@@ -1,10 +1,13 @@
 """What choices and scores cost other tenants, and each other, on a ring that computes nothing."""
 
+from collections import Counter
+
 import pytest
 
 from ringserve.backends.answer import Options
 from ringserve.backends.choices import Choices
 from ringserve.head.backlog import BURST_QUEUES
+from ringserve.protocol.link import MAX_UNSENT_BYTES
 from tests.head.ring import Pipeline
 from tests.schedule.model_ring import ModelRing, Shape, offer
 
@@ -65,3 +68,39 @@ def test_choices_that_outgrow_the_cache_together_take_turns_and_all_end():
     ring.run_dry()
     assert len(request.tokens) == 6 * 900 and ring.head.work.allocator.preemptions
     assert request.longest_standstill(ring.now) < ring.limits.silence_s
+
+
+TOKEN_BYTES = 4000
+"""Ten times a token with 20 alternatives, so that a tenth as many will do."""
+
+
+class WordyRing(Pipeline):
+    def _sample(self, table, attached):
+        return [(0, bytes(TOKEN_BYTES), False) for _ in super()._sample(table, attached)]
+
+
+@pytest.fixture
+def held_back():
+    """A list whose last prompt has just been read, when nearly all its answers had ended."""
+    ring = WordyRing(1, 0.001, cache_rows=2048)
+    request = ring.ask(128 * 16, 150, choices=Choices((16,) * 128, (Options(150),) * 128))
+    while not request.tokens:
+        ring.run(0.1)
+    return ring, request
+
+
+def test_tokens_that_were_held_back_leave_no_faster_than_a_link_takes_them(held_back):
+    ring, request = held_back
+    ring.run_dry()
+    assert len(request.tokens) == 128 * 150 > MAX_UNSENT_BYTES / TOKEN_BYTES
+    assert max(Counter(map(int, request.times)).values()) * TOKEN_BYTES < MAX_UNSENT_BYTES / 8
+
+
+def test_tokens_that_were_held_back_go_with_their_gateway_after_every_choice_has_ended(held_back):
+    ring, request = held_back
+    while ring.head.work.sessions:
+        ring.run(0.1)
+    ring.head.gateway_left(0)
+    sent = len(request.tokens)
+    ring.run(5)
+    assert len(request.tokens) == sent and not request.finished

@@ -348,7 +348,7 @@ class Head:
 
     def tick(self, served_s: float, now: float) -> None:
         """`served_s` is how much of the time since the last tick the ring had a lease for."""
-        empty = not (self.work and self.work.sessions)
+        empty = not self._service or self._service.is_empty
         self.closing.tick(served_s if self.serving else 0, empty=empty)
         epoch = self.epoch
         if epoch is None or self._service is None:

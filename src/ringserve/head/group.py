@@ -21,6 +21,11 @@ from ringserve.rows import CHOICE_SHIFT
 
 MESSAGE_ENTRIES = 512
 """A choice that has been behind releases many entries at once, and a message has a limit."""
+BURST_BYTES = 1 << 20
+BYTES_PER_S = 4 << 20
+"""The rest of them follow at this pace, or they could overfill the link to their gateway."""
+ENTRY_BYTES = 32
+"""About what an entry takes besides its text."""
 
 
 class Group:
@@ -49,6 +54,7 @@ class Group:
         self._cached = 0
         self._first_sent_at: float | None = None
         self._failure: Entry | None = None
+        self._allowance = float(BURST_BYTES)
 
     def open(self, served_s: float, admits: Callable[[Session], bool]) -> bool:
         """Open the first sessions, unless admission refuses the group.
@@ -124,7 +130,7 @@ class Group:
 
     def messages(self, now: float) -> Iterator[Tokens]:
         """The entries whose turn has come."""
-        numbered = enumerate([self._failure] if self._failure else self._merger.take(), self._given)
+        numbered = enumerate([self._failure] if self._failure else self._paced(), self._given)
         entries = [(self.id, index, *entry) for index, entry in numbered]
         self._given += len(entries)
         prefill_s = {self.id: now - (self._first_sent_at or now)}
@@ -132,8 +138,16 @@ class Group:
             some = entries[at : at + MESSAGE_ENTRIES]
             yield Tokens(self.request.ring, some, {self.id: self._cached}, prefill_s)
 
-    def note_start(self) -> None:
-        """Once one prompt has started, the others are not refused for waiting behind it."""
+    def _paced(self) -> Iterator[Entry]:
+        entries = self._merger.take()
+        # Safeguard: held tokens leave at a limited pace
+        while self._allowance > 0 and (entry := next(entries, None)):
+            self._allowance -= ENTRY_BYTES + len(entry[1])
+            yield entry
+
+    def tick(self, passed_s: float) -> None:
+        self._allowance = min(self._allowance + passed_s * BYTES_PER_S, BURST_BYTES)
+        # Once one prompt has started, the others are not refused for waiting behind it.
         if any(session.attempt for session in self.sessions):
             for session in self.sessions:
                 session.is_under_way = True

@@ -136,6 +136,15 @@ class Service:
     def _find(self, session_id: int) -> Session | Group | None:
         return self.work.sessions.get(session_id) or self._groups.get(session_id)
 
+    @property
+    def is_empty(self) -> bool:
+        return not (self.work.sessions or self._groups)
+
+    def _requests(self) -> list[Session | Group]:
+        """A group may outlast its sessions, until all their tokens have left."""
+        plain = (each for each in self.work.sessions.values() if not each.group)
+        return [*plain, *self._groups.values()]
+
     def _close(self, session: Session | Group) -> None:
         if session.state is State.CLOSED:
             return
@@ -152,7 +161,7 @@ class Service:
             self.make_room()
 
     def gateway_left(self, gateway: int) -> None:
-        for session in _wholes(self.work.sessions.values()):
+        for session in self._requests():
             if session.gateway == gateway and not self.holding.hold(session, self.served_s):
                 self._close(session)
         self.make_room()
@@ -190,7 +199,7 @@ class Service:
         """The cache is lost, so the gateways must replay every session."""
         self.totals.preempted += self.work.allocator.preemptions
         self.work.shares.part()
-        for session in _wholes(self.work.sessions.values()):
+        for session in self._requests():
             # Safeguard: a lost cache's sessions are told
             self._tell(session, "lost")
 
@@ -210,8 +219,9 @@ class Service:
         self._admission.tick(self.limits, served_s, now)
         self.work.tick(self.limits, served_s, self.served_s, now)
         self.make_room()
-        for group in self._groups.values():
-            group.note_start()
+        for group in list(self._groups.values()):
+            group.tick(served_s)
+            self._pass_on(group, now)
         for session in self._admission.overdue(self.limits):
             if session.state is not State.CLOSED:  # It is if another of its group was overdue.
                 self._close(session.whole)
