@@ -269,14 +269,27 @@ def test_answers_that_outgrow_a_slow_rings_cache_together_do_not_pause_for_minut
     assert requests[0].finished and all(each.finished or not each.tokens for each in requests)
 
 
-def test_answers_that_outgrow_a_slow_rings_cache_all_finish_and_pause_for_a_stated_time():
-    ring, requests = outgrow(1400, answers=16, cache_rows=6000, token_gap_ms=1000)
+@pytest.fixture(scope="module")
+def outgrown():
+    return outgrow(1400, answers=16, cache_rows=6000, token_gap_ms=1000)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="admission adds up the turns of only four answers"
+)
+def test_many_answers_that_outgrow_a_slow_rings_cache_do_not_pause_for_minutes(outgrown):
+    _, requests = outgrown
+    assert max(each.longest_gap for each in requests) < 180
+
+
+def test_answers_that_outgrow_a_slow_rings_cache_all_finish_and_pause_for_a_stated_time(outgrown):
+    ring, requests = outgrown
     requests = [each for each in requests if each.tokens]
     assert len(requests) > 8
     assert all(len(each.tokens) == 1400 and each.finished for each in requests)
     assert max(each.longest_standstill(ring.now) for each in requests) < SILENCE_S
     read_s = 1405 * 0.02
-    assert SILENCE_S < max(each.longest_gap for each in requests) < read_s + 15 * 2.5 * read_s
+    assert max(each.longest_gap for each in requests) < read_s + 15 * 2.5 * read_s
 
 
 def test_a_slow_ring_takes_no_answers_whose_turns_would_outlast_the_gateways_patience():
