@@ -17,6 +17,12 @@ An agent's memo is a file that its keeper holds, so it lives as long as the stag
 counts for 60 s, and is removed before a loader hears that the gateway has left. It also has the rings that the gateway had reported as drained,
 which no assignment says. An agent asks for a loader for a second first, or it would adopt the orphans of a generation that was unloaded meanwhile.
 
+A gateway at first did not ask. With the loader up, its first request for a model that had been loaded meanwhile got a 404, which no client retries.
+It also said that it was leaving to a loader that hung, and so gave up its memo just when it needed it.
+
+One case is left to the operator: a gateway that is forgotten, and starts again within 60 s beside a ring that is cut off too. Having the loader
+wait out those 60 s would not help, since the gateway serves on for as long as the cut lasts. It is the same as forgetting one that still runs.
+
 ## How its usage is awaited
 
 The run before it is in the journal and is not closed, so no report is complete. The new run's first entry says that it works, and

@@ -1,6 +1,7 @@
 """A node that restarts on the same boot goes on from its last process's memo."""
 
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -8,6 +9,8 @@ from msgspec.structs import replace
 from ringserve.gateway.core import Gateway
 from ringserve.protocol.control import Current
 from ringserve.protocol.memo import Memos
+from ringserve.protocol.memo_file import KEPT_S, NamedMemo
+from ringserve.system import clock
 from tests.gateway.rig import DRAINING, SERVING, Rig, load, ring_id
 
 
@@ -53,3 +56,19 @@ def test_a_memo_that_cannot_be_used_is_of_no_use_to_a_later_process_either(flaw)
     memos = Memos(written[0], written.append)
     assert not memos.take_over(stored, rig.now, lambda since: flaw != "no usage log").known
     assert not restarted(written[-1]).core.rings.views
+
+
+@pytest.mark.parametrize("event", ["none", "a minute passes", "other folder", "it has left"])
+def test_a_gateways_memo_is_only_for_a_prompt_restart_on_its_folder(tmp_path, monkeypatch, event):
+    identity = SimpleNamespace(name="g", cluster=SimpleNamespace(id="c"))
+    first = NamedMemo(tmp_path, identity, tmp_path)
+    first.write(b"memo")
+    first.show_life()
+    assert not NamedMemo(tmp_path, identity, tmp_path).left, "its writer still runs"
+    if event == "it has left":
+        first.remove()
+    del first
+    later = clock.now() + KEPT_S * (event == "a minute passes")
+    monkeypatch.setattr(clock, "now", lambda: later)
+    folder = tmp_path.parent if event == "other folder" else tmp_path
+    assert NamedMemo(tmp_path, identity, folder).left == (b"memo" if event == "none" else b"")

@@ -1,7 +1,7 @@
 """Nodes that are cut off from the loader see just what they see when it is down, and serve on."""
 
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import Settled, Unload, Unloaded, Wait
+from ringserve.protocol.operator import Forget, Settled, Unload, Unloaded, Wait
 from tests.loader.world import Node, World, plan
 
 
@@ -30,6 +30,20 @@ def test_no_load_is_reported_complete_while_the_old_weights_serve_behind_a_parti
     assert world.answer(waiting, 120) is None and world["h1"].running()
     cut_off(world, "g1 h1", is_cut=False)
     assert world.answer(waiting, 30) == Settled(2) and not world["h1"].running()
+
+
+def test_a_forgotten_gateway_holds_up_no_load_though_it_serves_behind_a_partition():
+    world = World("h1 h2", "g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    cut_off(world, "g1 h1")
+    world.run(4)
+    world.ask(Forget("gateway", "g1"))
+    waiting = world.begin(Wait(world.save(plan("b", {"east": "h2"})).generation))
+    assert world.answer(waiting, 300) == Settled(2, unconfirmed_hosts=("h1",))
+    assert world["h1"].running()
+    cut_off(world, "h1", is_cut=False)
+    world.run(5)
+    assert not world["h1"].running()
 
 
 def test_a_stage_has_two_processes_while_a_new_machine_has_a_cut_off_one_s_name():

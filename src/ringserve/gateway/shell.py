@@ -69,7 +69,7 @@ from ringserve.protocol.control import (
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link, cause_of, dial, keep_dialling, stay_linked, try_dials
 from ringserve.protocol.marks import Marked
-from ringserve.protocol.memo import Memos
+from ringserve.protocol.memo import ASK_FIRST_S, Memos
 from ringserve.protocol.memo_file import NamedMemo
 from ringserve.protocol.node import raise_file_limit
 from ringserve.protocol.redial import stay_with_loader
@@ -123,14 +123,6 @@ def _stored(known: Assignment, problem: str) -> None:
         log.warning("%s", problem)
 
 
-def _tell(loader: Link, message: object) -> None:
-    if isinstance(message, Join):
-        loader.send_change(encode(message))
-    # A loader that woke would bind the keys of requests that were refused long before.
-    elif not (isinstance(message, Bind) and loader.silent_s > SILENT_S):
-        loader.send(message)
-
-
 class Shell:
     """A gateway's sockets, threads and timers."""
 
@@ -157,6 +149,7 @@ class Shell:
         )
         self._keeper = KeyKeeper(settings.key_log)
         self._loader: Link | None = None
+        self._assigned = asyncio.Event()
         self._heads: dict[str, Link] = {}
         self._diallers: dict[str, asyncio.Task[None]] = {}
         self._tasks: dict[asyncio.Task[None], None] = {}
@@ -176,11 +169,8 @@ class Shell:
         gc.set_threshold(20_000)
         keep_alive(settings.listener)
         settings.listener.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, SOCKET_BUFFER_BYTES)
-        connect = partial(Connection, self._site, Flusher(), settings.tls)
-        server = Listener(settings.listener, connect, self._site.room)
         if settings.access.keys:
             keep_reading(settings.access.keys.refresh, LOOK_S)
-        log.info("listening on %s", settings.address)
         self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
         self._start(self._keeper.run(self._from_loader))
         self._start(self._reporter.run())
@@ -190,6 +180,12 @@ class Shell:
         self._act()
         self._start(settings.state.run(_stored))
         self._start(settings.state.store_marks())
+        if self._memos.since:  # The memo lacks whatever was loaded since the last process ended.
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._assigned.wait(), ASK_FIRST_S)
+        connect = partial(Connection, self._site, Flusher(), settings.tls)
+        server = Listener(settings.listener, connect, self._site.room)
+        log.info("listening on %s", settings.address)
         serving = self._start(self._serve_until(stop, server))
         await asyncio.wait([serving, self._crashed], return_when="FIRST_COMPLETED")
         if self._crashed.done():
@@ -306,10 +302,8 @@ class Shell:
                     message = replace(message, fetching=self._settings.courier.stock.status)
                     self._memos.note(self._core.rings.in_force, self._core.drained)
                     self._memo_file.show_life()
-                elif self._loader and isinstance(message, Leave):
-                    self._memo_file.remove()
                 if self._loader:
-                    _tell(self._loader, message)
+                    self._tell(self._loader, message)
             case Dial(host, address):
                 self._redial(host, address)
             case LoadTokenizer(load):
@@ -318,6 +312,17 @@ class Shell:
                 self._site.tokenize(instruction)
             case Passed():
                 self._bills.made(instruction)
+
+    def _tell(self, loader: Link, message: object) -> None:
+        # A hung loader would bind keys long after their refusals, and `Leave` would cost the memo.
+        if isinstance(message, Bind | Leave) and loader.silent_s > SILENT_S:
+            return
+        if isinstance(message, Leave):
+            self._memo_file.remove()
+        if isinstance(message, Join):
+            loader.send_change(encode(message))
+        else:
+            loader.send(message)
 
     def _book(self, word: Passed) -> None:
         self._reporter.passed(word.client, word.delivery, is_last=word.is_last)
@@ -354,6 +359,7 @@ class Shell:
             self._settings.state.keep_mark(message.mark)
         elif isinstance(message, Assignment):
             self._keeper.serving(message.term)
+            self._assigned.set()
         self._core.from_loader(clock.now(), message)
         self._settings.state.keep(self._core.rings.known)
         self._act()

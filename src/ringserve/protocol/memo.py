@@ -16,7 +16,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.weights import Shares
 
 ASK_FIRST_S = 1.0
-"""An agent waits this long for a loader first, so as to adopt no stage that it must then stop."""
+"""A node waits this long for a loader first, since the memo may be out of date."""
 CLOCK_SLACK_S = 0.1
 """The memo is not written again for a smaller change in what is known of the loader's clock."""
 
