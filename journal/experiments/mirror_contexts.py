@@ -49,7 +49,7 @@ def recompute_s(start, end):
 
 def run(module, mix, count, seed):
     random, numbers, used = Random(seed), itertools.count(1), Counter()
-    cache = Fake(is_used=lambda block, digest: used[block] > 0)
+    cache = Fake(is_used=lambda block, _: used[block] > 0, writers=Counter())
     is_new = len(module.Room._fields) > 4
     mirror = module.Mirror(*(cache, "h7")[: 1 + is_new])
     room = module.Room(*(590_000 // 16, 1.2e9, 0, 0, recompute_s)[: 4 + is_new])

@@ -43,17 +43,21 @@ class Standby:
             room = Room(self._places, self._link, self.link_use, self.ring_use, self.recompute_s)
             order = self.mirror.order(sessions, room, self.ring.now)
             for block, place in np.frombuffer(order.blocks, PLACED).tolist():
-                self.image[place] = block, self.ring.seals.stamps["digest"][block].tobytes()
+                self.image[place] = self._copy(block)
                 self.copies += 1
             self.mirror.answered(replace(order, **self.answer))
         return self.copies - before
+
+    def _copy(self, block):
+        """A survey takes a copy only if its whole stamp is the same."""
+        return block, self.ring.seals.records["stamp"][block].tobytes()
 
     def rows_of(self, request):
         """How much of a running request's cache the image has, from the start."""
         session = self.ring.head.work.sessions[request.session]
         held = set(self.image.values())
         blocks = enumerate(session.blocks[: session.shared_blocks])
-        lacking = (at for at, block in blocks if (block, session.digest(at)) not in held)
+        lacking = (at for at, block in blocks if self._copy(block) not in held)
         return next(lacking, session.shared_blocks) * BLOCK_ROWS
 
     def ask(self, prompt, tokens):
@@ -102,6 +106,17 @@ def test_everything_is_copied_again_after_a_loss():
     standby.image.clear()
     standby.answer["fingerprint"] = 1
     standby.run(2)
+    assert standby.rows_of(request) >= 1600
+
+
+def test_rows_that_return_to_the_blocks_which_they_had_are_copied_again():
+    standby = Standby(blocks_per_s=400)
+    cache = standby.ring.head.work.cache
+    standby.ask(list(range(1601)), 40)
+    standby.run(5)
+    cache.pool.give_back(cache._evict(102))
+    request = standby.ask(list(range(1601)), 3000)
+    standby.run(3)
     assert standby.rows_of(request) >= 1600
 
 

@@ -60,6 +60,8 @@ class KvCache:
         self._parents, self._children, self._users = (
             np.zeros(blocks, np.int32).data for _ in range(3)
         )
+        self.writers = np.zeros(blocks, np.uint32).data
+        """The `serial` of the session that filled each block. Equal rows may have had several."""
         self._idle_from: dict[int, _Idle] = {}
         self._idle_to: dict[int, _Idle] = {}
         """By their first blocks, and by their last."""
@@ -105,8 +107,8 @@ class KvCache:
         # Safeguard: a prefix's blocks are those that the stages have linked
         return [*reversed([block := parents[block] for _ in range(count - 1)]), last]
 
-    def is_used(self, block: int, digest: bytes) -> bool:
-        return self._keys.get(block) == digest and self._users[block] > 0
+    def is_used(self, block: int, writer: int) -> bool:
+        return self.writers[block] == writer and self._users[block] > 0
 
     def in_use(self, prefix: list[int]) -> int:
         return bisect_left(prefix, True, key=lambda block: not self._users[block])
@@ -161,6 +163,7 @@ class KvCache:
         # Safeguard: only returned rows are shared
         for index in range(session.shared_blocks, session.returned // BLOCK_ROWS):
             self._add(blocks[index], session.digest(index), blocks[index - 1] if index else 0)
+            self.writers[blocks[index]] = session.serial
             session.shared_blocks += 1
 
     def _add(self, block: int, key: bytes, parent: int, users: int = 1) -> None:

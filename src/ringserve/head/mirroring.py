@@ -57,7 +57,8 @@ class Room(NamedTuple):
 @dataclass(slots=True)
 class _Held:
     place: int
-    digest: bytes
+    writer: int
+    """Equal rows that were fetched or computed again have a new stamp, and need a new copy."""
     used_at: float = 0
 
 
@@ -119,7 +120,7 @@ class Mirror:
         if (answer.number, answer.fingerprint) != (before.number + 1, before.fingerprint):
             self._copied.clear()
             for held in self._held.values():
-                held.digest = b""
+                held.writer = -1
         self._answer = answer
 
     def order(self, sessions: Collection[Session], room: Room, now: float) -> Copy | None:
@@ -183,15 +184,15 @@ class Mirror:
             )
             for index in range(copied[session.serial], session.shared_blocks):
                 block = session.blocks[index]
-                held = self._held.get(block)
-                if held is None or held.digest != session.digest(index):
+                held, writer = self._held.get(block), self._cache.writers[block]
+                if held is None or held.writer != writer:
                     if len(chosen) == most:
                         break
                     place = held.place if held else self._free_place(room.places)
                     if place is None:
                         most = len(chosen)
                         break
-                    self._held[block] = _Held(place, session.digest(index))
+                    self._held[block] = _Held(place, writer)
                     self._touch(block)
                     chosen.append((block, place))
                 walked.add(block)
@@ -208,7 +209,7 @@ class Mirror:
             block, oldest = next(iter(self._held.items()))
             if has_room and self._ordered_at < oldest.used_at + KEEP_S:
                 break
-            if not self._cache.is_used(block, oldest.digest):
+            if not self._cache.is_used(block, oldest.writer):
                 return self._held.pop(block).place
             self._touch(block)
         return len(self._held) if has_room else None
