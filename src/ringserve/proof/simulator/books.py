@@ -302,9 +302,10 @@ class Books:
         world.reached["usage incomplete" if gaps else "usage complete"] += 1
         # Once every log has been read again, a loss of the store has cost nothing.
         is_rebuilt = are_all_back and not self._may_lack and all(g.cause == LOST for g in gaps)
-        is_rebuilt &= not (self._written_off and self._boots)
-        world.reached["usage rebuilt from the logs"] += bool(gaps and is_rebuilt)
-        if not gaps or is_rebuilt:
+        if gaps and is_rebuilt and self._written_off and self._boots:
+            self._check_rows(lines, may_lack=True)
+        elif not gaps or is_rebuilt:
+            world.reached["usage rebuilt from the logs"] += bool(gaps)
             self._check_rows(lines)
             self._check_tokens()
         for gap in gaps:
@@ -328,12 +329,12 @@ class Books:
                     world.reached["export changed by a loss"] += 1
                     world.require(bool(gaps), f"{query} has changed, and lists no gap")
 
-    def _check_rows(self, lines: list[Line]) -> None:
+    def _check_rows(self, lines: list[Line], *, may_lack: bool = False) -> None:
         report = UsageReport(0, 0, True, msgspec.convert(lines, tuple[StageUsage, ...]))
         for (generation, layer), rows in self.site.usage.ran().items():
             booked = rows_by_layer(report, generation).get(layer, 0)
             self._world.require(
-                booked == rows,
+                booked <= rows if may_lack else booked == rows,
                 f"usage has {booked} of the {rows} rows of generation {generation}, layer {layer}",
             )
         hosts = {(line["generation"], line["host"]) for line in lines if line["rows"]}

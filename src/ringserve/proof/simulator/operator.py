@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from ringserve.backends.interface import Pin
 from ringserve.backends.pieces import take_inventory
 from ringserve.backends.registry import backend_for
-from ringserve.proof.history import LoadCommand, UnloadCommand
+from ringserve.proof.history import LoadCommand, ReplaceCommand, UnloadCommand
 from ringserve.proof.simulator.devices import CACHE_ROWS, CONTEXT_TOKENS, WIDEST_STAGE
 from ringserve.proof.simulator.network import Dialler
 from ringserve.proof.simulator.site import Site
@@ -210,7 +210,17 @@ class Operator(Process):
         self.ask(request, saved)
 
     def _with_own_hosts(self, rolled_back: Plan) -> Plan:
-        """A rollback stays on the standbys in use. The hosts that they stand in for may return."""
+        """A rollback stays on the standbys in use. The hosts that left may return.
+
+        Those that an operator has replaced may not, unless a load or a `replace` named them again.
+        """
+        dismissed: set[str] = set()
+        for event in self.world.history:
+            if isinstance(event, ReplaceCommand):
+                dismissed.discard(event.new)
+                dismissed.update([] if event.error else [event.old])
+            elif isinstance(event, LoadCommand):
+                dismissed.difference_update(*(ring.hosts for ring in event.rings))
 
         def extended(ring: Ring) -> Ring:
             own = (
@@ -218,8 +228,9 @@ class Operator(Process):
                 for plan in self.generations.values()
                 for written in plan.rings
                 if written.name == ring.name and written.same_slices(ring)
+                if not set(written.standby).isdisjoint(ring.hosts)
                 for host, now in written.substitutions(ring.stage_hosts).items()
-                if now in written.standby
+                if now in written.standby + written.hosts and host not in dismissed
             )
             return replace(ring, standby=(*ring.standby, *own))
 
