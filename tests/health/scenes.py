@@ -19,6 +19,17 @@ def cut_off(world, host):
     world[host].unreachable.update(set(world.nodes) - {host})
 
 
+def slow_port(world, host):
+    world[host].bytes_per_s = world[host].takes_bytes_per_s = 2e8
+
+
+def stutter(world, hosts, seconds):
+    for _ in range(seconds):
+        for host in hosts.split():
+            world[host].stalled_s += 0.25
+        world.run(1)
+
+
 FAULTS = {
     "cut off": lambda world: cut_off(world, "h3"),
     "hung": lambda world: setattr(world["h3"], "stage_state", "hung"),
@@ -26,6 +37,7 @@ FAULTS = {
     "slow stage": lambda world: setattr(world["h3"], "step_s", 0.05),
     "slow to send": lambda world: setattr(world["h3"], "bytes_per_s", 2e8),
     "slow to receive": lambda world: setattr(world["h3"], "takes_bytes_per_s", 2e8),
+    "slow both ways": lambda world: slow_port(world, "h3"),
 }
 
 

@@ -66,7 +66,7 @@ def test_a_new_loader_leaves_a_host_that_slowed_before_it_started(fault):
     ids=["began after both slowed", "slowed too", "never slowed"],
 )
 def test_a_past_counts_only_beside_one_that_is_as_old(other, slow):
-    slowness = Slowness(2, 0.008, keeps_peaks=True)
+    slowness = Slowness(2, 0.008, of_links=False)
     samples = {1: other, 2: Sample("h2", 0.03, 1, 0.01, 60)}
     found = [slowness.find(samples, now) for now in range(20)]
     assert set().union(*found) == slow
@@ -76,6 +76,6 @@ def test_a_past_counts_only_beside_one_that_is_as_old(other, slow):
     strict=True, reason="an uneven plan with a slowness that both share looks the same"
 )
 def test_a_host_that_slowed_is_found_beside_a_sound_one_that_has_restarted_since():
-    slowness = Slowness(2, 0.008, keeps_peaks=True)
+    slowness = Slowness(2, 0.008, of_links=False)
     samples = {1: Sample("h1", 0.01, 1, 0.01, 6), 2: Sample("h2", 0.03, 1, 0.01, 60)}
     assert set().union(*(slowness.find(samples, now) for now in range(20))) == {2}

@@ -7,7 +7,7 @@ from ringserve.protocol import operator as op
 from ringserve.protocol.plan.diff import on_running_hosts
 from ringserve.protocol.plan.schema import Limits
 from tests.health.scenes import HOSTS, RING, cut_off, loaded, spares
-from tests.loader.scenes import begin, in_force, lose, moves, pause, roll_back
+from tests.loader.scenes import always, begin, in_force, lose, moves, pause, roll_back
 from tests.loader.world import PIN, Node, World, plan, why
 
 
@@ -65,6 +65,28 @@ def test_a_replace_that_finds_its_move_made_still_takes_the_host_out(back_for_s)
     world.restart()
     lose(world, "h2", 70)
     assert in_force(world) == (1, "h1 h2 h7 h4") and not world["h3"].known.staging
+
+
+def test_a_generation_that_drains_does_not_use_it_after_that_replace_either():
+    world = returned()
+    world.run(40)
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", RING, "h7"))
+    assert world.ask(op.Replace("h3", "h7")) == op.Done()
+    always(world, lambda: not world["h3"].running())
+    assert world.states() == {1: "draining", 2: "serving"}
+    lose(world, "h2", 5)
+
+
+@pytest.mark.parametrize("change", [lambda world: world.load(plan("c", RING, "h7")), roll_back])
+def test_the_host_whose_place_it_took_is_the_next_generation_s_spare(change):
+    world = returned()
+    world.load(plan("b", RING, "h7"))
+    lose(world, "h2", 10)
+    change(world)
+    world["h2"].up = True
+    world.run(70)
+    assert world.states()[3] == "serving" and spares(world) == ("h2",)
 
 
 def test_it_is_left_alone_if_the_plan_wants_a_person_to_look_first():

@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.health.scenes import HOSTS, UNMOVED, loaded
-from tests.loader.scenes import in_force, lose
+from ringserve.protocol import operator as op
+from tests.health.scenes import HOSTS, RING, UNMOVED, loaded, stutter
+from tests.loader.scenes import in_force, lose, pause
 from tests.loader.world import World, plan
 
 SIX = "h1 h2 h3 h4 h5 h6"
@@ -61,6 +62,37 @@ def test_two_hosts_that_only_the_loader_reaches_leave_in_one_move(rack):
     for host in rack.split():
         world[host].unreachable.update(set(world.nodes) - set(rack.split()))
     world.run(6)
+    assert in_force(world) == (1, without(SIX, rack))
+
+
+@pytest.mark.parametrize("rack", ["h1 h2", "h2 h4"])
+def test_two_hosts_that_stutter_leave_in_one_move(rack):
+    world = with_two_standbys(HOSTS)
+    stutter(world, rack, 20)
+    assert in_force(world) == (1, without(HOSTS, rack))
+
+
+@pytest.mark.parametrize("stops_s", [(0.25, 0.25, 0.25, 0), (0.4, 0.2, 0.06, 0.06)])
+def test_stutter_that_other_hosts_share_blames_none(stops_s):
+    world = with_two_standbys(HOSTS)
+    for _ in range(30):
+        for host, stop_s in zip(HOSTS.split(), stops_s, strict=True):
+            world[host].stalled_s += stop_s
+        world.run(1)
+    assert in_force(world) == UNMOVED and "host_sick" not in world.problems()
+
+
+@pytest.mark.parametrize(
+    ("senders", "receivers", "rack"),
+    [("h2 h5", "", "h2 h5"), ("h4", "h3", "h3 h4"), ("h3 h4", "h3 h4", "h3 h4")],
+)
+def test_two_hosts_with_slow_links_leave_in_one_move(senders, receivers, rack):
+    world = with_two_standbys(SIX)
+    for host in senders.split():
+        world[host].bytes_per_s = 2e8
+    for host in receivers.split():
+        world[host].takes_bytes_per_s = 2e8
+    world.run(7)
     assert in_force(world) == (1, without(SIX, rack))
 
 
@@ -124,3 +156,49 @@ def test_a_host_that_does_not_boot_again_is_replaced():
     boot_after_a_power_cut(world, "h7 h8 h1 h2 h4", 0)
     world.run(13)
     assert in_force(world) == (1, "h1 h2 h7 h4")
+
+
+def partition(world, side):
+    """The loader still reaches all."""
+    for host in side.split():
+        for other in set(world.nodes) - {*side.split(), "g1"}:
+            world[host].unreachable.add(other)
+            world[other].unreachable.add(host)
+
+
+@pytest.mark.parametrize("dead_for_s", [0, 25])
+@pytest.mark.parametrize("side", ["h1 h2 h3", "h4 h5 h6", "h4 h5 h6 h8"])
+def test_standbys_are_fit_again_as_soon_as_a_partition_heals(side, dead_for_s):
+    world = with_two_standbys(SIX)
+    partition(world, side)
+    world.run(20)
+    assert in_force(world) == (0, SIX) and "standby_unfit" in world.problems()
+    lose(world, "h2", dead_for_s)
+    for node in world.nodes.values():
+        node.unreachable.clear()
+    world.run(7)
+    assert in_force(world)[0] == 1 and "standby_unfit" not in world.problems()
+
+
+def test_the_only_standby_goes_to_the_host_that_is_by_far_the_slower():
+    world = loaded()
+    world["h2"].step_s, world["h4"].step_s = 0.3, 0.03
+    world.run(10)
+    assert in_force(world) == (1, "h1 h7 h3 h4")
+
+
+def after_a_rack_and_a_third_host():
+    """Host h3 is back, in the place of h1."""
+    world = with_two_standbys(HOSTS)
+    world["h2"].up = False
+    pause(world, "h3", 10)
+    world.run(5)
+    lose(world, "h1", 10)
+    assert in_force(world) == (2, "h3 h7 h8 h4")
+    return world
+
+
+def test_the_plan_file_still_loads_once_a_returned_host_has_another_s_place():
+    world = after_a_rack_and_a_third_host()
+    assert isinstance(world.load(plan("b", RING, "h7 h8")), op.Settled)
+    assert in_force(world, 2) == (0, "h8 h7 h3 h4")

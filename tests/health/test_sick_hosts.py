@@ -3,7 +3,7 @@
 import pytest
 
 from ringserve.protocol import operator as op
-from tests.health.scenes import FAULTS, HOSTS, RING, UNMOVED, loaded, spares
+from tests.health.scenes import FAULTS, HOSTS, RING, UNMOVED, loaded, spares, stutter
 from tests.loader.scenes import in_force, lose, moves
 from tests.loader.world import World, plan
 
@@ -99,13 +99,6 @@ def test_a_host_that_damages_a_batch_now_and_then_stays(world):
         world["h2"].damaged += 1
         world.run(70)
     assert in_force(world) == UNMOVED
-
-
-def stutter(world, hosts, seconds):
-    for _ in range(seconds):
-        for host in hosts.split():
-            world[host].stalled_s += 0.25
-        world.run(1)
 
 
 @pytest.mark.parametrize(

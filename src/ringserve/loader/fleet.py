@@ -49,6 +49,8 @@ class Question:
 class StandbyFailure:
     at: float
     error: str
+    link: tuple[str, str] | None = None
+    """The host that dials and the host that it dials, if that link is what failed."""
 
 
 @dataclass

@@ -17,7 +17,7 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from ringserve.host.health.links import links
+from ringserve.host.health.links import Link, links
 from ringserve.loader import drains, fetching, preflight, records, recovered, suspects
 from ringserve.loader.fleet import Fleet, StandbyFailure
 from ringserve.loader.live import LiveLoad, LiveRing
@@ -154,14 +154,14 @@ def _takes_back(review: Review, ring: LiveRing, host: str, lost_s: float) -> boo
     return kept_its_stages or review.waited("suspected", ring.id, host) < lost_s
 
 
-def _new_links(fleet: Fleet, ring: LiveRing) -> Iterator[tuple[str, str, Neighbour | None]]:
-    """For each link that the move adds: a host in contact, the other, and what it hears of it."""
+def _new_links(fleet: Fleet, ring: LiveRing) -> Iterator[tuple[Link, str, str, Neighbour | None]]:
+    """Each link that the move adds, a host in contact, the other, and what it hears of it."""
     new = set(ring.substitutions().values())
     incoming = ring.incoming if ring.state.has_stages else None
     for link in sorted(links(incoming)) if incoming else ():
         for host, other in link, link[::-1]:
             if not new.isdisjoint(link) and host in fleet.agents:
-                yield host, other, fleet.agents[host].neighbours.get(other)
+                yield link, host, other, fleet.agents[host].neighbours.get(other)
 
 
 def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing) -> str:
@@ -170,18 +170,19 @@ def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing) -> str:
     failures = {}
     for host, stage in fleet.incoming_stages(ring):
         if stage and cannot_start(stage):
-            failures[host] = f"stage {stage.index} failed: {stage.error}"
+            error = f"stage {stage.index} failed: {stage.error}"
+            failures[host] = StandbyFailure(review.now, error)
     new = set(ring.substitutions().values())
     unlinked = ""
-    for host, other, word in _new_links(fleet, ring):
+    for link, host, other, word in _new_links(fleet, ring):
         # Safeguard: a standby takes over only once its links work
         if word is None or word.state != "heard":
             unlinked = f"host {host} gets no full-size probes from host {other} yet"
             if review.waited("unlinked", ring.id, host, other) >= UNLINKED_S:
-                failures |= dict.fromkeys(new & {host, other}, unlinked.removesuffix(" yet"))
+                failure = StandbyFailure(review.now, unlinked.removesuffix(" yet"), link)
+                failures = dict.fromkeys(new & {host, other}, failure) | failures
     for host in failures.keys() & fleet.agents.keys():
-        failure = StandbyFailure(review.now, failures[host])
-        fleet.agents[host].standby_failures[live.generation] = failure
+        fleet.agents[host].standby_failures[live.generation] = failures[host]
     loading = loading_hosts(fleet, ring)
     return f"loading the stages on {listed('host', loading)}" if loading else unlinked
 
@@ -210,7 +211,7 @@ def _follow_operator(
     if not obstacle and (loading := loading_hosts(review.fleet, ring)):
         obstacle = f"loading the stages on {listed('host', loading)}"
     if not obstacle and review.fleet.healthy(ring):  # A link may have failed since it was dialled.
-        for host, other, word in _new_links(review.fleet, ring):
+        for _, host, other, word in _new_links(review.fleet, ring):
             if word and word.state == "unheard":
                 obstacle = f"host {host} gets no full-size probes from host {other}"
     limit_s = placement_s(load.plan, load.pin)

@@ -32,11 +32,13 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
         namesakes = [each for each in review.state.rings(lineage) if each.name == ring.name]
         # A host that only an earlier generation has left is no lost one.
         in_use = namesakes[-1].hosts if namesakes and namesakes[-1].served else ()
+        claimed = {replaced.get(host) for host in ring.hosts if host not in in_use}
+        unclaimed = [h for h in in_use + ring.standby if h in ring.standby and h not in claimed]
         substitutions: dict[str, str] = {}
         for old in (host for host in ring.hosts if host in replaced and host not in in_use):
             new = replaced[old]
             # A host of the plan may have come back as the standby, and then taken these stages.
-            named = ring.standby if new in ring.hosts else {new}.intersection(ring.standby)
+            named = unclaimed if new in ring.hosts else {new}.intersection(ring.standby)
             taken = {*ring.hosts, *substitutions.values(), *busy}
             standby = next((host for host in named if host not in taken), None)
             if old in review.fleet.agents and not (standby and old in review.state.given_up):
@@ -60,7 +62,7 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
             for each in namesakes
             if each.id.generation in kept_up
             for host in each.ring.standby
-            if host not in each.hosts and has_left(each, host, replaced.get(host))
+            if host not in each.hosts and has_left(review.state, each, host)
         )
         # A plan on today's hosts has the standby in use already, and no word of the host it freed.
         stand_ins = set(placed.hosts).intersection(ring.standby)

@@ -12,15 +12,18 @@ from msgspec.structs import replace
 
 from ringserve.loader import intent as intents
 from ringserve.loader import preflight, records
-from ringserve.loader.fleet import Node
+from ringserve.loader.fleet import Node, StandbyFailure
 from ringserve.loader.intent import Target
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, StandbyChecks, placement_s
 from ringserve.loader.state import State
 from ringserve.protocol.control import RingState
+from ringserve.protocol.plan.schema import Ring
 
 RETRY_FAILED_S = 60.0
 """A standby whose stages failed to start is passed over for this long."""
+RETRY_LINK_S = 3.0
+"""If it was a link that failed, that is tried this often, and the standby is fit once it works."""
 BRIEF_ABSENCE_S = 15.0
 """A reload waits this long for a standby whose agent restarts, or whose link is cut."""
 
@@ -54,10 +57,25 @@ def dismiss(review: Review, host: str) -> None:
         review.journal.intend(lineage, intents.edit(intent, without_it))
 
 
-def has_left(ring: LiveRing, host: str, replacement: str | None) -> bool:
+def has_left(state: State, ring: LiveRing, host: str) -> bool:
     """A later plan that gives the replacement stages of its own has no more use for the host."""
-    stands_in = replacement in ring.ring.standby or host in ring.first_hosts
-    return stands_in and replacement in ring.hosts
+    replacement = state.replaced.get(host)
+    return replacement in ring.hosts and (
+        replacement in ring.ring.standby or host in ring.first_hosts + _written(state, ring).hosts
+    )
+
+
+def _written(state: State, ring: LiveRing) -> Ring:
+    rings = state.live[ring.id.generation].target.written.rings
+    return next((each for each in rings if each.name == ring.name), ring.ring)
+
+
+def _is_dismissed(state: State, ring: LiveRing, host: str) -> bool:
+    """A `replace` edits only the targets, so a ring on its way out may still list the host."""
+    if host not in state.replaced or host in state.given_up:
+        return False
+    kept_up = (each for target in state.intent(ring).targets() for each in target.plan.rings)
+    return not any(host in each.standby for each in (_written(state, ring), *kept_up))
 
 
 def returning(state: State, ring: LiveRing) -> list[str]:
@@ -65,7 +83,7 @@ def returning(state: State, ring: LiveRing) -> list[str]:
     return [
         host
         for host in state.given_up
-        if has_left(ring, host, state.replaced.get(host))
+        if has_left(state, ring, host)
         and host not in ring.hosts + ring.ring.standby
         and not (host in state.leftovers or host in state.resting_hosts)
     ]
@@ -91,13 +109,15 @@ class Standbys:
 
     def of(self, ring: LiveRing) -> tuple[str, ...]:
         """A draining ring's list is not kept up, so it learns from others who has recovered."""
-        if ring.state != RingState.DRAINING:
-            return ring.ring.standby
         state = self._review.state
+        # Safeguard: a replaced host is no standby of a ring that drains
+        own = tuple(host for host in ring.ring.standby if not _is_dismissed(state, ring, host))
+        if ring.state != RingState.DRAINING:
+            return own
         wanted = [each for target in state.intent(ring).wanted() for each in target.plan.rings]
         proven = (h for h in returning(state, ring) if any(h in each.standby for each in wanted))
         begun = ring.substitutions().values() if ring.move and ring.move.automatic else ()
-        return tuple(dict.fromkeys((*ring.ring.standby, *proven, *begun)))
+        return tuple(dict.fromkeys((*own, *proven, *begun)))
 
     def first(self, ring: LiveRing) -> str | None:
         """The standby that the ring would use next."""
@@ -156,6 +176,15 @@ class Standbys:
             return False
         return host in self._review.state.agents and absent_s < BRIEF_ABSENCE_S
 
+    def _is_over(self, failure: StandbyFailure) -> bool:
+        age_s = self._review.now - failure.at
+        if not failure.link or age_s >= RETRY_FAILED_S:
+            return age_s >= RETRY_FAILED_S
+        if self._review.fleet.silent(failure.link):  # The next move may not need that host.
+            return age_s >= RETRY_LINK_S
+        purpose = ("mended", failure.link, age_s // RETRY_LINK_S)
+        return bool(preflight.time_link(self._review, purpose, self._live.load, *failure.link))
+
     def _verify(self, agent: Node) -> None:
         review = self._review
         load = self._live.load
@@ -165,7 +194,7 @@ class Standbys:
         if links.failed_dial:
             self._checks.failed_dials[agent.name] = links.failed_dial
         failure = agent.standby_failures.get(load.generation)
-        if failure and review.now - failure.at >= RETRY_FAILED_S:
+        if failure and self._is_over(failure):
             del agent.standby_failures[load.generation]
             failure = None
         if failure:

@@ -92,8 +92,8 @@ class Judge:
         self._stalls = Stalls()
         self._damaged: dict[Link, tuple[int, list[float]]] = {}
         """Each sender's count of damaged batches, and when it had the last two."""
-        self._stage_costs = Slowness[int](SLOW_STAGE, SLOW_EXCESS_S, keeps_peaks=True)
-        self._link_costs = Slowness[Link](SLOW_LINK, 0, keeps_peaks=False)
+        self._stage_costs = Slowness[int](SLOW_STAGE, SLOW_EXCESS_S, of_links=False)
+        self._link_costs = Slowness[Link](SLOW_LINK, 0, of_links=True)
         self._sampled_at = -math.inf
         self._slow: list[Suspicion] = []
         self._strained: set[str] = set()
@@ -212,12 +212,14 @@ class Judge:
     # Rows keep stopping
 
     def _stalled(self, ring: Ring) -> Iterator[Suspicion]:
-        places, mostly = self._stalls.worst(self._now)
-        common = frozenset.intersection(*places) if places else frozenset()
-        if len(common) == 1:
-            yield Suspicion(tuple(common), "rows keep stopping there", stops=mostly)
-        elif ends := min((link for link in links(ring) if set(link) == common), default=()):
-            yield Suspicion(ends, f"rows keep stopping {_between(ends)}", stops=mostly)
+        places, mostly, stand_out = self._stalls.worst(self._now)
+        hosts = {host for host in ring.hosts if frozenset([host]) in places}
+        bad = [each for each in links(ring) if frozenset(each) in places and hosts.isdisjoint(each)]
+        found = [*((host,) for host in sorted(hosts)), *_cuts(bad, ())]
+        # Safeguard: stops on several hosts count only if the others have next to none
+        for ends in _if_few(found, ring) if stand_out or len(found) == 1 else ():
+            where = _between(ends) if len(ends) == 2 else "there"
+            yield Suspicion(ends, f"rows keep stopping {where}", stops=mostly)
 
     # Rows are slow
 
@@ -233,7 +235,9 @@ class Judge:
         # A ring that has stopped measures nothing, so its hosts stay as they last were.
         self._strained &= set(hosts) - {each.host for each in samples.values()}
         self._strained |= self._stage_costs.lately_slow(samples, self._now)
-        slowest = {hosts[index]: index for index in sorted(slow, key=slow.__getitem__)}
+        # Suspects move all or none, so a mild case must not keep a far worse one from the standby.
+        worst = (index for index in slow if slow[index] * SLOW_STAGE > max(slow.values()))
+        slowest = {hosts[index]: index for index in sorted(worst, key=slow.__getitem__)}
         for index in sorted(slowest.values()):
             reason = f"stage {index} takes {slow[index]:.1f} times as long as it did"
             yield Suspicion((hosts[index],), reason, stops=slow[index] >= AS_GOOD_AS_STOPPED)
@@ -248,8 +252,8 @@ class Judge:
         slow = self._link_costs.find(samples, self._now)
         if len(self._strained) > 1:  # Hosts that are short of CPU time send slowly too.
             return
-        if ends := _single_out(slow):
-            link = max(slow, key=slow.__getitem__)
+        for ends in _if_few(_cuts(slow, ()), evidence.ring):
+            link = max((each for each in slow if set(ends) <= set(each)), key=slow.__getitem__)
             speed = f"{1 / samples[link].cost / 1e6:,.0f} MB/s"
             reason = f"rows are {slow[link]:.1f} times slower {_between(link)}, at {speed}"
             yield Suspicion(ends, reason, stops=slow[link] >= AS_GOOD_AS_STOPPED)
@@ -274,10 +278,9 @@ def _cuts(bad: Collection[Link], unheard: Collection[str]) -> list[tuple[str, ..
     return [*((host,) for host in sorted(hosts)), *lone.values()]
 
 
-def _single_out(bad: Collection[Link]) -> tuple[str, ...]:
-    """The host that all these links have in common, or both ends if they are one link."""
-    common = set.intersection(*map(set, bad)) if bad else set()
-    return min(bad) if len(common) == 2 else tuple(common)
+def _if_few(found: list[tuple[str, ...]], ring: Ring) -> list[tuple[str, ...]]:
+    """What holds rows up on most hosts is taken for a shortage that all of them share."""
+    return found if len(found) <= max(1, len(ring.hosts) // 2) else []
 
 
 def _between(link: Sequence[str]) -> str:

@@ -12,9 +12,9 @@
   one may have begun after all hosts had slowed.
 """
 
-from collections.abc import Hashable
+from collections.abc import Callable, Hashable, Iterable
 from dataclasses import dataclass, field
-from statistics import median
+from statistics import median, median_low
 from typing import Generic, NamedTuple, TypeVar
 
 SLOW_FOR_S = 3.0
@@ -89,9 +89,10 @@ class _Past:
 class Slowness(Generic[Key]):
     """What is `limit` times as costly as it should be, and by `excess` at least, is slow."""
 
-    def __init__(self, limit: float, excess: float, *, keeps_peaks: bool) -> None:
-        """Peaks do not suit links, since one sick host slows two that have different senders."""
-        self._keeps_peaks = keeps_peaks
+    def __init__(self, limit: float, excess: float, *, of_links: bool) -> None:
+        """One sick host slows two links with different senders, so neither may excuse the other."""
+        self._keeps_peaks = not of_links
+        self._middle: Callable[[Iterable[float]], float] = median_low if of_links else median
         self._limit = limit
         self._excess = excess
         self._pasts: dict[Key, _Past] = {}
@@ -128,12 +129,12 @@ class Slowness(Generic[Key]):
                 others = [other for other in samples if samples[other].host != host]
                 rest = [other for other in others if samples[other].host not in slow_too]
                 peaks = [self._pasts[other].recent_peak(now) for other in rest or others]
-                usual = median(ratios[other] for other in others) if others else ratio
+                usual = self._middle(ratios[other] for other in others) if others else ratio
                 # Safeguard: hosts that are slow in turn share a fault
                 ratio /= max(1, usual, *peaks)
                 as_old = [each for each in others if samples[each].usual_age_s > age_s - SAME_AGE_S]
                 if as_old:
-                    usual = median(remembered[other] for other in as_old)
+                    usual = self._middle(remembered[other] for other in as_old)
                     ratio = max(ratio, remembered[key] / max(1, usual, *peaks))
             since = now if past.slow_since is None else past.slow_since
             established = now - since >= SLOW_FOR_S

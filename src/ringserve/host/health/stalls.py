@@ -11,6 +11,7 @@
 
 from collections import defaultdict, deque
 from collections.abc import Collection, Hashable, Mapping
+from typing import NamedTuple
 
 from ringserve.protocol.control import STATUS_S
 from ringserve.protocol.health import Neighbour
@@ -31,6 +32,15 @@ Words = Mapping[str, Mapping[str, Neighbour]]
 """What each host that has spoken lately says of its neighbours."""
 Place = frozenset[str]
 """One host, or the two ends of a link."""
+
+
+class Worst(NamedTuple):
+    places: list[Place]
+    """One that keeps stalling, and all that are about as bad."""
+    mostly: bool
+    """Rows stand still for much of the time."""
+    stand_out: bool
+    """Each of the places keeps stalling, and no other place is about as bad as any of them."""
 
 
 class Stalls:
@@ -71,19 +81,20 @@ class Stalls:
             if length_s and len(self._hosts) > 1:
                 self._add(frozenset([host]), min(length_s, STATUS_S), now)
 
-    def worst(self, now: float) -> tuple[list[Place], bool]:
-        """If one keeps stalling: all that are about as bad, and whether rows mostly stand still."""
-        spells = (_spell(stops, now) for stops in self._stops.values())
-        since = max((began for began in spells if began is not None), default=None)
+    def worst(self, now: float) -> Worst:
+        spells = {place: _spell(stops, now) for place, stops in self._stops.items()}
+        since = max((began for began in spells.values() if began is not None), default=None)
         if since is None:
-            return [], False
+            return Worst([], mostly=False, stand_out=False)
         lost_s = {
             place: sum(length_s for began, length_s in stops if began + length_s > since)
             for place, stops in self._stops.items()
         }
         most_s = max(lost_s.values())
         places = [place for place, each in lost_s.items() if each >= AS_BAD * most_s]
-        return places, most_s >= MOSTLY_STALLED * (now - since)
+        rest_s = max((each for place, each in lost_s.items() if place not in places), default=0)
+        stand_out = all(spells[at] is not None and rest_s < AS_BAD * lost_s[at] for at in places)
+        return Worst(places, most_s >= MOSTLY_STALLED * (now - since), stand_out)
 
     def _growth(self, source: Hashable, total_s: float) -> float:
         before_s = self._totals_s.get(source, total_s)
