@@ -63,6 +63,18 @@ does not cancel that, since each has other layers. Judged by whole steps, a heal
 The price is that a host is judged on 10 to 40% of its step. A slow processor shows there all the same. Short stops that
 fall within the experts are not counted, so a host that only stutters takes longer to find, or is missed.
 
+A second model measured that, with three hosts and a standby on 2 busy cores, and 12 clients. It stopped one host's processes by signal, as a
+quota would. The models were a small Mixtral, and a dense one of about its speed. Each figure is one run.
+
+| Stopped, then running | Dense: replaced after | Experts: replaced after |
+|---|---|---|
+| 80 ms, 20 ms | 7 s | 7 s |
+| 200 ms, 600 ms | 21 s | 17 s |
+| 50 ms, 50 ms | 32 s, 37 s | Not in 60 s, nor in 180 s. Answers fell by 37 and 45%, and at the end `status` showed no problem |
+
+Setting aside only the experts' processor time would count those stops. It was not tried, since it would charge every wait for a core to the
+small rest of the step: a host that lost a tenth of its time could seem twice as slow. The kernel should rather report its long pauses apart.
+
 ## 73,000 tensors
 
 Qwen3-235B-A22B-FP8 has that many. With a digest and a piece for each, its pin would take about 15 MB (calculated), and a

@@ -75,6 +75,14 @@ def test_a_slow_host_is_replaced_even_if_its_rows_gather_on_few_experts(steps):
     assert is_replaced(varied, slow)
 
 
+@pytest.mark.xfail(strict=True, reason="a stop is set aside with the experts' time")
+def test_a_host_that_keeps_stopping_within_its_experts_is_replaced(steps):
+    _, varied = steps
+    stop_s = 4 * varied.seconds
+    stopped = Done(varied.seconds + stop_s, [[]], sampling_s=varied.sampling_s + stop_s)
+    assert is_replaced(varied, stopped)
+
+
 def test_the_native_kernel_times_its_experts_too(tmp_path, monkeypatch):
     monkeypatch.setenv("RINGSERVE_LLAMA_ENGINE", "native")
     monkeypatch.setattr(clock, "now", lambda: 0)
