@@ -73,3 +73,9 @@ Scored for 330 s after 240, one run each, with no cost for attention. "Before" h
 
 At 94.7% good that is 1.31 times. "Before" was 99.4% good at 362, so at 99% it is over 1.5 times. By replaying the hashes, a cache of 1.5 million rows finds 9% of prompt tokens, one of 6 million 27%,
 and an endless one 40%. So the tier is worth 1.25 times, and little in the trace's first 260 requests.
+
+## Rounding
+
+A review drew 60 stages with heavy noise and long runs of like steps. In one a variance went negative by rounding, and the next forecast
+was 1e44 s. The filter now adds a ten-millionth to each variance at every step. Over 80 such stages no variance then went negative, and the
+worst forecast, for a size unlike any before, was 358 times the true time or 358 s, whichever is more.

@@ -12,6 +12,7 @@ from ringserve.proof.plans import ring
 from ringserve.protocol.control import LinkSpeed
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import StageCost
+from ringserve.rows import PROBE_ROWS
 
 
 def test_a_stage_whose_rows_look_free_sets_no_absurd_target():
@@ -98,3 +99,27 @@ def test_no_cost_runs_away_on_brief_steps_that_are_mostly_noise(seed):
         seconds = (40e-6 + 5e-6 * rows) * rng.lognormvariate(0, 0.5) + pause_s
         cost.observe(Size(rows, rows * at, rows * at), seconds)
         assert 0 < cost.of(Size(8, 8000, 8000)) < 0.1
+
+
+@pytest.mark.parametrize("seed", [4, 28])
+def test_no_cost_runs_away_after_long_runs_of_like_steps(seed):
+    """Of a hundred seeds, these two tie the terms most closely."""
+    rng, cost = Random(seed), LearntCost()
+    fixed_s = 10 ** rng.uniform(-5, -1)
+    row_s = fixed_s * 10 ** rng.uniform(-4, 0)
+    sigma, pauses = rng.choice([0, 0.02, 0.3, 1, 2]), rng.choice([0, 0.001, 0.05, 0.4])
+    read_s = rng.choice([0, row_s / 5000])
+    true = Cost(fixed_s, row_s, 0, read_s, read_s / 25)
+
+    def timed(size):
+        seconds = true.of(size) * rng.lognormvariate(0, sigma)
+        return seconds + (rng.random() < pauses) * 10 ** rng.uniform(-3, 0)
+
+    for rows in (1, PROBE_ROWS):
+        cost.calibrate(rows, timed(Size(rows)))
+    for step in range(60_000):
+        if step % rng.choice([1, 5000, 20_000]) == step % 5000 == 0:
+            rows, at = rng.choice([1, 1, 8, 64, 256, 2048]), rng.choice([1, 20, 1000, 100_000])
+            size = Size(rows, at * rng.choice([1, min(rows, 30)]), at * rows)
+        assert 0 < cost.of(size) < 100 * max(true.of(size), 1)
+        cost.observe(size, timed(size))
