@@ -16,10 +16,13 @@ So every cure is a probe. We did not try to recognise a retry by its prompt, sin
 | Lift, and read its queue in turn with new prompts | 4,643 | 3,862 | |
 | ... but only once the lift has failed | | | 3,955 |
 | Lift, and refuse a queue of over 2 s that it leaves | 4,824 | 4,106 | 4,183 |
-| ... of over half of `queue_s` (chosen) | 4,767 | | 4,183 |
+| ... of over half of `queue_s` | 4,767 | | 4,183 |
 
-We guessed that reading a lift's queue would cost 4 s of the ring, and it cost about 12. So a long one is refused after all. At 2 s that delayed
-refusals in a slight overload too, so the product draws the line at half of `queue_s`.
+We guessed that reading a lift's queue would cost 4 s of the ring, and it cost about 12. Refusing it after all saved that, but made
+429s up to 10 s late, and they must come at once. So the queue is read once the lift has failed, and lifts are rare instead: after 30 s, and then every 240 s.
+With intervals that grew from about 60 s, the second lift doubled the sessions of a threefold overload that had long been steady, from 41 to as many as 93.
+On that small ring, rare lifts gave 916 good answers in 150 s for 860 (three seeds). The price is that a crowd which outlasts the first lift
+causes refusals for up to 4 minutes more. A lift of only a few seats, judged by the fall in refusals, was not tried: on a small ring that fall would be within the noise.
 The crowd's refusals now end 22 s after it has gone. Whole reloads (`bench/simulated_reload.py`) are as before: 98.6% good at 4,130 offered,
 and 82.5% for 82.6% at 4,740.
 

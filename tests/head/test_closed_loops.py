@@ -2,7 +2,6 @@
 
 import pytest
 
-from ringserve.head.backlog import LIFT_S
 from ringserve.head.capacity import Capacity
 from tests.head.ring import Pipeline
 
@@ -67,14 +66,15 @@ def test_clients_that_are_slow_to_retry_come_out_of_an_overload_too():
     assert refusals(ring, last_s=600) and not refusals(ring, last_s=30)
 
 
-def test_lifting_a_true_overload_makes_few_prompts_late_and_delays_no_refusal_for_long():
+def test_lifting_a_true_overload_makes_few_prompts_late_and_delays_no_refusal():
     ring = slow_ring()
     requests = ring.offer(14, 200, 200, 5)
     ring.run(220)
     later = requests[len(requests) // 8 :]
     taken = [each for each in later if not each.ended]
-    assert sum(each.on_time for each in taken) > 0.97 * len(taken) > 600
-    assert max(each.ended_at - each.arrived for each in later if each.ended) < LIFT_S
+    assert sum(each.on_time for each in taken) > 0.96 * len(taken) > 600
+    assert all(each.on_time for each in taken if each.arrived > requests[0].arrived + 60)
+    assert max(each.ended_at - each.arrived for each in later if each.ended) == 0
 
 
 def test_clients_that_start_together_are_all_read_within_the_longest_wait():

@@ -27,8 +27,8 @@ It returns over the second."""
 LIFT_S = 10.0
 """An overload is over once it has been lifted for this long."""
 FIRST_LIFT_S = 30.0
-RAREST_LIFT_S = 240.0
-"""Each lift of a true overload makes some answers or refusals late, so they grow rarer."""
+NEXT_LIFT_S = 240.0
+"""Each lift of a true overload makes a few seconds' prompts late, so they are rare."""
 RETURN_SHARE = 0.01
 """In a lift, refused clients have `BURST_S` to return, or this share of the overload's length."""
 
@@ -75,9 +75,8 @@ class Backlog:
         if replays or not wait_s:
             self.since = now
         self.burst_s = wait_s if before < self.since + BURST_S else min(self.burst_s, wait_s)
-        self.regrets_since = math.inf
         if before >= self.lift_at:
-            self._watch_lift(sessions, before, now, is_costly=wait_s > limits.queue_s / 2)
+            self._watch_lift(sessions, before, now)
             return
         self.long_since = min(self.long_since, before)
         if not is_long:
@@ -92,14 +91,13 @@ class Backlog:
         if now >= self.lift_at:
             self.long_since, self.most_sessions = math.inf, 0
 
-    def _watch_lift(self, sessions: int, before: float, now: float, *, is_costly: bool) -> None:
+    def _watch_lift(self, sessions: int, before: float, now: float) -> None:
         lasted_s = now - self.overloaded_since
         if before < self.lift_at + max(BURST_S, RETURN_SHARE * lasted_s):
             # Chance alone moves a count by about its square root.
             self.most_sessions = max(self.most_sessions, sessions + math.sqrt(sessions))
         if sessions > self.most_sessions or self.refused_at >= before:
-            self.regrets_since = self.lift_at if is_costly else math.inf
-            self.patience, self.lift_at = 0, now + min(2 * lasted_s, RAREST_LIFT_S)
+            self.patience, self.lift_at = 0, now + NEXT_LIFT_S
         # Safeguard: every overload ends
         elif now >= self.lift_at + LIFT_S:
             self.patience, self.lift_at = 1, math.inf
