@@ -11,6 +11,8 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle, usage
+from ringserve.protocol.cluster import Cluster
+from ringserve.protocol.state_file import StateFile
 from ringserve.usage.gaps import LOST
 from tests.faults.scenario import (
     BRISK,
@@ -139,6 +141,28 @@ def test_a_restarted_gateway_remembers_what_an_old_journal_and_its_host_forgot(c
     run.load_up(5, KEYLESS)
     run.answers(generation=2)
     run.judge(may_fail=["broken", "no_ring", "generation_retired"])
+
+
+def test_a_lost_journal_is_recovered_from_a_large_assignment_and_its_patch(cluster, start):
+    run = start(cluster.plan(ring("east", "h1", 12)), "--spare-hosts", "h2")
+    absent = (ring(f"r{n}", " ".join(f"absent-{n}-{i}" for i in range(12)), 12) for n in range(200))
+    cluster.run("load", cluster.plan(*absent, name="large", reload={"place_s": 600}), "--no-wait")
+    folder = cluster.node("gw1").state_dir
+    stored = StateFile(folder, Cluster(cluster.folder).id)
+    wait_for(lambda: len(stored.read().loads) == 2, "the gateway to store the large load")
+    whole = (folder / "assignment.json").read_bytes()
+    assert not cluster.replace("h1", "h2").error
+    wait_for(lambda: stored.read().loads[0].load.placements, "the gateway to store the move")
+    cluster.wipe("gw1", cluster.copy_disk("gw1"))  # So that it has no memo, as after a reboot.
+    assert (folder / "assignment.json").read_bytes() == whole
+    cluster.wipe("loader")
+    cluster.make_journal()
+    for node in "loader", "gw1":
+        cluster.restart(node)
+    wait_for(cluster.all_joined, "every node to join")
+    assert 1 in cluster.recover()["generations"]
+    wait_for(lambda: run.ask(completion()).generation == 1, "an answer")
+    assert [stage.host for stage in run.stages(1)] == ["h2"]
 
 
 def test_an_unload_survives_an_old_journal(cluster, start):

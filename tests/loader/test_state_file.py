@@ -1,6 +1,7 @@
 """A node's memory on disk."""
 
 import asyncio
+import os
 from random import Random
 
 import pytest
@@ -83,3 +84,17 @@ def test_a_damaged_patch_is_an_empty_disk(tmp_path):
     state.write(large(2))
     patch.write_bytes(patch.read_bytes()[:-3])
     assert StateFile(tmp_path, "c").read() is None
+
+
+def test_a_crash_at_any_step_of_a_write_leaves_the_old_assignment_or_the_new(tmp_path, monkeypatch):
+    found = []
+    monkeypatch.setattr(os, "fsync", lambda _: found.append(StateFile(tmp_path, "c").read()))
+    small, old = assignment("h1 h2", RING, sequence=7), None
+    lives = [large(1), large(2), large(3), large(4, 1), large(5, 1)], [large(6, 1), small, large(8)]
+    for life in lives:
+        state = StateFile(tmp_path, "c")
+        for new in life:
+            state.write(new)
+            assert found == [old, new]
+            old = found.pop()
+            found.clear()

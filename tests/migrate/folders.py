@@ -11,7 +11,7 @@ from ringserve.proof.local import wait_for
 from ringserve.protocol.cluster import Cluster, Settings
 from tests.migrate.write import API_KEYS
 
-RELEASES = ["0.5.0", "0.6.0", "325b3d3", "0.7.0"]
+RELEASES = ["0.5.0", "0.6.0", "325b3d3", "0.7.0", "c23142a"]
 
 
 def unpack(release, root):

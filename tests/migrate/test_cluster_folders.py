@@ -130,7 +130,7 @@ def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(cluster, release
     assert ask(cluster, seed=2)[0] == 6
 
 
-@pytest.mark.parametrize("release", ["0.5.0", "0.7.0"])
+@pytest.mark.parametrize("release", ["0.5.0", "0.7.0", "c23142a"])
 def test_a_store_that_is_lost_in_the_upgrade_is_recovered_from_the_old_gateways(cluster, release):
     seen = folders.unpack(release, cluster.root)
     store = cluster.folder / "loader-loader"

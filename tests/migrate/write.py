@@ -8,6 +8,7 @@
 | 0.6.0   | 7eb3e2b |
 | 325b3d3 | 325b3d3 |
 | 0.7.0   | 10161ba |
+| c23142a | c23142a |
 
 The archive has `cluster/`, and `seen.json`, which is what clients and operators were told. The
 models are stand-ins, which a test writes again.
