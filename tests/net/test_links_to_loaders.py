@@ -189,3 +189,28 @@ def test_a_packed_message_is_held_to_the_limit_of_a_plain_one(story):
             await theirs.receive(ANY, max_bytes=4096)
 
     story(tell)
+
+
+def test_a_standby_lets_a_node_go_if_its_one_address_may_lead_to_the_leader_next(story, tmp_path):
+    async def tell(node, _, standby):
+        Settings("c", (standby.address,)).write(tmp_path)
+        standby.hold = waiting_room.WaitingRoom().hold
+        with pytest.raises(LinkError, match="a standby"):
+            await link.dial(node, standby.address, "control")
+
+    story(tell)
+
+
+def test_a_standby_does_not_hold_a_node_whose_credential_has_been_rotated_out(story):
+    async def tell(node, _, standby):
+        async def rotate_and_then_lead(_):
+            has_led, standby.leads = standby.leads, True
+            for _ in range(0 if has_led else 3):
+                credentials.rotate(node.cluster)
+            return not has_led
+
+        standby.hold = rotate_and_then_lead
+        with pytest.raises(LinkError, match="no longer trusted"):
+            await link.dial(node, standby.address, "control")
+
+    story(tell)

@@ -451,6 +451,11 @@ async def accept(
         while hold and not renewed and await hold(peer):
             if reader.at_eof() or link.has_ended:
                 raise LinkError("the dialler has gone")
+            # Safeguard: a rotation reaches those that are held
+            if not identity.cluster.standing(identity.role).trusts(link._trust.certificate):
+                raise RejectedError("the credential that it dialled with is no longer trusted")
+            if len(identity.cluster.settings.loaders) == 1:
+                break  # Any other loader is behind the same address, so only a new dial finds it.
             link.send(Rejected(objection(peer) or "", for_now=True))
         if reason := not renewed and objection(peer):
             raise RejectedError(reason)
