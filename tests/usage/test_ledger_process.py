@@ -1,6 +1,7 @@
 """The ledger runs apart from the loader's core, and the two are still one node."""
 
 import asyncio
+from contextlib import closing
 from functools import partial
 
 from ringserve.loader import usage_service as service
@@ -8,6 +9,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive, title
 from ringserve.usage.ledger import Ledger
+from tests.faults.scenario import Scenario, completion
 from tests.usage.world import answered
 
 
@@ -51,3 +53,17 @@ def test_a_loader_and_its_ledger_end_together(cluster):
         both[victim].kill()
         wait_for(lambda both=both: not any(map(alive, both)), "both to end")
         cluster.restart(loader)
+
+
+def test_status_names_a_paused_ledger_which_then_books_what_it_missed(cluster):
+    with closing(Scenario(cluster, cluster.plan(ring("east", "h1", 2)))) as run:
+        family = cluster.node("loader").family()
+        [ledger] = (each for each in family if title(each) == "ringserve ledger")
+        cluster.run("usage")
+        ledger.suspend()
+        assert run.ask(completion()).outcome == "complete"
+        wait_for(lambda: "ledger_down" in cluster.problems(), "`status` to name the ledger")
+        ledger.resume()
+        wait_for(lambda: cluster.json("usage")["complete"], "a complete report")
+        assert "ledger_down" not in cluster.problems()
+        run.assert_exact_usage(layers=2)

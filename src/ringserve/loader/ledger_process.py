@@ -29,6 +29,8 @@ from ringserve.system.sql import PATIENT_MS, Database
 
 CLOSE_S = 1.0
 """How long a loader that stops gives its ledger to close its store."""
+SILENT_S = 10
+"""A leader's ledger has news twice a second. `status` names one that has had none for this long."""
 MAX_CALLERS = 4096
 """Connections that wait for the ledger's process to take them. Any more must dial again."""
 
@@ -63,6 +65,7 @@ class LedgerProcess:
         self._link: Link | None = None
         self._answers: Answers | None = None
         self._turn = Turn(0, "is waiting for its store")
+        self._silent_s = 0
 
     def take(self, caller: socket.socket) -> None:
         caller.close() if self._callers.full() else self._callers.put_nowait(caller)
@@ -80,20 +83,34 @@ class LedgerProcess:
         link = self._link = Link(*await asyncio.open_connection(sock=self._channel.dup()))
         link.send(self._turn)
         passing = asyncio.create_task(self._pass_callers())
+        watching = asyncio.create_task(self._watch())
         try:
             while True:
                 turn, news = await link.receive(_FROM_LEDGER)
+                self._silent_s = 0
                 if self._answers and turn == self._turn.number:
                     link.send(self._answers.to(news))
         except LinkError:
             raise RingserveError("the ledger's process has ended") from None
         finally:
             passing.cancel()
+            watching.cancel()
             self._channel.shutdown(socket.SHUT_RDWR)
             with suppress(TimeoutError):
                 async with asyncio.timeout(CLOSE_S):
                     while not os.waitpid(self._pid, os.WNOHANG)[0]:
                         await asyncio.sleep(0.005)
+
+    async def _watch(self) -> NoReturn:
+        """This counts its own sleeps, so that a pause of the loader is not the ledger's silence."""
+        while True:
+            await asyncio.sleep(1)
+            self._silent_s = self._silent_s + 1 if self._answers else 0
+            if self._answers and self._silent_s >= SILENT_S:
+                self._answers.core.ledger_problem = (
+                    f"its process (pid {self._pid}) has been silent for {self._silent_s} s; "
+                    "restart the loader"
+                )
 
     async def _pass_callers(self) -> NoReturn:
         self._door.setblocking(False)
