@@ -143,7 +143,21 @@ def test_a_resumed_stream_begins_in_recovery(start, tmp_path):
     process.terminate()
     process.wait(HANG_S)
     _, resumed = lines_of(path)
-    assert resumed["recovery_s"] > resumed["waiting_s"] + resumed["prefill_s"] == 0
+    assert resumed["recovery_s"] > resumed["prefill_s"] == 0
+
+
+def test_a_stop_leaves_no_request_out_and_tokenizing_is_no_upload(start, tmp_path):
+    process, url = start("--access-log", path := tmp_path / "access", "--grace-s", 0.1)
+    httpx.post(f"{url}/v1/responses/input_tokens", json={"input": "a " * 50_000}, timeout=HANG_S)
+    with socket.create_connection(("127.0.0.1", httpx.URL(url).port), HANG_S) as upload:
+        head = b"Host: a\r\nContent-Length: 9\r\nExpect: 100-continue\r\n\r\n"
+        upload.sendall(b"POST /v1/messages HTTP/1.1\r\n" + head)
+        assert b"Continue" in upload.recv(99)
+        process.terminate()
+        process.wait(HANG_S)
+    counted, unfinished = lines_of(path)
+    assert counted["waiting_s"] > 0
+    assert unfinished["error"] == "gateway_stopping"
 
 
 @contextmanager

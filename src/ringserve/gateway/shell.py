@@ -233,6 +233,7 @@ class Shell:
                 await asyncio.sleep(TICK_S / 5)
                 while any(each.unsent for each in connections):
                     await asyncio.sleep(TICK_S / 5)
+        self._site.explain_the_rest()
         with suppress(TimeoutError):
             await asyncio.wait_for(self._settings.access_log.close(), FLUSH_S)
 

@@ -290,6 +290,13 @@ class Site:
             self.fail(Fail(client, stopping()))
         self._bills.leave()
 
+    def explain_the_rest(self) -> None:
+        """The gateway exits, and that ends the requests that are still arriving or leaving."""
+        for exchange in itertools.chain(*(each.requests for each in self.connections)):
+            exchange.account.error = exchange.account.error or stopping().code
+            self.forget(exchange)
+        self._explain = lambda _: None
+
     def tokenize(self, job: Tokenize) -> None:
         def done(result: Prompt | ApiError) -> None:
             self._core.tokenized(clock.now(), job.client, job.load_id, result)
@@ -359,6 +366,7 @@ class Site:
         if len(exchange.body) > INLINE_SIZE or exchange.target in JOBS:
             self.parse_pool.check_room(tenant)
         self._parsing[exchange] = connection, (began := clock.now())
+        exchange.account.enter(began, "waiting")
         if exchange.target in JOBS:
             read = partial(_read_job, exchange)
             self.parse_pool.add(

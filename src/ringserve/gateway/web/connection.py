@@ -123,13 +123,17 @@ class Connection(asyncio.Protocol):
         return self._queue[0]
 
     @property
+    def requests(self) -> tuple[Exchange, ...]:
+        """All that have begun to arrive and have not ended."""
+        return *self._queue, *filter(None, [self._reading])
+
+    @property
     def is_reading(self) -> bool:
         return self._reading is not None
 
     @property
     def seated(self) -> bool:
-        reading = self._reading
-        return any(each.seated for each in self._queue) or bool(reading and reading.seated)
+        return any(each.seated for each in self.requests)
 
     @property
     def writable(self) -> bool:
@@ -296,7 +300,7 @@ class Connection(asyncio.Protocol):
             self._site.handle(self, self._queue[0])
 
     def _drop_requests(self) -> None:
-        for exchange in (*self._queue, *filter(None, [self._reading])):
+        for exchange in self.requests:
             self._site.forget(exchange)
         self._queue.clear()
         self._reading = None
