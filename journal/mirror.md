@@ -105,7 +105,7 @@ oldest first. That is from its start, and a block is useless without those befor
 
 The guess had been that the ranking was at fault. It is worth a second or so: every row costs the same to copy, and a late one at most 1.8 times as
 much to compute. The longer keeping was dropped, and the expectation is 0.02. What is left is the standby's link and memory. It hears
-2,800 rows a second and holds 590,000, and 60 agents have about 2 million.
+2,800 rows a second and holds 590,000, and 60 agents have about 2 million. The default cannot rise: 590,000 rows are 232 GB beside 278 GB of weights, on a host of 512.
 
 ## The sender's priority
 

@@ -23,8 +23,15 @@ dropped because those two explain them. At first a host counted as sound only if
 cut off, each accuses both its neighbours, and nobody was left. One working link now makes a host sound.
 
 Two slow hosts had hidden each other, since each is compared with the worst that any other has lately been. That comparison now leaves out
-hosts that hold the ring up at the same moment. Hosts that are slow in turn still cancel. Slow links and short stops still need a single
-host: a shortage of CPU time gives those on several, and nothing here tells the two apart.
+hosts that hold the ring up at the same moment. Hosts that are slow in turn still cancel. That let a mildly slow host keep a far slower one from
+the only standby, so only those within 1.8 times of the worst are suspects.
+
+Slow links and short stops at first still needed a single host, since a shortage of CPU time gives them on several. They now count on up to half of
+the ring, and stops only if no other place has a fifth as much. A link is compared with the lower median of the others: with their mean, a host of four
+that was slow both ways hid itself. Their least would also find two such hosts of six, but was left untried, since one lucky link would then condemn a ring.
+
+A partition that halved a ring made both standbys unfit for a minute, so a host that died 5 s after it had healed was replaced 38 s late. The link
+that failed is now timed every 3 s. Keeping such a standby in line was rejected on paper: the move would never end, and streams wait for a move.
 
 ## How long a suspect has
 
@@ -51,6 +58,7 @@ the loader cannot know that two hosts' stages fit on one, and for an amendment, 
 move now records whether it is part of a `replace`. Reading for the same mistake found a second: a ring that was retired before its own
 move was made kept the old host as the way back.
 The simulator found a third once returned hosts were used early: a `replace` whose move the loader had already made succeeded, and left the host free to return.
+The fix for that missed the generation that drains, whose list of standbys is no target's.
 
 ## Measured
 
