@@ -100,6 +100,8 @@ class Faults:
             LOST_JOURNAL: self._lose_journal,
             "ambush of a load": self._ambush_load,
             "canary": partial(self._load, held=1),
+            "load onto other weights": self._load_onto_other_weights,
+            "load whose loaders die": self._load_and_lose_loaders,
         }
         # Runs that each leave out some kinds reach states that a run with all of them rarely does.
         self._kinds = random.sample(list(kinds.items()), random.randint(3, len(kinds)))
@@ -120,16 +122,19 @@ class Faults:
         self.narrow_to(*IN_ROLLOUTS, "ambush of a load", *["load", "rollback"] * 3, *amends)
         self._kinds += self._losses
 
-    def _ambush_load(self) -> Injected:
-        """Lose a host just as stages are to start, when a swap has stopped the old ones."""
+    def _strike_at_placing(self, kind: str) -> None:
         placings = itertools.count()
 
         def written(record: Record) -> None:
             placing = isinstance(record, RingsMoved) and record.state == RingState.PLACING
             if placing and not self.stopped and not next(placings):
-                self._strike(LOST_HOST, self._lose_host)
+                self._strike(kind, self._all_kinds[kind])
 
         self._cluster.store.on_write.append(written)
+
+    def _ambush_load(self) -> Injected:
+        """Lose a host just as stages are to start, when a swap has stopped the old ones."""
+        self._strike_at_placing(LOST_HOST)
         plan = self._cluster.operator.plan()
         self._cluster.operator.load(replace(plan, reload=Reload("swap", place_s=3)))
         return None
@@ -521,6 +526,22 @@ class Faults:
     def _load(self, held: float = 0.2) -> Injected:
         self._cluster.operator.load(self._cluster.operator.plan(), hold=self._world.chance(held))
         return None
+
+    def _load_onto_other_weights(self) -> Injected:
+        """They change after the hosts have checked them, so that only a stage can notice."""
+        for _ in self._cluster.agents:
+            self._strike_at_placing("other weights")
+        return self._load()
+
+    def _load_and_lose_loaders(self) -> Injected:
+        """They die about when the hosts begin to fetch."""
+
+        def kill() -> None:
+            for name in () if self.stopped else self._site.loaders:
+                self._strike("kill of a loader", partial(self._kill_loader, name))
+
+        self._world.after(self._random.uniform(0.02, 0.1), kill)
+        return self._load()
 
     def _lose_host(self) -> Injected:
         return self._pause_host(frozen=False) if self._world.chance(0.5) else self._kill_agent()
