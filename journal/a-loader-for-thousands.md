@@ -108,3 +108,13 @@ The last column's last two rows are of a run with little traffic. No load failed
 `weights-fleet` with 40 real rings and `--layer-mb 1` kept the six cores full. On `c23142a` all 241 hosts hung up as the load was saved, and 172 once more
 soon after. A third of the loader's samples were in sending, as one of thousands of processes that wanted a core. Now no host lost its link.
 Both fetched in about 100 s. 84 rings did not fit those cores.
+
+## What faults of one process showed
+
+The loader and the ledger were each killed or paused alone under traffic, on both stores and on a full disk. Every row was booked once. A dead host
+was replaced as soon as on `c23142a`: 4.6 s after a kill and 1.6 s after a pause, and 1 s later beside a loader that ran for 5% of the time.
+
+Three things were wrong. `status` showed no problem while the ledger was paused. A standby went on holding a caller whose credential had been
+rotated out, and let it in on taking the lead. And with several loaders behind one address, a node that reached a standby was held for good.
+
+With one address, a node still keeps a silent link for 13 to 23 s. Dialling that address at once would bring the storm back to every cluster with one loader.
