@@ -7,7 +7,7 @@ so a flood gets no other tenant refused. `backlog` moves that limit.
 """
 
 import math
-from collections import Counter
+from collections import defaultdict
 
 from ringserve.head.backlog import Backlog
 from ringserve.head.session import Priority, Session, Tenant
@@ -137,19 +137,21 @@ class Admission:
         late_rows = sum(each.unsent_rows for each in started if each.priority is Priority.LATE)
         planned = self._work.capacity.prefill_rows_per_s
         dip = planned / max(planned, self._recent_rows_per_s)
-        return dip * self._seconds_for(tenant, min(rows, 2 * (rows - late_rows)))
+        weight = queues[0].tenant.prompt_rows / self._work.capacity.weight
+        return dip * self._seconds_for(tenant, weight * min(rows, 2 * (rows - late_rows)))
 
     def _seconds_for(self, tenant: Tenant, rows: float) -> float:
         """How long a tenant takes to get that many rows, while the others get their shares."""
-        others: Counter[str] = Counter()
+        capacity = self._work.capacity
+        others: defaultdict[str, float] = defaultdict(float)
         due: dict[str, float] = {}
         for waiting in self._work.shares.waiting_on_devices:
             for name, queue in waiting.queues.items():
-                others[name] += queue.rows
+                others[name] += queue.rows * queue.tenant.prompt_rows / capacity.weight
                 due[name] = rows * queue.weight / tenant.share.weight
-        del others[tenant.name]
+        others.pop(tenant.name, None)
         beside = sum(min(queued, due[name]) for name, queued in others.items())
-        return (rows + beside) / self._work.capacity.prefill_rows_per_s
+        return (rows + beside) / capacity.prefill_rows_per_s
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant, tenants = session.tenant, self._work.tenants

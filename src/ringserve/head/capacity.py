@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
-from ringserve.head.schedule.costs import Cost, size_between
+from ringserve.head.schedule.costs import Cost, Size, size_between
 from ringserve.head.schedule.planner import RoundPlan
 from ringserve.head.session import Session
 from ringserve.head.tables import Span, size_of
@@ -82,16 +82,19 @@ class Capacity:
         return self.plan.conditions.costs.most_rows_per_s if self.plan else self.prefill_rows_per_s
 
     @property
-    def streams(self) -> int:
-        """Those of all generations and placements on the devices."""
-        return sum(self.plan.conditions.streams) if self.plan else 0
+    def decode_rows(self) -> float:
+        """The plain rows of a round's streams, in all generations and placements on the devices."""
+        if self.plan is None:
+            return 0
+        context = self.plan.conditions.context
+        return sum(self.plan.conditions.streams) * self.cost.plain_rows(Size(1, context, context))
 
-    def room_for_streams(self, prefill_rows_per_s: float) -> float:
-        """How many streams can keep their target beside that much prefill, or the least room."""
-        if self.plan is None or not self.streams:
+    def room_for_decode(self, prefill_rows_per_s: float) -> float:
+        """The `decode_rows` that keep their target beside so many plain rows, or the least room."""
+        if self.plan is None or not self.decode_rows:
             return MAX_SESSIONS
-        beside = max(prefill_rows_per_s * self.weight, _least_room(self.plan))
-        return self.streams * self.plan.stream_factor(beside)
+        beside = max(prefill_rows_per_s, _least_room(self.plan))
+        return self.decode_rows * self.plan.stream_factor(beside)
 
 
 def _least_room(plan: RoundPlan) -> float:

@@ -19,7 +19,6 @@ from dataclasses import dataclass
 from ringserve.head.epoch import Epoch, Step
 from ringserve.head.schedule.planner import MOST_STRETCH, RoundPlan
 from ringserve.head.schedule.rounds import MAX_STEP_ROWS
-from ringserve.head.tables import rows_of
 from ringserve.protocol.ring import Hint, Lane
 
 TAPER = 0.04
@@ -114,15 +113,16 @@ class Round:
         """Make the next microbatch of `to_go[0]`. Return it, and its plain rows of prefill."""
         plan, work = self.plan, epoch.work
         most, plain_rows = self._microbatch_rows(epoch), work.capacity.plain_rows_of
+        plain_share = plan.conditions.costs.trip.row_s / plan.conditions.decode.trip.row_s
         prompts = []
         if plan.crowded or work.shares.is_throttling:
             only = work.shares.is_owed if plan.crowded else work.shares.rides
             prompts = work.batcher.take_prefill(
-                math.ceil(most / OWED_SHARE), Lane.DECODE, now, only
+                math.ceil(most / plain_share / OWED_SHARE), Lane.DECODE, now, only
             )
-        streams = work.batcher.take_decodes(max(1, most - rows_of(prompts)), plan.weigh)
+        left = most - round(plain_share * plain_rows(prompts))
+        streams = work.batcher.take_decodes(max(1, left), plan.weigh)
         rows = plan.weigh(len(streams), sum(end for _, _, end in streams))
-        plain_share = plan.conditions.costs.trip.row_s / plan.conditions.decode.trip.row_s
         warming = []
         if plan.layout.mixed and not (plan.crowded or prompts):
             room = min((most - rows) / plain_share, MAX_STEP_ROWS - len(streams))

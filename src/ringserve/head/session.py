@@ -79,6 +79,13 @@ class Tenant:
     """Admission finds it overloaded, and keeps its queue shorter than what it asks for."""
     queues: int = 1
     """Its queue for prefill here, and those in other generations that are not empty."""
+    token_rows: float = 1
+    prompt_rows: float = 1
+    """How many plain rows a token of its answers is on average, and one that waits for prefill."""
+
+    @property
+    def decode_rows(self) -> float:
+        return self.answers * self.token_rows
 
     @property
     def queue_weight(self) -> float:

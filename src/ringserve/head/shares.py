@@ -5,8 +5,9 @@ from collections.abc import Callable, Iterable
 
 from ringserve.head.capacity import Capacity
 from ringserve.head.queues import Queues
+from ringserve.head.schedule.costs import Size
 from ringserve.head.session import Session, Tenant
-from ringserve.head.states import State
+from ringserve.head.states import STREAMING, State
 from ringserve.head.tenants import Tenants, merged
 from ringserve.head.throttling import throttled_shares
 from ringserve.head.waiting import TenantQueue, Waiting
@@ -18,6 +19,7 @@ OWN_STREAMS = 0.75
 FLOOD_ROWS = 2**31
 MET_S = 5.0
 """Another head shares the devices for this long after their last round together."""
+_ANSWERING = {*STREAMING, State.THROTTLED}
 
 
 class Shares:
@@ -32,6 +34,8 @@ class Shares:
         self.leading_rows = 0
         """The most that leading sessions have lacked together, since none was waiting."""
         self.predecessor_claims: tuple[Claim, ...] = ()
+        self._attention_rows = 0.0
+        """The plain rows that the streams' contexts add to a round."""
         self._neighbours: dict[Shares, float] = {}
         """Those of other heads on the same devices, and when each was last met."""
 
@@ -103,8 +107,9 @@ class Shares:
         if not session.refusable:
             return True
         tenant, others = session.tenant, self._tenants.on_devices
-        share = self._tenants.share_of(tenant, others) * (self._queues.streams + others.answers)
-        has_few_streams = tenant.streams + others.of(tenant).answers < share
+        rows = self._queues.streams + self._attention_rows + others.decode_rows
+        own_rows = tenant.streams * tenant.token_rows + others.of(tenant).decode_rows
+        has_few_streams = own_rows < self._tenants.share_of(tenant, others) * rows
         return has_few_streams and not self._tenants.is_alone(tenant, others)
 
     def leading_tenants(self) -> set[Tenant]:
@@ -167,10 +172,20 @@ class Shares:
                 tenant.blocks,
                 FLOOD_ROWS
                 if (rows := self._queues.waiting.rows_of(tenant)) and tenant.flooded
-                else rows,
+                else rows * tenant.prompt_rows,
+                tenant.decode_rows,
             )
             for tenant in self._tenants
         ]
+
+    def _weigh(self, tenant: Tenant) -> None:
+        capacity, queue = self._capacity, self._queues.waiting.queues.get(tenant.name)
+        contexts = [len(each.tokens) for each in tenant.started if each.state in _ANSWERING]
+        context = sum(contexts) / max(1, len(contexts))
+        # Safeguard: tenants share decode by its cost
+        tenant.token_rows = capacity.cost.plain_rows(Size(1, context, context))
+        spans = [(each, each.sent, len(each.tokens)) for each in queue.sessions] if queue else []
+        tenant.prompt_rows = capacity.plain_rows_of(spans) / queue.rows if queue else 1
 
     def _note_others(self, now: float) -> None:
         self._neighbours = {w: at for w, at in self._neighbours.items() if now < at + MET_S}
@@ -183,6 +198,9 @@ class Shares:
         self._tenants.note_others(on_devices, self.predecessor_claims)
 
     def tick(self, now: float) -> None:
+        for tenant in self._tenants:
+            self._weigh(tenant)
+        self._attention_rows = sum(each.streams * (each.token_rows - 1) for each in self._tenants)
         self._note_others(now)
         waiting = self._queues.waiting
         waiting.leading = dict.fromkeys(filter(self._leads, waiting.urgent))

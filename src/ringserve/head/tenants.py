@@ -18,6 +18,7 @@ class Elsewhere:
     def __init__(self, claims: Iterable[Claim] = (), here: Container[str] = ()) -> None:
         self.claims = merged(claims)
         self.answers = sum(claim.answers for claim in self.claims.values())
+        self.decode_rows = sum(claim.decode_rows for claim in self.claims.values())
         self.blocks = sum(claim.blocks for claim in self.claims.values())
         self.absent_weight = sum(c.weight for c in self.claims.values() if c.tenant not in here)
         """Of those that have no session under this head."""
@@ -40,6 +41,7 @@ def merged(claims: Iterable[Claim]) -> dict[str, Claim]:
             before.answers + claim.answers,
             before.blocks + claim.blocks,
             before.waiting_rows + claim.waiting_rows,
+            before.decode_rows + claim.decode_rows,
         )
     return by_name
 

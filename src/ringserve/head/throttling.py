@@ -2,6 +2,7 @@
 
 All streams go round together, so too many would slow every tenant's, and leave no time for its
 prompts. Tenants beyond their share then give up the excess, and their streams sit out in turn.
+All is counted in plain rows, so a stream with a long context counts as many short ones.
 The numbers follow from the present load alone, so throttling ends with its cause.
 """
 
@@ -10,8 +11,8 @@ from collections.abc import Collection
 from ringserve.head.capacity import Capacity
 from ringserve.protocol.ring import Claim
 
-MOST_THROTTLED = 0.8
-"""Of a tenant's streams, so that each still gets a token every fifth round."""
+LEAST_ROWS = 0.2
+"""Of each round, for each stream. So a short one still gets a token every fifth round."""
 CLEARED_S = 0.5
 """A tenant is taken to want its waiting rows read within this time."""
 
@@ -20,25 +21,27 @@ def throttled_shares(claims: Collection[Claim], capacity: Capacity) -> dict[str,
     """How much of each tenant's streams should sit out, under all heads on the devices alike."""
     if len(claims) < 2:
         return {}
-    room = capacity.room_for_streams(_owed_rows_per_s(claims, capacity))
+    room = capacity.room_for_decode(_owed_rows_per_s(claims, capacity))
     shares: dict[str, float] = {}
     some_keep_pace = False
-    for claim, given in _divided(room, [(claim, claim.answers) for claim in claims]):
-        some_keep_pace |= given == claim.answers
+    for claim, given in _divided(room, [(claim, claim.decode_rows) for claim in claims]):
+        some_keep_pace |= given == claim.decode_rows
         # If all are beyond their shares, throttling helps nobody, and a longer round costs less.
-        if some_keep_pace and given < claim.answers:
-            shares[claim.tenant] = min(1 - given / claim.answers, MOST_THROTTLED)
+        if some_keep_pace and given < claim.decode_rows:
+            shares[claim.tenant] = 1 - max(given, LEAST_ROWS * claim.answers) / claim.decode_rows
     return shares
 
 
 def _owed_rows_per_s(claims: Collection[Claim], capacity: Capacity) -> float:
     """The prefill that streams must make room for, if a round's rows were divided by weight."""
     round_s = capacity.inter_token_s
-    wants = [(claim, claim.answers + claim.waiting_rows * round_s / CLEARED_S) for claim in claims]
-    division = _divided(capacity.streams + capacity.round_rows, wants)
-    if all(given >= claim.answers for claim, given in division):
+    wants = [
+        (claim, claim.decode_rows + claim.waiting_rows * round_s / CLEARED_S) for claim in claims
+    ]
+    division = _divided(capacity.decode_rows + capacity.round_rows * capacity.weight, wants)
+    if all(given >= claim.decode_rows for claim, given in division):
         return 0
-    return sum(max(0, given - claim.answers) for claim, given in division) / round_s
+    return sum(max(0, given - claim.decode_rows) for claim, given in division) / round_s
 
 
 def _divided(room: float, wants: list[tuple[Claim, float]]) -> list[tuple[Claim, float]]:

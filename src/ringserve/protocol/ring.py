@@ -141,7 +141,9 @@ class Claim(Struct, frozen=True, array_like=True):
     weight: Annotated[float, Meta(gt=0)]
     answers: int = 0
     blocks: int = 0
-    waiting_rows: int = 0
+    waiting_rows: float = 0
+    decode_rows: float = 0
+    """These two are plain rows: of its prompts, and of one token for each of its answers."""
 
 
 class CacheSize(Struct, frozen=True, array_like=True):
