@@ -12,7 +12,7 @@ from ringserve.loader.assignments import Assignments
 from ringserve.loader.core import Loader
 from ringserve.loader.shares import HOLDERS
 from ringserve.protocol.control import SILENT_S, Fetching
-from ringserve.protocol.operator import Save, Settled, Wait
+from ringserve.protocol.operator import GetStatus, Save, Settled, Wait
 from tests.loader.world import PIN, Node, World, plan
 
 
@@ -47,6 +47,21 @@ def test_a_host_that_died_during_the_stall_is_dropped_soon_after():
     stall(world, 60)
     world.run(SILENT_S)
     assert "h1" not in world.core.fleet.agents
+
+
+def test_status_after_a_stall_waits_for_a_head_that_has_joined_but_not_reported():
+    world = World()
+    world.load(plan("a"))
+    world.core.disconnected(world.now, world["h1"].link)
+    head = world["h1"]
+    head.cut_from_loader = True
+    stall(world, 60)
+    asked = world.begin(GetStatus())
+    world.core.node_connected(world.now, head.link, world.hello(head), head.source)
+    world._join(head)
+    world.run(0.5)
+    head.cut_from_loader = False
+    assert world.answer(asked).problems == ()
 
 
 def test_a_fleet_at_rest_is_not_reconciled_until_a_host_is_lost(monkeypatch, unaudited):

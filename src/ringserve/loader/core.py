@@ -421,7 +421,8 @@ class Loader:
 
     def _has_reported(self, role: records.NodeRole, name: str) -> bool:
         node = self.fleet.nodes[role].get(name)
-        return node is not None and node.heard_at >= self._listening_since
+        # A node that has only joined has said nothing yet of its stages and rings.
+        return node is not None and node.news is not None and node.heard_at >= self._listening_since
 
     def _silent_s(self, node: Node) -> float:
         # Safeguard: a loader's own stall is no node's silence
