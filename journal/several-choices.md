@@ -79,12 +79,22 @@ In the last case the head also named the last stage as slow, in 6 of 20 reports,
 
 Across `promote`, with no retries, 14 scores equalled the old generation's bit for bit, 146 the new one's, and none neither.
 
+## Limits on what a list holds
+
+By the code, one list could hold 0.8 GB at the head until its last prompt was read, and nothing limited the sum.
+Reserving the worst case at admission would give only quick refusals. But a chat's `max_tokens` is by default the whole context, so
+`n: 4` at 32,768 tokens would reserve 21 MB, and a dozen would fill 256 MiB while they held almost nothing. So the head counts what is
+really held. The price is that a request can be ended after some of its work is done.
+
+A list also held 69,376 rows where its tenant's `cache_rows` was 2,000, since only what the tenant held before was judged.
+Its prompts now count as if sent one by one. Answers still grow past that limit, as plain ones do.
+
 ## What went wrong
 
 - A list whose first prompt was short was always on time, so lists were taken until their tenant's queue was 845 s long.
   Any request of several choices now meets the limit on that queue.
 - A list that does not fit the cache holds nearly all its tokens until its last prompt is read. They then left at once, and with
-  log probabilities could be more than the 64 MiB at which a link is ended. They now leave at 4 MiB a second. The head still holds them meanwhile.
+  log probabilities could be more than the 64 MiB at which a link is ended. They now leave at 4 MiB a second.
 - With a new schema, `n: 3` gave one choice. Work that waits for a compiler resumes from where it was postponed, which was inside the
   loop over prompts. Only the test on real processes has that pool, and it found this.
 - On the tests' plain pipeline, a flood of choices seemed to stretch another tenant's gaps to 0.86 s. So did a flood of plain requests,

@@ -118,6 +118,9 @@ class Joined(Pipeline):
         """The gateway's link breaks, so it replays them all."""
         self.gateway.head_lost(self.now, "a")
         self.gateway.head_linked(self.now, "a")
+        self.report()
+
+    def report(self):
         self.gateway.from_head(self.now, "a", self._report)
         self._settle()
 

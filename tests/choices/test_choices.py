@@ -144,6 +144,22 @@ def test_every_choice_counts_towards_its_tenants_sessions_from_the_start(ring):
     assert [len(call.answer["choices"]) for call in calls] == [4, 1, 9]
 
 
+def test_a_list_counts_towards_its_tenants_cache_rows_as_its_prompts_would_one_by_one(ring):
+    def post(*lengths):
+        return ring.post({"prompt": ["a" * n for n in lengths], "max_tokens": 2}, cache_rows=200)
+
+    never = post(100, 100, 100).error
+    assert never.status == 400 and "cache_rows is 200" in str(never)
+    first = post(60, 60)
+    not_now = post(40, 40, 40).error
+    assert not_now and not_now.code == "overloaded"
+    second = post(300, 40)
+    ring.run_dry()
+    again = post(40, 40, 40)
+    ring.run_dry()
+    assert [len(call.answer["choices"]) for call in (first, second, again)] == [2, 2, 3]
+
+
 def test_an_idle_ring_takes_a_list_that_is_far_longer_than_its_queue(tiny, tmp_path):
     ring = Joined(tiny, tmp_path, row_s=0.02, queue_s=1, cache_rows=512)
     answer = ring.whole({"prompt": [[at] * 100 for at in range(40)], "max_tokens": 1})

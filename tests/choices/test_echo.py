@@ -43,6 +43,12 @@ def test_each_token_of_an_echo_and_its_answer_lies_at_its_offset(ring):
     assert astray == ["\\xc3", "\\xa9"]
 
 
+def test_a_first_token_that_is_part_of_a_character_is_spelled_like_a_later_one(ring):
+    [choice] = ring.whole(SCORED | {"prompt": "ééx", "max_tokens": 0})["choices"]
+    assert choice["logprobs"]["tokens"] == ["\\xc3", "\\xa9", "\\xc3", "\\xa9", "x"]
+    assert choice["logprobs"]["text_offset"] == [0, 1, 1, 2, 2]
+
+
 def test_a_cached_prompt_is_scored_in_full_and_leaves_its_rows_for_others(ring):
     for body, cached in (SCORED, 0), ({"echo": True, "seed": 1}, 64), (SCORED | {"n": 2}, 0):
         answer = ring.whole(body := body | {"prompt": TEXT})
@@ -138,3 +144,17 @@ def test_what_passes_a_limit_is_refused_by_name(tiny, body, param):
         ask = parse(json.dumps(body).encode(), chat=None)
         prepare(ask, Reference(tiny).tokenizer, 32_768, bytes(16))
     assert (caught.value.status, caught.value.param) == (400, param)
+
+
+def test_a_list_that_is_dropped_for_memory_is_replayed_exactly(tiny, tmp_path, monkeypatch):
+    ring = Joined(tiny, tmp_path, row_s=0.001)
+    monkeypatch.setattr("ringserve.head.group.MAX_RING_BYTES", 0)
+    call = ring.post(SCORED | {"prompt": ["ab", TEXT * 6, TEXT * 6], "max_tokens": 3})
+    while ring.head.work.sessions:
+        ring.run(0.01)
+    monkeypatch.undo()
+    ring.report()
+    ring.run_dry()
+    expected = ring.expected(call.body)
+    assert ring.opens[-1].generated and call.answer["choices"] == expected["choices"]
+    assert ring.usage()["prompt_tokens"] == expected["usage"]["prompt_tokens"]

@@ -7,6 +7,7 @@ import pytest
 from ringserve.backends.answer import Options
 from ringserve.backends.choices import Choices
 from ringserve.head.backlog import BURST_QUEUES
+from ringserve.head.group import MAX_GROUP_BYTES, MAX_RING_BYTES
 from ringserve.protocol.link import MAX_UNSENT_BYTES
 from tests.head.ring import Pipeline
 from tests.schedule.model_ring import ModelRing, Shape, offer
@@ -104,3 +105,47 @@ def test_tokens_that_were_held_back_go_with_their_gateway_after_every_choice_has
     sent = len(request.tokens)
     ring.run(5)
     assert len(request.tokens) == sent and not request.finished
+
+
+class HoardingRing(Pipeline):
+    """Each token takes a MiB, so that a few hundred reach the limits on memory."""
+
+    def __init__(self):
+        self.made = 0
+        super().__init__(1, 0.001, 0.001, queue_s=600)
+
+    def _sample(self, table, attached):
+        tokens = super()._sample(table, attached)
+        self.made += len(tokens)
+        return [(0, bytes(1 << 20), False) for _ in tokens]
+
+    def hoard(self, mib, **fields):
+        """Ask for a list that holds that much until its last, long prompt is read."""
+        lengths, options = (*[2] * 10, 8000), (*[Options(mib // 10)] * 10, Options(1))
+        return self.ask(sum(lengths), 1, choices=Choices(lengths, options), **fields)
+
+
+def test_a_list_ends_as_soon_as_it_holds_back_more_than_the_limit():
+    ring = HoardingRing()
+    request = ring.hoard(400)
+    ring.run_dry()
+    assert request.ended == "too_large" and ring.made << 20 < 1.5 * MAX_GROUP_BYTES
+
+
+def test_a_tenant_that_holds_back_more_than_is_free_is_refused_at_once_and_no_other():
+    ring = HoardingRing()
+    taken = [ring.hoard(70), ring.hoard(70)]
+    while ring.made < 140:
+        ring.run(0.1)
+    assert ring.hoard(10).ended == "overloaded"
+    taken += ring.hoard(10, tenant="other"), ring.ask(10, 1)
+    ring.run(100)
+    assert all(each.finished for each in taken) and not ring.hoard(10).ended
+
+
+def test_a_ring_that_holds_back_too_much_ends_a_list_of_the_tenant_that_holds_most():
+    ring = HoardingRing()
+    other, own = ring.hoard(100, tenant="other"), [ring.hoard(90), ring.hoard(70)]
+    assert MAX_RING_BYTES < (100 + 90 + 70) << 20
+    ring.run(100)
+    assert own[0].ended == "overloaded" and own[1].finished and other.finished

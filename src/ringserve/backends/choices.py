@@ -26,6 +26,8 @@ SCORED = 255
 Entry = tuple[int, bytes, int]
 """A token, a text and the `Finish` of the whole answer. The text begins with two bytes: the choice,
 and its own `Finish`."""
+HELD_ENTRY_BYTES = 160
+"""About what an entry takes in memory besides its text."""
 
 
 class Choices(Struct, frozen=True, array_like=True):
@@ -50,6 +52,11 @@ class Choices(Struct, frozen=True, array_like=True):
     def scores(self) -> int:
         """How many entries are of the prompts' tokens."""
         return 0 if self.scored is None else sum(self.lengths) - len(self.lengths)
+
+    @property
+    def extra_rows(self) -> int:
+        """The tokens of all the prompts but the longest. A prompt's choices share its rows."""
+        return sum(self.lengths) - max(self.lengths)
 
     @property
     def only_reads(self) -> bool:
@@ -104,10 +111,16 @@ class Merger:
         self._has_tokens = given > choices.scores
         turns = sorted((each.tokens, at) for at, each in enumerate(made) if not each.has_ended)
         self._turns = deque(choice for _, choice in turns)
+        self.held_bytes = 0
 
     def add(self, choice: int, token: int, text: bytes, finish: int) -> None:
         """A prompt's scores are added to its first choice."""
         self._queues[choice].append((token, bytes((choice, finish)) + text, finish))
+        self.held_bytes += HELD_ENTRY_BYTES + len(self._queues[choice][-1][1])
+
+    def _pop(self, queue: deque[Entry]) -> Entry:
+        self.held_bytes -= HELD_ENTRY_BYTES + len(queue[0][1])
+        return queue.popleft()
 
     def take(self) -> Iterator[Entry]:
         if not self._has_tokens:
@@ -116,14 +129,14 @@ class Merger:
                     if not queue:
                         return
                     self._scores_left[prompt] -= 1
-                    yield *queue.popleft()[:2], 0
+                    yield *self._pop(queue)[:2], 0
             # All prompts are billed with the first token, less what each one found in the cache.
             # Safeguard: no token leaves until every prompt is read
             self._has_tokens = all(self._firsts)
         turns = self._turns
         while self._has_tokens and turns and self._queues[turns[0]]:
             choice = turns.popleft()
-            token, text, finish = self._queues[choice].popleft()
+            token, text, finish = self._pop(self._queues[choice])
             if not finish:
                 turns.append(choice)
             yield token, text, 0 if turns else finish

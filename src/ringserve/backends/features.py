@@ -102,6 +102,9 @@ class Features(Protocol):
     def pieces(self, ids: Sequence[int]) -> list[str]:
         """Return each token as the vocabulary spells it."""
 
+    def spelling(self, token: int) -> tuple[bytes, str]:
+        """Return a token's bytes or else its name, as in a `Logprob`. `can_score` needs it."""
+
     def special_tokens(self, texts: Sequence[bytes]) -> tuple[int, ...]:
         """Return the special tokens that these texts spell, but for those that end an answer."""
 

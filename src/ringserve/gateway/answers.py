@@ -202,7 +202,7 @@ class Answers:
             self._place(now, request)
         elif message.reason == "too_large":
             text = "the prompt and its answer can never fit in the ring's cache"
-            self.fail(request, ApiError("context_length_exceeded", text))
+            self.fail(request, ApiError("context_length_exceeded", message.why or text))
         elif message.reason == "lost" or request.made:
             self._replay(now, request, ring)
         else:

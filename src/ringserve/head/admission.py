@@ -157,7 +157,9 @@ class Admission:
         tenant, tenants = session.tenant, self._work.tenants
         if 0 < tenant.share.sessions < tenant.sessions + session.seats:
             return False
-        if 0 < tenant.share.cache_rows <= tenant.tokens:
+        choices = session.request.choices
+        # Safeguard: a list counts as its prompts would one by one
+        if 0 < tenant.share.cache_rows <= tenant.tokens + (choices.extra_rows if choices else 0):
             return False
         free = limits.sessions - tenants.sessions + tenants.warming.sessions - (session.seats - 1)
         if free > 0:

@@ -5,7 +5,8 @@
 - A group is admitted, cancelled, handed over and lost as a whole.
 """
 
-from collections.abc import Callable, Iterator
+from collections import Counter
+from collections.abc import Callable, Collection, Iterator
 
 import numpy as np
 from msgspec.structs import replace
@@ -26,6 +27,10 @@ BYTES_PER_S = 4 << 20
 """The rest of them follow at this pace, or they could overfill the link to their gateway."""
 ENTRY_BYTES = 32
 """About what an entry takes besides its text."""
+MAX_GROUP_BYTES = 128 << 20
+MAX_RING_BYTES = 256 << 20
+"""The memory of the entries that await their turn, for one group and for all. It is counted as it
+fills, since `max_tokens` is often the whole context and says little of what a group will hold."""
 
 
 class Group:
@@ -75,6 +80,14 @@ class Group:
             session.deadline, session.token_due = first.deadline, first.token_due
             self._add(session)
         return True
+
+    @property
+    def held_bytes(self) -> int:
+        return self._merger.held_bytes
+
+    @property
+    def is_too_large(self) -> bool:
+        return self.held_bytes > MAX_GROUP_BYTES
 
     def close(self) -> None:
         self.state = State.CLOSED
@@ -193,3 +206,24 @@ class Group:
         session.tenant = self._work.tenants.named(self.request.tenant, self.request.share)
         self._work.add(session)
         self.sessions.append(session)
+
+
+def has_memory_for(tenant: str, groups: Collection[Group]) -> bool:
+    """A tenant may open a group while it holds no more than is free, which leaves others some."""
+    held = _held_by_tenant(groups)
+    return held[tenant] <= max(0, MAX_RING_BYTES - held.total())
+
+
+def over_memory(groups: Collection[Group]) -> Group | None:
+    """Return a group that must end. On a full ring it is one of the tenant that holds most."""
+    held = _held_by_tenant(groups)
+    if held.total() > MAX_RING_BYTES:
+        return max(groups, key=lambda each: (held[each.request.tenant], each.held_bytes))
+    return next((each for each in groups if each.is_too_large), None)
+
+
+def _held_by_tenant(groups: Collection[Group]) -> Counter[str]:
+    held: Counter[str] = Counter()
+    for group in groups:
+        held[group.request.tenant] += group.held_bytes
+    return held

@@ -8,11 +8,11 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from ringserve.backends.answer import Finish
-from ringserve.backends.choices import SCORED
+from ringserve.backends.choices import SCORED, Choices
 from ringserve.backends.interface import Token
 from ringserve.head.admission import Admission
 from ringserve.head.epoch import Flight
-from ringserve.head.group import Group
+from ringserve.head.group import MAX_GROUP_BYTES, Group, has_memory_for, over_memory
 from ringserve.head.holding import Holding
 from ringserve.head.mirroring import Mirrors
 from ringserve.head.schedule.costs import RingCosts
@@ -41,6 +41,10 @@ RECENT_CONVERSATIONS = 4096
 MOST_LEAD_S = 1.2
 """How far ahead of the inter-token target, or behind it, a stream is counted. The most urgent go
 first, so a wider range would leave some streams silent for long."""
+HOLDS_TOO_MUCH = (
+    f"over {MAX_GROUP_BYTES >> 20} MiB of this request's tokens were waiting for its slowest "
+    "choice; ask for fewer choices, tokens or log probabilities"
+)
 
 
 @dataclass(slots=True)
@@ -104,15 +108,25 @@ class Service:
         if blocks_for(request.longest) > work.cache.whole_size:
             self._out.append((gateway, Ended(self._ring, request.session, "too_large")))
         elif request.choices:
-            self._open_group(Group(gateway, request, request.choices, work), now)
+            self._open_group(gateway, request, request.choices, now)
         elif self._admits(session := work.prepare(gateway, request, self.served_s), now):
             work.add(session)
             self.holding.follow(session)
             if request.purpose != "warm":
                 self._note_conversation(session)
 
-    def _open_group(self, group: Group, now: float) -> None:
-        if group.open(self.served_s, lambda first: self._admits(first, now)):
+    def _open_group(self, gateway: int, request: Open, choices: Choices, now: float) -> None:
+        group = Group(gateway, request, choices, self.work)
+        is_new, most = not (request.resumed or request.generated), request.share.cache_rows
+        # Safeguard: a list that can never be within its tenant's rows is refused
+        if is_new and 0 < most <= choices.extra_rows:
+            why = f"the prompts have {sum(choices.lengths)} tokens, and your cache_rows is {most}"
+            self._tell(group, "too_large", why=f"{why}; send fewer in each request")
+        # Safeguard: a tenant that holds many tokens back opens no group
+        elif is_new and not has_memory_for(request.tenant, self._groups.values()):
+            self.totals.refused += 1
+            self._tell(group, "overloaded", 1)
+        elif group.open(self.served_s, lambda first: self._admits(first, now)):
             self._groups[group.id] = group
             self.holding.follow(group)
             self._pass_on(group, now)  # It may have no row to run.
@@ -130,8 +144,11 @@ class Service:
             self.work.refused_rows += session.unsent_rows
         self._tell(session.whole, "overloaded", retry_after_s)
 
-    def _tell(self, session: Session | Group, reason: Reason, retry_after_s: float = 0) -> None:
-        self._out.append((session.gateway, Ended(self._ring, session.id, reason, retry_after_s)))
+    def _tell(
+        self, session: Session | Group, reason: Reason, retry_after_s: float = 0, why: str = ""
+    ) -> None:
+        ended = Ended(self._ring, session.id, reason, retry_after_s, why=why)
+        self._out.append((session.gateway, ended))
 
     def _find(self, session_id: int) -> Session | Group | None:
         return self.work.sessions.get(session_id) or self._groups.get(session_id)
@@ -222,6 +239,14 @@ class Service:
         for group in list(self._groups.values()):
             group.tick(served_s)
             self._pass_on(group, now)
+        # Safeguard: the tokens that are held back have a limit
+        while over := over_memory(self._groups.values()):
+            self._close(over)
+            if over.is_too_large:
+                self._tell(over, "too_large", why=HOLDS_TOO_MUCH)
+            else:
+                self.totals.refused += 1
+                self._tell(over, "overloaded", max(1, self.limits.queue_s / 2))
         for session in self._admission.overdue(self.limits):
             if session.state is not State.CLOSED:  # It is if another of its group was overdue.
                 self._close(session.whole)

@@ -135,6 +135,10 @@ class LlamaTokenizer:
     def pieces(self, ids: Sequence[int]) -> list[str]:
         return [self.vocabulary.tokenizer.id_to_token(token) or "" for token in ids]
 
+    def spelling(self, token: int) -> tuple[bytes, str]:
+        added = self.vocabulary.added.get(token)
+        return (b"", added.content) if added else (self.vocabulary.piece_bytes(token), "")
+
     def special_tokens(self, texts: Sequence[bytes]) -> tuple[int, ...]:
         spelled = (name for text in texts for name in self._spelling.findall(text.decode()))
         tokens = {self._control[name] for name in spelled} - {*self.vocabulary.end_tokens}

@@ -110,10 +110,13 @@ class Vocabulary:
             THINK_TAGS, key=lambda tags: (any(t in template_text for t in tags), tags[0] in names)
         )
 
+    def piece_bytes(self, token: int) -> bytes:
+        to_bytes = _byte_level if self._byte_level else _sentence_piece
+        return to_bytes(self.tokenizer.id_to_token(token) or "")
+
     def texts(self) -> list[bytes]:
         """Return each id's bytes. End tokens, silent ones and those that only pad have none."""
-        to_bytes = _byte_level if self._byte_level else _sentence_piece
-        texts = [to_bytes(self.tokenizer.id_to_token(token) or "") for token in range(self.size)]
+        texts = list(map(self.piece_bytes, range(self.size)))
         for token, added in self.added.items():
             if token < self.size and (added.special or self._byte_level):
                 texts[token] = added.content.encode()

@@ -16,7 +16,7 @@ class Echo(Struct, frozen=True):
     """A prompt, as each of its choices repeats it."""
 
     text: str = ""
-    first_token: str = ""
+    first_token: tuple[bytes, str] = b"", ""
     """No row scores it, so no stage spells it."""
 
 

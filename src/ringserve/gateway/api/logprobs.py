@@ -81,10 +81,10 @@ class CompletionNotes(Notes):
 class EchoNotes(CompletionNotes):
     """The notes of a prompt, whose first token has no log probability."""
 
-    def __init__(self, text: str, first_token: str) -> None:
+    def __init__(self, text: str, first_token: tuple[bytes, str]) -> None:
         super().__init__()
         self._text = text
-        self._written.append(self._cells((b"", 0, first_token), None, None))
+        self._written.append(self._cells((first_token[0], 0, first_token[1]), None, None))
 
     def add(self, packed: bytes) -> bytes:
         chosen, *likeliest = _unpack_score(packed)
@@ -98,7 +98,7 @@ class EchoNotes(CompletionNotes):
     def _width(self, token: Logprob) -> int:
         """A tokenizer adds special tokens and leading spaces, which the prompt's text lacks."""
         if name := token[2]:
-            return len(name) * self._text.startswith(name.rstrip("\ufffd"), self._offset)
+            return len(name) * self._text.startswith(name, self._offset)
         is_added = token[0].startswith(b" ") and not self._text.startswith(" ", self._offset)
         return super()._width(token) - is_added
 

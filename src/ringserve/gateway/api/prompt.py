@@ -222,11 +222,12 @@ def _echo(ask: Ask, tokens: TokenIds, features: Features | None) -> Echo:
         if not isinstance(ask.prompt, str):
             raise unsupported("echo", "needs a model that can turn ids back into text")
         return Echo(ask.prompt)
-    if ask.extras.sampling.logprobs is not None and not getattr(features, "can_score", False):
+    is_scored = ask.extras.sampling.logprobs is not None
+    if is_scored and not getattr(features, "can_score", False):
         raise unsupported("echo", "with `logprobs` is not supported by this model")
     with blaming("prompt"):
         text = ask.prompt if isinstance(ask.prompt, str) else features.decode(ask.prompt)
-        return Echo(text, features.decode(tokens[:1].tolist()))
+        return Echo(text, features.spelling(int(tokens[0]))) if is_scored else Echo(text)
 
 
 def _style(prompt: Prompt, seed: int) -> Style:
