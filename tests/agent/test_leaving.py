@@ -60,6 +60,7 @@ def test_an_agent_that_stops_does_not_blame_the_weights_for_the_check_that_it_ki
         sent = []
         stages, links = SimpleNamespace(stopping=stopping), SimpleNamespace(time_links=time_links)
         shell = SimpleNamespace(_verify=killed, stages=stages, data_plane=links)
+        shell._core = SimpleNamespace(rings={})
         question = SimpleNamespace(dial={})
         asyncio.run(Shell._answer(shell, question, SimpleNamespace(send=sent.append)))
         return sent

@@ -136,3 +136,13 @@ def test_a_preempted_answer_comes_back_from_the_tier():
     ring.stopped, before = False, ring.rows_run
     ring.run_dry(20)
     assert request.finished and ring.rows_run - before < 50 + mover.SPILL_BLOCKS * BLOCK_ROWS
+
+
+def test_a_fetch_behind_a_spill_that_failed_is_no_sign_of_bad_memory(ring):
+    ring.holds = lambda transfer: True
+    request = ring.ask(ring.evicted(), 1)
+    ring.run(0.5)
+    ring.let_go()
+    ring.run_dry(60)
+    assert request.finished and not request.cached
+    assert not ring.head.work.tier.use.failed_rows

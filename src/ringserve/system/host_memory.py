@@ -15,8 +15,12 @@ _FILES = {
 
 
 def available_and_total() -> tuple[int, int]:
-    machine = psutil.virtual_memory()
-    limits = group_limits(Path("/proc/self/cgroup").read_text(), CGROUPS)
+    """Both are 0 if the process cannot tell, as when it is out of descriptors."""
+    try:
+        machine = psutil.virtual_memory()
+        limits = group_limits(Path("/proc/self/cgroup").read_text(), CGROUPS)
+    except OSError:
+        return 0, 0
     available, total = zip((machine.available, machine.total), *limits, strict=True)
     return max(0, min(available)), min(total)
 

@@ -170,14 +170,16 @@ class Mover:
                 count = piece.end - piece.start
                 sound = min(count, next((each - at for each in failed if each >= at), count))
                 at += count
-                if sound < count:
-                    self.index.forget(piece.session.digest, piece.start + sound)
                 if order.direction is Direction.FETCH:
                     fetched.append((piece, piece.start + sound))
                     self._fetched += sound
-                    self._failed += count - sound
+                    # A copy whose spill has failed meanwhile says nothing of the host's memory.
+                    believed = self.index.length(piece.session.digest, piece.end)
+                    self._failed += max(0, believed - piece.start - sound)
                 else:
                     self._spilled += sound
+                if sound < count:
+                    self.index.forget(piece.session.digest, piece.start + sound)
         return fetched
 
 

@@ -141,6 +141,9 @@ class HostedRing:
             if stage.loaded and self._slot(index).device.must_forfeit(stage.memory, hung_s):
                 self._lose_stage(index, "gave its cache to another generation", now)
                 stage.empty_cache()
+            # Safeguard: a ring that is down shrinks its tier
+            if stage.loaded and not self._leased(index, now):
+                stage.trim_tier()
         self._aim_mirror()
         for placement, pipeline in self.pipelines.items():
             # Its head may be gone, and would then keep its blocks from the new one for ever.

@@ -11,7 +11,7 @@ from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.link import LinkOrder
 from ringserve.host.keeper.holdings import Copy, StageId, WeightsId
 from ringserve.host.mirror.feed import MirrorOrder
-from ringserve.host.stage.messages import Move, Resize, Run
+from ringserve.host.stage.messages import Move, Resize, Run, Trim
 from ringserve.protocol.control import AgentStatus, Assignment, Load
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Ring
@@ -92,7 +92,7 @@ class ResizeCache(Struct):
 class MoveBlocks(Struct):
     ring: RingId
     index: int
-    order: Move
+    order: Move | Trim
 
 
 class KillStage(Struct):

@@ -27,7 +27,7 @@ from ringserve.host.agent.link import Transmit
 from ringserve.host.agent.stages import Stages
 from ringserve.host.agent.verify import verify
 from ringserve.host.keeper.messages import Parcel
-from ringserve.host.memory.tiers import HostMemory
+from ringserve.host.memory.tiers import HostMemory, held_bytes
 from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.host.mirror.shell import Mirrors
 from ringserve.host.stage.flags import ReadyFlags
@@ -263,6 +263,9 @@ class Shell:
         answer = await self._verify(question)
         if self.stages.stopping:
             return  # It has killed the check itself, which says nothing of the weights.
+        tiers = (each.tier for ring in self._core.rings.values() for each in ring.stages.values())
+        lent_bytes = held_bytes([each for each in tiers if not each.size.is_counted])
+        answer = replace(answer, available_bytes=answer.available_bytes + lent_bytes)
         # Only now, since reading the weights could slow the links.
         timed = {host: address for host, address in question.dial.items() if host in question.time}
         link.send(replace(answer, speeds=await self.data_plane.time_links(timed)))

@@ -22,11 +22,17 @@ from msgspec.structs import replace
 from ringserve.head.schedule.costs import Cost, Size
 from ringserve.head.schedule.learning import LearntCost
 from ringserve.host.agent.buffer import Buffer
-from ringserve.host.agent.instructions import Instruction, KillStage, ResizeCache, StartStage
+from ringserve.host.agent.instructions import (
+    Instruction,
+    KillStage,
+    MoveBlocks,
+    ResizeCache,
+    StartStage,
+)
 from ringserve.host.health.slowness import Usual
 from ringserve.host.memory.device import Allocation, Device
 from ringserve.host.memory.tiers import Holding
-from ringserve.host.stage.messages import Done, Moved, NearlyDone, NotStarted, Ready, Resize
+from ringserve.host.stage.messages import Done, Moved, NearlyDone, NotStarted, Ready, Resize, Trim
 from ringserve.host.stage.seals import Seals, seals_bytes
 from ringserve.protocol.control import Load, StageStatus
 from ringserve.protocol.fence import RingId
@@ -284,6 +290,12 @@ class Supervisor:
         device = self._device
         device.copies_end_at = max(now, device.copies_end_at) + blocks * self.tier.size.copy_s
         return device.copies_end_at
+
+    def trim_tier(self) -> None:
+        """Give back what the host no longer grants, where no head can order that."""
+        if self.tier.held > self.tier.granted and not self.on_moved:
+            self.on_moved = lambda _: None
+            self._out.append(MoveBlocks(self.ring_id.unplaced, self.index, Trim(self.tier.granted)))
 
     def has_moved(self, answer: Moved) -> None:
         assert self.on_moved

@@ -4,7 +4,6 @@ The weights are read in a process of their own, so that a bad file cannot stop t
 """
 
 import asyncio
-from contextlib import suppress
 
 from ringserve.host.agent.children import Children
 from ringserve.host.stage.messages import Failed, Inspect, Ready, StageMessage
@@ -37,9 +36,7 @@ async def verify(
         error = courier.stock.failure(plan.model, question.pin, layers) or error
         courier.doubt(question.pin)
     footprints = result.footprints if isinstance(result, Ready) else ()
-    available_bytes = total_bytes = 0
-    with suppress(OSError):  # A host that is out of descriptors must still answer, to say so.
-        available_bytes, total_bytes = await asyncio.to_thread(host_memory.available_and_total)
+    available_bytes, total_bytes = await asyncio.to_thread(host_memory.available_and_total)
     return Verified(
         question.question,
         error,

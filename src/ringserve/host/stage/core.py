@@ -38,6 +38,7 @@ from ringserve.host.stage.messages import (
     Resized,
     Run,
     StageMessage,
+    Trim,
 )
 from ringserve.host.stage.seals import PROBE_BLOCKS
 from ringserve.host.stage.tier import Tier
@@ -125,7 +126,10 @@ class StageCore:
             self._free_at = self._io.now()
             self._io.say(answer)
 
-    async def _arrange(self, order: Resize | Move) -> Resized | Moved:
+    async def _arrange(self, order: Resize | Move | Trim) -> Resized | Moved:
+        if isinstance(order, Trim):
+            assert self._tier
+            return self._tier.trim(order.most_held)
         if isinstance(order, Move):
             assert self._tier
             self._admit(order)

@@ -19,6 +19,7 @@ from ringserve.backends.interface import Layout, Slice
 from ringserve.backends.memory import untouched_memory
 from ringserve.backends.registry import backend_named
 from ringserve.host.memory.tally import Claim
+from ringserve.host.memory.tiers import SPARE_SHARE
 from ringserve.host.stage import weights
 from ringserve.host.stage.blocks import Blocks, cache_bytes, owner_of
 from ringserve.host.stage.messages import Launch, ReadAhead, Source, TierSize
@@ -31,6 +32,9 @@ from ringserve.system.errors import RingserveError
 MAX_CHECKING_THREADS = 8
 SPARE_MEMORY = 0.03
 """Reading ahead leaves this share of the host's memory, or the kernel might kill a stage."""
+GIVE_WAY_S = 10.0
+"""Weights are read faster than tiers shrink. One reading waits at most this long for them."""
+_LOOK_S = 0.1
 
 
 class DeviceRoom:
@@ -170,15 +174,23 @@ def _read(job: Launch | ReadAhead, descriptor: int, spare: float = 0) -> Layout:
     backend = backend_named(job.pin.backend)
     what = Path(job.folder), job.pin, _layers(job)
     layout = backend.layout(*what)
+    patience_s = 0 if backend.simulated else GIVE_WAY_S
     with open(descriptor, "wb", closefd=False) as file:
         for piece in weights.pack(layout, backend.read_weights(*what)):
-            if spare:
-                available, total = host_memory.available_and_total()
-                # Safeguard: reading ahead does not fill a host's memory
-                if available - len(piece) < spare * total:
-                    raise RingserveError("the host's memory has no room for the weights")
+            # Safeguard: weights wait for tiers to give way
+            while patience_s > 0 and _is_short(len(piece), SPARE_SHARE):
+                time.sleep(_LOOK_S)
+                patience_s -= _LOOK_S
+            # Safeguard: reading ahead does not fill a host's memory
+            if spare and _is_short(len(piece), spare):
+                raise RingserveError("the host's memory has no room for the weights")
             file.write(piece)
     return layout
+
+
+def _is_short(size: int, spare_share: float) -> bool:
+    available, total = host_memory.available_and_total()
+    return available - size < spare_share * total
 
 
 def _layers(job: Launch | ReadAhead) -> range:

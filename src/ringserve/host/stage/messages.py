@@ -122,6 +122,12 @@ class Resized(Struct, frozen=True, tag=True, array_like=True):
     pass
 
 
+class Trim(Struct, frozen=True, tag=3, array_like=True):
+    """Shrink the tier to so many blocks. It gets `Moved`."""
+
+    most_held: int
+
+
 class Move(Struct, frozen=True, tag=2, array_like=True):
     """Part of a `Transfer`. It is taken in order with steps, and gets `Moved`."""
 
@@ -192,4 +198,4 @@ class Failed(Struct, frozen=True, tag=True, array_like=True):
 
 
 StageMessage = Ready | NotStarted | NearlyDone | Held | Done | Resized | Moved | Failed
-Order = Run | Resize | Move
+Order = Run | Resize | Move | Trim

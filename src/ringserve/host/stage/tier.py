@@ -88,6 +88,12 @@ class Tier:
             self._drop(possible["place"])
         return Moved(len(moves), tuple(np.flatnonzero(~made).tolist()), self._held, self._end)
 
+    def trim(self, most_held: int) -> Moved:
+        """Drop the last blocks of the longest sequences, so that what stays is whole prefixes."""
+        places = np.flatnonzero(self._is_held)
+        self._drop(places[np.argsort(self._labels["index"][places], kind="stable")[most_held:]])
+        return self.state
+
     def _spill(self, moves: Moves, most_held: int) -> Mask:
         numbers, places = moves["block"].astype(np.int64), moves["place"]
         stamps = self._blocks.seals.records["stamp"][numbers].view("<u8").reshape(-1, 4)
