@@ -221,10 +221,6 @@ class Admission:
             since = session.opened_at if session.resumed else session.silent_since
             if self._served_s - since > limits.longest_wait_s:
                 return True
-            backlog = self._backlogs.get(session.tenant.name)
-            was_let_in = backlog and session.opened_at >= backlog.regrets_since
-            if was_let_in and session.refusable and session.priority is Priority.LATE:
-                return True
             # Letting others pass excuses a long wait only while some do pass.
             stuck_s = min(session.tenant.stuck_s, self._served_s - session.opened_at)
             is_stuck = (

@@ -49,8 +49,6 @@ class Backlog:
     refused_at: float = -math.inf
     overloaded_since: float = math.inf
     lift_at: float = math.inf
-    regrets_since: float = math.inf
-    """The late prompts that came since then are to be refused: their lift has just failed."""
 
     def limit_s(self, queue_s: float, wait_s: float, now: float) -> float:
         """The longest wait for a new prompt, which would find a queue of `wait_s`."""
