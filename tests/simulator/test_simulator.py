@@ -107,11 +107,16 @@ def models(tmp_path_factory):
     return write_models(tmp_path_factory.mktemp("models"))
 
 
+def judged(seed, models):
+    result = simulate(seed, models)
+    assert not result.failure, f"ringserve simulate --trace --seed {seed}\n{result.failure}"
+    return result
+
+
 @pytest.mark.parametrize("first", range(0, 600, RUNS_A_TEST))
 def test_the_promises_hold_under_random_faults(models, first):
     for seed in range(first, first + RUNS_A_TEST):
-        result = simulate(seed, models)
-        assert not result.failure, f"ringserve simulate --trace --seed {seed}\n{result.failure}"
+        judged(seed, models)
 
 
 def test_a_load_whose_last_phase_was_fetching_outlives_its_nodes_reports(models):
@@ -122,7 +127,7 @@ def test_a_load_whose_last_phase_was_fetching_outlives_its_nodes_reports(models)
 def test_every_fault_and_fence_is_reached(models, aim):
     missing = set(RARE[aim] if aim else MUST_BE_REACHED)
     for seed in islice((each for each in count(1000) if aim_of(each) is AIMS.get(aim)), 600):
-        missing -= simulate(seed, models).reached.keys()
+        missing -= judged(seed, models).reached.keys()
         if not missing:
             break
     assert not missing
