@@ -8,6 +8,7 @@ import asyncio
 import logging
 import os
 import socket
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
@@ -25,7 +26,7 @@ from ringserve.protocol.link import Link, serve
 from ringserve.protocol.node import run_node
 from ringserve.system.errors import RingserveError
 from ringserve.system.linux import die_with
-from ringserve.system.sql import PATIENT_MS, Database
+from ringserve.system.sql import PATIENT_MS, Database, FileGoneError
 
 CLOSE_S = 1.0
 """How long a loader that stops gives its ledger to close its store."""
@@ -46,7 +47,8 @@ class Turn(Struct, frozen=True, tag=True):
 
 
 _FROM_LOADER = Decoder(Turn | Word)
-_FROM_LEDGER = Decoder(tuple[int, News])
+_FROM_LEDGER = Decoder(tuple[int, News | str])
+"""A turn's number, with its news or with the reason that it cannot go on."""
 
 
 class LedgerProcess:
@@ -66,6 +68,7 @@ class LedgerProcess:
         self._answers: Answers | None = None
         self._turn = Turn(0, "is waiting for its store")
         self._silent_s = 0
+        self._gone: asyncio.Queue[str] = asyncio.Queue()
 
     def take(self, caller: socket.socket) -> None:
         caller.close() if self._callers.full() else self._callers.put_nowait(caller)
@@ -74,10 +77,15 @@ class LedgerProcess:
         if self._answers and self._answers.core is core:
             return
         self._answers = Answers(core) if core else None
+        self._gone = asyncio.Queue()
         first = self._answers.to(News()) if self._answers else None
         self._turn = Turn(self._turn.number + 1, excuse, first)
         if self._link:
             self._link.send(self._turn)
+
+    async def watch_file(self) -> NoReturn:
+        """Raise once this lead's ledger has lost its file, so that the lead begins again."""
+        raise FileGoneError(await self._gone.get())
 
     async def run(self) -> NoReturn:
         link = self._link = Link(*await asyncio.open_connection(sock=self._channel.dup()))
@@ -88,7 +96,11 @@ class LedgerProcess:
             while True:
                 turn, news = await link.receive(_FROM_LEDGER)
                 self._silent_s = 0
-                if self._answers and turn == self._turn.number:
+                if not self._answers or turn != self._turn.number:
+                    continue
+                if isinstance(news, str):
+                    self._gone.put_nowait(news)
+                else:
                     link.send(self._answers.to(news))
         except LinkError:
             raise RingserveError("the ledger's process has ended") from None
@@ -142,11 +154,23 @@ def service_on(location: str | Path, view: LoaderView) -> LedgerService:
 class _Spell:
     """One spell of the loader's lead. It ends with all its links."""
 
-    def __init__(self, location: str | Path, view: LoaderView, tasks: asyncio.TaskGroup) -> None:
+    def __init__(
+        self,
+        location: str | Path,
+        view: LoaderView,
+        tasks: asyncio.TaskGroup,
+        gone: Callable[[str], None],
+    ) -> None:
         self.view = view
         self.service = service_on(location, view)
-        self._running = tasks.create_task(self.service.run())
+        self._running = tasks.create_task(self._run(gone))
         self._links: set[Link] = set()
+
+    async def _run(self, gone: Callable[[str], None]) -> None:
+        try:
+            await self.service.run()
+        except FileGoneError as error:
+            gone(str(error))
 
     async def converse(self, link: Link) -> None:
         self._links.add(link)
@@ -196,9 +220,12 @@ class _Ledger:
         ended, self._spell, self._excuse = self._spell, None, turn.excuse
         if ended:
             await ended.end()
+
+        def tell(news: News | str) -> None:
+            loader.send((turn.number, news))
+
         if turn.first:
-            view = LoaderView(turn.first, lambda news: loader.send((turn.number, news)))
-            self._spell = _Spell(self._location, view, tasks)
+            self._spell = _Spell(self._location, LoaderView(turn.first, tell), tasks, tell)
             await asyncio.sleep(0)  # A task that is cancelled before it begins cleans nothing up.
 
     def _object(self, hello: Hello) -> str | None:

@@ -279,7 +279,7 @@ class LoaderNode:
         self._explain(f"leads, in term {term}")
         try:
             offer = self._offer_when_alone(leadership, store, worker)
-            await _until_one_ends(leadership.run(store, worker), offer)
+            await _until_one_ends(leadership.run(store, worker), offer, self._ledger.watch_file())
         except asyncio.CancelledError:
             self._become(None)
             self._explain("is stopping")
