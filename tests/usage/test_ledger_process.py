@@ -1,6 +1,7 @@
 """The ledger runs apart from the loader's core, and the two are still one node."""
 
 import asyncio
+import time
 from contextlib import closing
 from functools import partial
 
@@ -40,6 +41,23 @@ def test_the_answers_to_a_query_are_booked_together_though_one_is_late(story, mo
     booked, book = [], Ledger.book
     monkeypatch.setattr(service, "STRAGGLER_S", 60)
     monkeypatch.setattr(Ledger, "book", lambda self, some: booked.append(some) or book(self, some))
+    story(tell)
+
+
+def test_a_query_just_after_a_long_pause_waits_for_a_node_that_has_yet_to_dial(story, monkeypatch):
+    async def tell(world):
+        async with world.loader() as ledger:
+            async with world.agent():
+                await world.usage()
+            ledger._awake_since -= service.JOURNAL_S
+            time.sleep(service.LIFE_S)  # The ledger stands still too.
+            asking = asyncio.ensure_future(world.usage())
+            await asyncio.wait([asking], timeout=1)
+            async with world.agent():
+                assert await asking == (0, "")
+
+    monkeypatch.setattr(service, "GONE_S", service.LIFE_S)
+    monkeypatch.setattr(service, "JOURNAL_S", 60)
     story(tell)
 
 

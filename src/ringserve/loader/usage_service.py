@@ -103,8 +103,8 @@ class LedgerService:
         self._worker = SharedWorker(database)
         self._reserve = database.path and database.path.with_suffix(".reserve")
         self._is_open = self._stopped = False
-        self._began_at = clock.now()
-        self._expire_at = self._began_at + EXPIRE_AFTER_S
+        self._awake_since = clock.now()
+        self._expire_at = self._awake_since + EXPIRE_AFTER_S
         self._nodes: dict[int, _Node] = {}
         """By run."""
         self._waiting: list[_Waiting] = []
@@ -247,8 +247,11 @@ class LedgerService:
 
     async def _show_life(self) -> None:
         while True:
+            before = clock.now()
             await asyncio.sleep(TICK_S / 2)
             await self._loader.ask()  # While the loader is paused, nodes must look for another.
+            if clock.now() >= before + LIFE_S:  # That pause is no node's absence.
+                self._awake_since = clock.now()
             for node in self._nodes.values():
                 if clock.now() >= node.told_at + LIFE_S:
                     self._send_collect(node)
@@ -482,7 +485,7 @@ class LedgerService:
         through = self._now()
         end = min(through, until or through)
         behind = await self._call(partial(self._ledger.behind, end))
-        is_fresh = clock.now() < self._began_at + JOURNAL_S  # Some nodes have yet to dial.
+        is_fresh = clock.now() < self._awake_since + JOURNAL_S  # Some nodes have yet to dial.
         if behind or is_fresh or end == through:
             expected = (a for a, gap in behind if gap.until == end and gap.since > through - GONE_S)
             missing = [a for a, _ in behind] if is_fresh else expected
