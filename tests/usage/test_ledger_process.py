@@ -85,3 +85,20 @@ def test_status_names_a_paused_ledger_which_then_books_what_it_missed(cluster):
         wait_for(lambda: cluster.json("usage")["complete"], "a complete report")
         assert "ledger_down" not in cluster.problems()
         run.assert_exact_usage(layers=2)
+
+
+def test_a_loader_whose_ledger_file_is_deleted_leads_again_and_loses_no_row(cluster):
+    with closing(Scenario(cluster, cluster.plan(ring("east", "h1", 2)))) as run:
+        loader = cluster.node("loader")
+        assert run.ask(completion()).outcome == "complete"
+        cluster.run("usage")
+        with cluster.paused(loader):
+            for path in loader.state_dir.glob("ledger.sqlite*"):
+                path.unlink()
+        log = loader.state_dir / "node.log"
+        wait_for(lambda: "was deleted or replaced" in log.read_text(), "the loader to notice")
+        assert not run.crashes()
+        wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
+        cluster.recover()
+        wait_for(lambda: cluster.json("usage")["stages"], "the nodes' logs to be booked again")
+        assert [stage["rows"] for stage in cluster.json("usage")["stages"]] == [run.rows_needed(1)]
