@@ -93,6 +93,47 @@ None was refused, and none of 20,483 answers was wrong.
 There, `streams` with seed 488049138 gave 3,398 tokens/s with no failure, and a first token's p99 of 42 s. So B's failures depend on the machine.
 The guess is that a slower one tips the tenant into overload, where its retries keep it.
 
+## With the host tier and the cost of attention
+
+C is `c23142a`, which has neither, and D is `3a681c0a`. Each cell has three runs, with seeds 8150, 8160 and 8170, plus 1 near 3,800 tokens/s and plus 2
+near 4,050. At most 1.3% was stolen, no answer was wrong, and no stream was lost.
+
+| Whole reload, `device_gb = 73` | Offered | Good, % | Worst 10 s, % | Refused | Reload, s | CPU a row, µs |
+|---|---|---|---|---|---|---|
+| C | 3,503; 3,544; 3,515 | 95.4; 98.0; 96.5 | 48; 84; 80 | 0 | 186; 159; 197 | 362; 335; 331 |
+| C | 3,835; 3,779; 3,787 | 82.9; 91.1; 88.0 | 12; 36; 10 | 430; 155; 252 | 225; 219; 200 | 341; 315; 315 |
+| D | 3,812; 3,705; 3,787 | 94.6; 85.5; 73.5 | 81; 54; 10 | 0; 0; 310 | 180; 179; 202 | 354; 384; 392 |
+| C | 4,014; 4,042; 4,042 | 81.7; 81.3; 81.5 | 10; 3; 1 | 361; 400; 473 | 179; 185; 209 | 336; 308; 312 |
+| D | 4,096; 4,012; 4,051 | 84.0; 79.1; 71.1 | 12; 14; 2 | 336; 379; 563 | 213; 211; 183 | 355; 377; 391 |
+
+**The tier's simulated gain of a tenth did not appear, and D was worse in four of six.** These are no fair pairs. They were meant to be, but the script
+could not start on the newer commit, so C ran alone, and D later on another machine with busier neighbours. D's goodput fell as its CPU time a row
+rose from one round to the next, which points at the machine. The code is not ruled out.
+
+| Closed loops on 8 cores, in turn | C | D, beside four other clusters |
+|---|---|---|
+| `streams`, tokens/s, with none refused | 3,241; 3,237; 3,370 | 3,315; 3,312; 3,253 |
+| `saturate`, tokens/s | 6,496; 7,466; 6,792 | 6,488; 6,247; 5,786 |
+| `single`, ms a token | 100.4; 100.9; 101.4 | 100.8; 101.1; 101.3 |
+
+Beside its reloads, C's `streams` gave 3,295, 3,326 and 3,402.
+
+| Agents, on D and 4 cores | Good, % | Refused | Live tokens, millions | Reload, s |
+|---|---|---|---|---|
+| 100, steady | 100; 100; 100 | 0 | 3.68; 3.70; 3.63 | |
+| 60, through a whole reload | 88.0; 91.8; 95.5 | 41; 26; 1 | 2.55; 2.36; 2.26 | 267; 290; 216 |
+
+| Fault | Offered | Median gap, s | p99 gap, s | Refused | Trouble, s | Aim: gap; trouble |
+|---|---|---|---|---|---|---|
+| `lose-host`, C | 2,777; 2,658; 2,787 | 4.9; 4.2; 4.2 | 10.7; 10.3; 9.1 | 0 | 10; 15; 10 | 11; 15 |
+| `lose-rack`, D | 2,974; 2,866; 3,095 | 5.6; 6.1; 5.8 | 12.0; 13.8; 12.3 | 0 | 15; 15; 15 | 15; 30 |
+| `lose-control-plane`, D | 3,014; 2,861; 3,044 | 31.4; 29.6; 29.8 | 38.0; 37.2; 36.4 | 303; 317; 273 | 40; 40; 40 | 40; 60 |
+| `lose-second-host`, D | 2,936; 2,779; 2,978 | 16.1; 17.3; 16.4 | 27.5; 31.0; 28.3 | 0; 2; 0 | 30; 70; 90 | 25; 40, missed |
+| `lose-host-long`, D | 60 agents | 11.9; 13.9; 9.4 | 28.6; 35.4; 25.5 | 0; 0; 10 | 75; 80; 90 | 20; 40, missed |
+
+In 30 s a returned host stages half of the model and mirrors about 84,000 rows, so a load and most of the replay remain. Sixty agents hold 2 million
+rows, and a standby of 512 GB has room for 590,000.
+
 ## What is doubtful
 
 - **Four rings shared one machine's memory and caches.** The figures of 0.6.0 had a machine for each ring, so compare with Old, not with those.
