@@ -89,7 +89,8 @@ def lead_in_process(tmp_path, monkeypatch):
 
     monkeypatch.setattr(shell, "Leadership", Leadership)
     monkeypatch.setattr(shell.credentials, "signer", Mock())
-    node = shell.LoaderNode(Mock(cluster=Mock(folder=tmp_path)), tmp_path, Mock())
+    ledger = Mock(watch_file=lambda: asyncio.Event().wait())
+    node = shell.LoaderNode(Mock(cluster=Mock(folder=tmp_path)), tmp_path, ledger)
     node._identity.name = "l"
 
     async def take_over(journal):
