@@ -134,6 +134,27 @@ Beside its reloads, C's `streams` gave 3,295, 3,326 and 3,402.
 In 30 s a returned host stages half of the model and mirrors about 84,000 rows, so a load and most of the replay remain. Sixty agents hold 2 million
 rows, and a standby of 512 GB has room for 590,000.
 
+## The loader, the endpoints and overload
+
+Three runs each of `8e48c4c6`, beside other clusters. Up to 5% was stolen in the first, and mostly under 1% in the loader's other two.
+
+| `bench control`, on SQLite | 1,000 hosts | Aim | 4,000 stages, 7,400 requests a second |
+|---|---|---|---|
+| Idle cores | 0.29; 0.33; 0.34 | 0.25, missed | 0.62 to 0.67 |
+| The slowest `status`, s | 2.7; 2.2; 2.1 | 2, missed | 6.4 to 6.9 |
+| A usage report, s | 6.5; 5.0; 4.5 | 3, missed | 37 to 41 |
+| All heard after a pause, s | 1.8 to 2.1 | 5 | 4.9 to 6.3 |
+| All heard after the leader is killed, s | 7.0; 5.5; 5.3 | 5, missed | 11.2 to 19.7 |
+| The longest wait to be booked, s | 1.9 to 2.2 | Keeps up | 4.8 to 6.1 |
+
+[Single runs on another machine](a-loader-for-thousands.md) were about a third quicker. The report's cost is not linear in the fleet's size.
+
+- `bench/endpoints.py`: 47 of 48 median ratios to chat's cost were at most 1.2. The other was 1.21, for Responses with long instructions, not streamed.
+- At 2,780 to 3,140 tokens/s, `kill-gateway` had a p99 gap of 0.9 to 1.1 s, and `lose-gateway` of 10.9 to 11.3 s. Neither refused a request.
+- `overload` gave 1,499, 1,065 and 1,304 good tokens/s, against Old's 1,778, 1,598 and 1,638. It had 106 to 173 late first tokens, and Old none.
+  That may be the price of [lifts](overloads-end.md), but Old ran alone. On both, about 400 answers outlasted the tail of 15 s and count as misses,
+  so these say nothing of the aim of 4,600.
+
 ## What is doubtful
 
 - **Four rings shared one machine's memory and caches.** The figures of 0.6.0 had a machine for each ring, so compare with Old, not with those.
