@@ -108,7 +108,15 @@ near 4,050. At most 1.3% was stolen, no answer was wrong, and no stream was lost
 
 **The tier's simulated gain of a tenth did not appear, and D was worse in four of six.** These are no fair pairs. They were meant to be, but the script
 could not start on the newer commit, so C ran alone, and D later on another machine with busier neighbours. D's goodput fell as its CPU time a row
-rose from one round to the next, which points at the machine. The code is not ruled out.
+rose from one round to the next, which points at the machine.
+
+So C and `2cecd498` then ran side by side, on the two seeds where D had been worse near 3,800, with 2.5 to 3.1% stolen and no answer wrong.
+They show no clear change in goodput, and **12% more CPU time a row.** All four had their worst 10 s at the same moment, so the machine may have stalled.
+
+| | Offered | Good, % | First 120 s, % | Refused | Reload, s | CPU a row, µs |
+|---|---|---|---|---|---|---|
+| C | 3,808; 3,785 | 83.1; 86.4 | 97.7; 97.5 | 411; 314 | 179; 208 | 292; 293 |
+| `2cecd498` | 3,817; 3,798 | 87.3; 86.2 | 98.5; 99.6 | 385; 350 | 217; 190 | 329; 327 |
 
 | Closed loops on 8 cores, in turn | C | D, beside four other clusters |
 |---|---|---|
