@@ -9,7 +9,7 @@ counts that were spread over the core and two threads. The simulator ran a copy 
 ## What was chosen
 
 Each class now holds what ends at one time: the agent, a ring of one generation, a placement, an
-epoch. `docs/architecture.md` has the table.
+epoch. `docs/internals/architecture.md` has the table.
 
 | Question | Options | Choice, and why |
 |---|---|---|

@@ -125,7 +125,7 @@ before its fix.
 | An idle agent kept descriptors of deleted records. A link that broke in mid-report left a traceback in a cycle, and an idle agent never collects. | Known. Six quiet reloads did not show it; a broken link with the collector off did | Closing a record also unmaps it |
 | A lost ledger went unnoticed if its hosts and gateways forgot too, although the journal or `recover` showed that there had been a past. | One of the three known double losses | A missing ledger beside such a journal is a gap |
 
-The rest of the double losses stay, and `docs/guarantees.md` now lists them. Noticing dropped writes would
+The rest of the double losses stay, and `docs/reference/guarantees.md` now lists them. Noticing dropped writes would
 take a sync for each batch. An old ledger with no witness looks exactly like a quiet cluster. A gap for
 each agent that a neighbour has seen, but the ledger has not, would follow most restarts.
 

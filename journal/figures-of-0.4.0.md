@@ -1,6 +1,6 @@
 # The figures of 0.4.0
 
-[Benchmarks](../docs/benchmarks.md) defines the workloads and a good request. No answer that was checked was
+[Benchmarks](../docs/reference/benchmarks.md) defines the workloads and a good request. No answer that was checked was
 wrong. Loads are output tokens/s, as really offered. Machines A and B are described [below](#method).
 
 | | Target | Result | Verdict |

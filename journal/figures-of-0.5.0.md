@@ -1,6 +1,6 @@
 # The figures of 0.5.0
 
-[The manual](../docs/performance.md) sums these up. `Failed` counts the whole run, with its warm-up and tail, and
+[The manual](../docs/reference/performance.md) sums these up. `Failed` counts the whole run, with its warm-up and tail, and
 every failure that was named was an `overloaded` refusal. No answer was wrong.
 
 ## What is doubtful

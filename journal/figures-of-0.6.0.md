@@ -1,6 +1,6 @@
 # The figures of 0.6.0
 
-[The manual](../docs/performance.md) sums these up. Each run in the tables had an 8-core virtual machine to itself, with
+[The manual](../docs/reference/performance.md) sums these up. Each run in the tables had an 8-core virtual machine to itself, with
 shaped hosts and a fresh seed. A run of 0.5.0 shares its machine and seed with one of B, in turn. No answer was wrong,
 and usage agreed wherever it was checked. `Failed` counts the whole run, with its warm-up and tail.
 

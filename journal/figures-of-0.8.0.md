@@ -1,6 +1,6 @@
 # The figures of 0.8.0
 
-[The manual](../docs/performance.md) sums these up. `bench/headline.py` took them on otherwise idle 32-core virtual machines
+[The manual](../docs/reference/performance.md) sums these up. `bench/headline.py` took them on otherwise idle 32-core virtual machines
 (AMD EPYC), one for each of A and B. Four runs went side by side, on 8 cores each, with shaped hosts and fresh seeds. Every run
 is listed. No answer was wrong, and only the starred runs had over 1% of their CPU time stolen.
 

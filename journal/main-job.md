@@ -3,7 +3,7 @@
 > Partly overturned: the headline is now taken on [shaped hosts](shaped-hosts.md).
 
 **The job:** stream chat completions from one model split across hosts, and keep streaming through
-reloads and failures. **The number:** goodput through a reload, as `docs/benchmarks.md` defines it.
+reloads and failures. **The number:** goodput through a reload, as `docs/reference/benchmarks.md` defines it.
 **The target:** 4,000 tokens/s on one ring through a reload with no request failed, and 4,500 steady.
 
 ## The problem with "3,000 tokens/s"

@@ -1,6 +1,6 @@
 # The simulator: what it found, what it missed, and what it excuses
 
-Every figure here is simulated. [docs/simulator.md](../docs/simulator.md) says what a run does.
+Every figure here is simulated. [docs/internals/simulator.md](../docs/internals/simulator.md) says what a run does.
 
 ## The problem
 
@@ -179,7 +179,7 @@ Seed 76768331103 broke the rule that no two usage lines have one `id`. A request
 generation 2, and no gateway reported it, so both lines had its hash. The rule was wrong, and the product right:
 
 - A row is (generation, request, position), and is booked to its own generation. One merged line would misplace 23 rows.
-- [The manual](../docs/usage.md) lets a request start over, and gives an unreported one a hash. `--request HASH` lists each generation.
+- [The manual](../docs/reference/usage.md) lets a request start over, and gives an unreported one a hash. `--request HASH` lists each generation.
 - Putting the generation into the hash would change reports that were already final.
 
 The rule now allows just this case: each line that shares a hash must have exactly the rows that ran in its generation.

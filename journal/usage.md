@@ -99,7 +99,7 @@ the answer was incomplete, and the next query could not even connect.
 | The same, with the hosts away or forgetful too | A running gateway has had more confirmations than the ledger remembers |
 | A disk lost before its first report | The first disk to report is younger than the ring that served there |
 
-The last two were added later. What is still unnoticed is in `docs/usage.md`. Making every query wait
+The last two were added later. What is still unnoticed is in `docs/reference/usage.md`. Making every query wait
 for every known host after a loader's start would close the second of those, and was rejected: one
 dead spare host would then make all reports incomplete.
 

@@ -40,23 +40,23 @@ def test_the_runbook_works_from_top_to_bottom(cluster):
     (home / "v9.json").write_text(cluster.run("plan", "manifest", home / "v9.toml").stdout)
     shutil.copy(cluster.plan(east, west, model=v8).path, home / "more.toml")
     cluster.up(cluster.plan(east), "--spare-hosts", "h3")
-    run_commands(cluster, "runbook.md")
+    run_commands(cluster, "guides/runbook.md")
     assert [load["state"] for load in cluster.json("history")["loads"]] == ["retired"] * 6
     assert placed(cluster) == []
 
 
 def test_the_plans_page_has_working_examples_and_every_default(cluster):
     shutil.copytree(ROOT / "examples", cluster.family.home, dirs_exist_ok=True)
-    (expanded,) = run_commands(cluster, "plans.md")
-    for text in (expanded, *blocks("plans.md", "toml")):
+    (expanded,) = run_commands(cluster, "reference/plans.md")
+    for text in (expanded, *blocks("reference/plans.md", "toml")):
         assert parse_plan(parse_toml(text)).rings[0].stages[-1].last_layer == 95
     for key, default in (msgspec.to_builtins(Reload()) | msgspec.to_builtins(Limits())).items():
         shown = "none" if default is None else f'`"{default}"`'
         shown = f"{default:,}" if isinstance(default, int | float) else shown
-        assert f"| `{key}` | {shown} |" in page("plans.md")
+        assert f"| `{key}` | {shown} |" in page("reference/plans.md")
 
 
 def test_every_command_is_listed_and_has_help(cluster):
     for name in COMMANDS:
-        assert f"`{name}" in page("commands.md")
+        assert f"`{name}" in page("reference/commands.md")
         assert cluster.run(name, "--help").stdout.startswith(f"usage: ringserve {name}")

@@ -11,7 +11,7 @@ import pytest
 from ringserve.client.transport import Transport
 
 ASK = {"model": "m", "messages": [{"role": "user", "content": "Hi"}], "stream": True}
-MANUAL = (Path(__file__).parents[2] / "docs/http.md").read_text()
+MANUAL = (Path(__file__).parents[2] / "docs/reference/http.md").read_text()
 _RESUMING = Path(__file__).parents[2] / "examples/resuming.mjs"
 _NODE_CLIENT = Path(sys.prefix, "node_modules/openai/index.mjs")
 NODE = pytest.mark.skipif(not _NODE_CLIENT.exists(), reason=".ci/run installs the Node client")

@@ -18,7 +18,7 @@ from ringserve.proof.plans import ring
 from tests.faults.scenario import BRISK, completion, http_status
 
 PROXIES = Path(sys.prefix, "proxies")
-GUIDE = Path(__file__).parents[2] / "docs" / "deployment.md"
+GUIDE = Path(__file__).parents[2] / "docs" / "guides/deployment.md"
 NGINX = """
 daemon off; master_process off; pid nginx.pid; events {}
 http {

@@ -57,7 +57,9 @@ class Prometheus:
     def __init__(self, cluster, loader, *, hurried=True):
         folder = cluster.root / "prometheus"
         folder.mkdir()
-        manual = re.search(r"```yaml\n(.*?)```", (DOCS / "monitoring.md").read_text(), re.DOTALL)
+        manual = re.search(
+            r"```yaml\n(.*?)```", (DOCS / "guides/monitoring.md").read_text(), re.DOTALL
+        )
         here = {
             r"\b5s": "500ms" if hurried else "5s",
             r" +scheme: https\n +tls_config: .*\n": "",

@@ -1,4 +1,4 @@
-/* The stand-in's layers, as docs/stand-in.md defines them.
+/* The stand-in's layers, as docs/reference/stand-in.md defines them.
  *
  * A row comes into the first-level cache once, passes the layers where it lies, and is summed on
  * its way in and on its way out.
