@@ -3,7 +3,8 @@
     python journal/experiments/eviction_policies.py MOONCAKE_TRACE [POLICY...]
 
 A request pins its blocks while it runs, at 0.18 s a token. Each figure is the rows computed
-again, as a percentage of those that no cache could save. journal/eviction.md has the results.
+again, as a percentage of those that no cache could save. journal/decisions/eviction.md has the
+results.
 """
 
 import bisect

@@ -1,4 +1,5 @@
-"""Compares ways to admit sessions to a KV cache that is too small, for journal/full-cache.md.
+"""Compares ways to admit sessions to a KV cache that is too small, for
+journal/decisions/full-cache.md.
 
 Run from the repository's root: PYTHONPATH=. python journal/experiments/full_cache.py
 400 clients ask again as soon as an answer ends, or a second after a refusal. Time is simulated.

@@ -1,4 +1,4 @@
-"""The gateway on uvicorn, for journal/our-http-server-against-uvicorn.md.
+"""The gateway on uvicorn, for journal/decisions/our-http-server-against-uvicorn.md.
 
 Copy this over gateway/web/listener.py, and install uvicorn. Everything above the connection stays
 as it is. With HOLD=1 it also holds a busy stream's events back for 50 ms, as our own server does.

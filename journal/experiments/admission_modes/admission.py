@@ -9,7 +9,7 @@
 - A full ring keeps some sessions in reserve for tenants that are below their share of them.
 - What was accepted before is not refused for load, since its client may be in mid-answer.
 
-journal/overload.md has the measurements.
+journal/decisions/overload.md has the measurements.
 """
 
 import math

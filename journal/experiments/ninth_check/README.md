@@ -1,7 +1,7 @@
 # The ninth check
 
 Directed runs of one ring with spare hosts, and a verdict on what the clients got.
-[The report](../../ninth-check.md) has the results. Nothing here imports ringserve. The HTTP client, the
+[The report](../../reviews/ninth-check.md) has the results. Nothing here imports ringserve. The HTTP client, the
 process recorder and the stand-in's definition come from [`tests/outside`](../../../tests/outside/README.md).
 
 ## Shaped hosts

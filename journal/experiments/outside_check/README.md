@@ -1,7 +1,7 @@
 # Reproductions from the outside check
 
 The recorder and the judge are in [`tests/outside`](../../../tests/outside/README.md). These scripts
-showed three of [their findings](../../independent-checks.md), at `97e7dba`.
+showed three of [their findings](../../reviews/independent-checks.md), at `97e7dba`.
 
 | Command | Shows |
 |---|---|

@@ -1,7 +1,7 @@
 # The tenth check
 
-Directed runs against kept memory, takeovers, sick hosts and final bills. [The report](../../tenth-check.md)
-has the results, and [the eleventh](../../eleventh-check.md) those of the last five rows of cases.
+Directed runs against kept memory, takeovers, sick hosts and final bills. [The report](../../reviews/tenth-check.md)
+has the results, and [the eleventh](../../reviews/eleventh-check.md) those of the last five rows of cases.
 Nothing here imports ringserve. The traffic and the recorded commands come from
 [the ninth check](../ninth_check/README.md), and the stand-in's definition from
 [`tests/outside`](../../../tests/outside/README.md).

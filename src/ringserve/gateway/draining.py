@@ -14,7 +14,7 @@ An answer's length is judged by its `max_tokens`, or by the `lengths` of recent 
 less. Those are trusted further for a longer history, so turns with no limit leave by degrees too.
 
 Weights that were rolled back take no new request at all.
-`journal/moving-conversations.md` has the measurements.
+`journal/decisions/moving-conversations.md` has the measurements.
 """
 
 import math

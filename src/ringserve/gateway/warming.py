@@ -8,7 +8,8 @@
 - Rows are warmed for their own model, tenant and salt, so warming shares nothing between them.
 - Heads give this work only what no client wants. Usage has its rows as `warming_rows`.
 
-`journal/reload-warming.md` and `journal/moving-conversations.md` have the figures.
+`journal/decisions/reload-warming.md` and `journal/decisions/moving-conversations.md` have the
+figures.
 """
 
 from collections import deque

@@ -6,7 +6,8 @@
 
 Once such clients are refused, their retries look like endless new ones. Only letting them in tells
 the two apart, so an overload is lifted from time to time, and goes on only if the sessions grow.
-journal/one-admission-rule.md and journal/overloads-end.md have what each part gains.
+journal/decisions/one-admission-rule.md and journal/decisions/overloads-end.md have what each part
+gains.
 """
 
 import math

@@ -6,7 +6,7 @@ cache at every later step. Answers grow together, one row a step, and each gives
 when it ends. A wrong forecast costs time, and never an answer (see `allocator`).
 
 Where a request does not fix its length, that is estimated from recent and running answers, by the
-Kaplan-Meier method. journal/full-cache.md compares the alternatives.
+Kaplan-Meier method. journal/decisions/full-cache.md compares the alternatives.
 """
 
 import math

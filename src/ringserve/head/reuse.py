@@ -2,7 +2,8 @@
 
 A ring learns from its recent turns how likely a conversation is to return, by how long it has been
 idle and how many turns it has had. A prefix's worth is the best rate of returns that keeping it can
-earn. With nothing learnt, the longest idle is worth least. journal/eviction.md has the others.
+earn. With nothing learnt, the longest idle is worth least. journal/decisions/eviction.md has the
+others.
 """
 
 import math

@@ -33,7 +33,7 @@ TCP_RTO_MAX_MS = 44
 CONGESTION_CONTROLS = b"reno", b"cubic"
 """For rows, the last of these that the system allows. Any user may choose Reno. Neither paces, so
 a decode batch leaves at the wire's speed, and the link's own window keeps queues short. BBR fills
-only 77% of a 10 Gbit/s wire (journal/links.md)."""
+only 77% of a 10 Gbit/s wire (journal/decisions/links.md)."""
 _INFO = struct.Struct("16xI48xI76xI")
 """`tcpi_snd_mss`, `tcpi_rtt` and `tcpi_min_rtt` of `struct tcp_info`."""
 _LAST_DATA = struct.Struct("52xI")

@@ -90,7 +90,7 @@ def take_short_time_slices() -> None:
     """Have this process and its descendants get a busy core sooner, though for no larger share.
 
     A token otherwise waits up to a slice of 3 ms at each wake-up. Before Linux 6.12 this does
-    nothing. journal/planner.md has the measurements.
+    nothing. journal/decisions/planner.md has the measurements.
     """
     if os.sched_getscheduler(0) != os.SCHED_OTHER:
         return

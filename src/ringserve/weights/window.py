@@ -90,7 +90,7 @@ def _sockets() -> Iterator[socket.socket]:
 
 
 def mark_as_bulk(sock: socket.socket) -> None:
-    # Under BBR, some peers got a sixth of what others did (journal/weights-by-digest.md).
+    # Under BBR, some peers got a sixth of what others did (journal/decisions/weights-by-digest.md).
     for name in tcp.CONGESTION_CONTROLS:
         with suppress(OSError):
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)

@@ -9,7 +9,7 @@
 - A stage whose speed has changed is followed within three steps. The filters are rescaled only once
   the change has lasted, so that noise cannot push them away from the measured times.
 
-journal/cost-of-attention.md compares the alternatives.
+journal/decisions/cost-of-attention.md compares the alternatives.
 """
 
 import math

@@ -1,7 +1,8 @@
 """Runs the sender of a link between machines in a process of its own.
 
 Encrypting and sending at 10 Gbit/s takes most of a core, in steps of 0.2 ms. The cipher needs the
-interpreter at each step, so as a thread the sender would wait for a busy head (journal/links.md).
+interpreter at each step, so as a thread the sender would wait for a busy head
+(journal/decisions/links.md).
 
 - The process gets the sockets, the secret and the shared memory, and then only orders to transmit.
   It sends nothing that the core has not handed to it.

@@ -6,5 +6,5 @@ which files them by stage (`image`). A stage that starts on the standby begins w
 
 Nothing here has to be right for an answer to be right. Each copy has its block's stamp and
 checksum, so a torn, stale or missing one only fails the next survey (`head.survey`), and is
-computed again. journal/mirror.md has the alternatives and their numbers.
+computed again. journal/decisions/mirror.md has the alternatives and their numbers.
 """

@@ -1,7 +1,7 @@
 /* The waits and wake-ups by which a batch passes from one process of a host to the next.
  *
  * A token waits for each of these, and Python that has slept for some milliseconds runs many times
- * slower than usual. flags.py has the rules, and journal/quick-hops.md the measurements.
+ * slower than usual. flags.py has the rules, and journal/decisions/quick-hops.md the measurements.
  */
 
 #define Py_LIMITED_API 0x030B0000

@@ -1,7 +1,7 @@
 """The stated limits of the promises, each excused only where it applies, and counted.
 
-`docs/reference/guarantees.md` has them all. They are judged from what really happened,
-and never from a loader's own account of it.
+`docs/reference/guarantees.md` has them all. They are judged from what really happened, and never
+from a loader's own account of it.
 """
 
 import math

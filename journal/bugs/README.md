@@ -1,0 +1,413 @@
+# Bugs
+
+One entry for each bug up to 0.7.0: who found it, its cause, its fix and its test. They are from before
+[the intent](../decisions/intent.md) and [marks](../decisions/marks.md), so some name code and tests that have gone.
+"Open" in an entry means open at that time. The manual lists [those that still are](../../docs/reference/known-issues.md).
+
+## Loads, rollbacks, canaries and drains
+
+- [An amendment of a rollback ignored `rings_at_a_time`](loads/amended-rollback-stops-all-rings.md)
+- [An amendment did not stop a move that it contradicted](loads/amendment-ignores-a-move.md)
+- [`--amend --keep-hosts` moved a canary](loads/amendment-moves-canary.md)
+- [An amendment from another folder could not move off a dead host](loads/amendment-needs-dead-host.md)
+- [`load --amend` reported success with another load's generation](loads/amendment-reports-another-load.md)
+- [`load --amend` succeeded for a ring that could not start](loads/amendment-reports-success.md)
+- [An amendment changed the model's folder unchecked](loads/amendment-to-wrong-folder.md)
+- [A brief drain made a failed load the standing one for good](loads/brief-drain-made-a-failed-load-standing.md)
+- [A canary was placed on a drained ring](loads/canary-on-drained-ring.md)
+- [Conversations under way crossed between a canary and the main generation](loads/canary-share-moves-conversations.md)
+- [`load --hold` changed a share past its guard, with no history](loads/canary-share-unguarded.md)
+- [A canary took conversations that were under way](loads/canary-takes-old-conversations.md)
+- [A host whose stages crashed in a swap left nothing serving](loads/crashing-host-ends-swap.md)
+- [A gateway that is cut off together with a ring goes on using weights that were rolled back or unloaded](loads/cut-off-gateway-old-weights.md)
+- [A loader that was cut off put a third generation on hosts whose rings answered](loads/cut-off-loader-places-third-generation.md)
+- [A drain cut the answers of a gateway that was cut off from the loader](loads/drain-cuts-unheard-gateway.md)
+- [A short cut of a gateway during a drain ended its streams](loads/drain-ends-before-tokens-arrive.md)
+- [The last ring could be drained without `--force`](loads/drain-of-last-ring-in-a-swap.md)
+- [`drain` returned while the host still answered](loads/drain-returns-too-early.md)
+- [The hosts of a drained ring were problems in `status`](loads/drained-ring-hosts-are-problems.md)
+- [A rollback under `swap` stopped every ring in use if one was drained](loads/drained-ring-hurries-a-rollback.md)
+- [A host that dies while a drain waits loses the last ring's streams](loads/drained-ring-loses-streams.md)
+- [A drained ring that was switched off counted as recovering](loads/drained-ring-recovers-for-ever.md)
+- [A resend gets 410 early in a drain](loads/early-410-in-a-drain.md)
+- [A generation was ended for a restoration that was never made](loads/ended-for-no-restoration.md)
+- [A failed swap by amendment was not undone beside a drained or dead ring](loads/failed-amendment-beside-an-idle-ring.md)
+- [A ring that an amendment added failed a generation that served](loads/failed-amendment-fails-the-generation.md)
+- [A failed amendment guessed which rings had served last](loads/failed-amendment-guesses-who-served.md)
+- [After a failed load, a failed amendment retired the generation and loaded nothing](loads/failed-load-hides-a-restoration.md)
+- [A failed load stranded the generation that served](loads/failed-load-strands-serving-generation.md)
+- [A failed load that had all traffic was passed over](loads/failed-load-with-all-traffic.md)
+- [A failed `rollback N` made N the default](loads/failed-rollback-set-the-default.md)
+- [The rings of a failed load took all traffic](loads/failed-rollout-takes-all-traffic.md)
+- [Three ways in which a failed swap left nothing to answer](loads/failed-swap-leaves-nothing.md)
+- [A paused gateway gave new requests to rejected weights](loads/gateway-misses-rollback.md)
+- [A host that served the newest generation was treated as given up](loads/given-up-host-that-serves.md)
+- [A rollback that failed on its second ring could not be repeated](loads/half-failed-rollback.md)
+- [Requests that a gateway had held got rejected weights](loads/held-requests-get-rejected-weights.md)
+- [`load --hold` gave the new weights all traffic](loads/hold-joins-a-full-load.md)
+- [A canary with no share and a dead ring keep a failed amendment from being undone](loads/idle-canary-and-dead-ring-block-an-undo.md)
+- [A failed amendment was neither finished nor undone beside a drained or dead ring](loads/idle-ring-holds-up-a-failed-swap.md)
+- [A ring that was taken for idle still took requests](loads/idle-ring-takes-requests.md)
+- [A loader that was cut off in a drain cut answers that had never paused](loads/isolated-loader-cuts-drain.md)
+- [`load --keep-hosts` was refused with the advice to pass `--keep-hosts`](loads/keep-hosts-advises-itself.md)
+- [`load --keep-hosts` gave up with no loader](loads/keep-hosts-does-not-wait.md)
+- [`--keep-hosts` threw the ring's spare away](loads/keep-hosts-drops-the-spare.md)
+- [A removed ring was retired at once if it shared a host with a kept one](loads/kept-ring-replaces-a-removed-one.md)
+- [A plan within the stated limits could not be reloaded](loads/largest-plan-not-reloadable.md)
+- [A load that lost a host in the old one's drain left nothing to serve](loads/late-failure-after-the-drain.md)
+- [Two loads that failed late left nothing that answers](loads/late-failure-is-not-undone.md)
+- [A move onto a drained host took the last ring out](loads/move-onto-drained-host.md)
+- [A copy that named a canary drew a conversation there after its share had fallen](loads/named-copy-draws-to-a-smaller-canary.md)
+- [A copy that named the main generation took a conversation off a canary](loads/named-copy-takes-turn-off-canary.md)
+- [Requests that named their generation kept an empty ring draining](loads/named-requests-hold-a-drain.md)
+- [A new loader's drains waited for a gateway that had long been dead](loads/new-loader-waits-for-a-dead-gateway.md)
+- [`load` succeeded while a host's old machine still answered, if the new one had its DNS name](loads/new-machine-same-address.md)
+- [Long after a restore, a failed swap was not undone](loads/no-restoration-after-restore.md)
+- [Beside an old gateway that was cut off, a reload never ended](loads/old-gateway-holds-a-drain.md)
+- [After `rollback --old-hosts`, a standby that the plan named was struck from it](loads/old-hosts-rollback-loses-a-standby.md)
+- [A short pause let a load that could not succeed take over](loads/pause-lets-a-load-take-over.md)
+- [A pause of 35 s failed a healthy generation, and brought a removed ring back](loads/pause-undoes-a-removal.md)
+- [A restored journal gave one placement number to two sets of hosts](loads/placement-number-twice.md)
+- [After a failed rollback, the loader loaded the rejected weights again](loads/rejected-weights-are-restored.md)
+- [A repeated rollback did not join the first, and dropped a ring](loads/repeated-rollback-drops-a-ring.md)
+- [A repeated rollback drops a ring that the first one drains](loads/repeated-rollback-drops-the-ring-it-drains.md)
+- [A failed rollback, repeated, went one load further back](loads/repeated-rollback-goes-further.md)
+- [`load` succeeded while a replaced gateway still served the old generation](loads/replaced-gateway-not-fenced.md)
+- [A resend after a rollback got 429, or the rejected weights](loads/resend-after-rollback.md)
+- [A resend drew other requests to a canary](loads/resend-draws-others-to-a-canary.md)
+- [One resend kept a swap silent for its whole length](loads/resend-prolongs-a-swap.md)
+- [Resends kept the drain of a dead ring open](loads/resends-hold-a-dead-drain.md)
+- [A waiting amendment was made again after a loader's restart](loads/resent-change-is-made-twice.md)
+- [A reset or a restart of an agent ended a drain](loads/reset-ends-a-drain.md)
+- [A rollback during an amendment under `swap` dropped the ring that was being swapped](loads/rollback-drops-a-swapped-ring.md)
+- [A rollback did not use the rings that run](loads/rollback-on-wrong-rings.md)
+- [A rollback onto drained hosts stopped all service](loads/rollback-onto-drained-hosts.md)
+- [A rollback or a restoration loaded the wrong weights](loads/rollback-to-rejected-weights.md)
+- [A resend to a load that was rolled back got 429 from a gateway that had not heard](loads/rolled-back-resend-gets-429.md)
+- [Conversations with the same opening cross to or from a canary together](loads/same-opening-crosses-a-canary.md)
+- [A second failed load brought rejected weights back](loads/second-failure-restores-rejected-weights.md)
+- [The simulator blamed a failed load for what an unload did](loads/simulator-blames-a-failure-for-an-unload.md)
+- [A standby's fault ended a restoration](loads/standby-ends-restoration.md)
+- [In a drain, a standby that was in use got a second host's stages](loads/standby-in-use-taken-again.md)
+- [A standby was refused while an old answer drained there, and nothing answered](loads/standby-waits-for-a-drain.md)
+- [A load that never had all traffic for good counted as the standing one](loads/standing-load-that-never-stood.md)
+- [SIGTERM to a host that was checking weights failed a load](loads/stopping-agent-blames-weights.md)
+- [A swap stopped a ring for one whose link had failed meanwhile](loads/swap-checks-links-once.md)
+- [A swap ended the finished streams of the only gateway](loads/swap-cuts-the-only-gateway-s-streams.md)
+- [After 50 loads, a failed swap was not undone](loads/swap-not-restored-after-50-loads.md)
+- [Under `swap`, a draining ring moved onto a host of the new generation](loads/swap-shares-a-standby.md)
+- [A swap stopped the only ring that answered, and its failure was not undone](loads/swap-stops-the-only-ring.md)
+- [A swap beside a dead ring answered nothing for a minute](loads/swap-waits-beside-a-dead-ring.md)
+- [A canary made a third generation on a host](loads/three-generations-on-a-host.md)
+- [`unload` did not name a host whose former machine still had the stages](loads/two-machines-one-name.md)
+- [The undo of an amendment withdrew a canary that answered everything](loads/undo-destroys-a-canary.md)
+- [Two loads were undone needlessly, and one was not](loads/undone-for-the-wrong-reason.md)
+- [The loader restored weights that were unloaded](loads/unloaded-weights-restored.md)
+- [A new load took a host that had just been given up for a spare](loads/unproven-host-becomes-a-spare.md)
+
+## The store and its leader
+
+- [Accepting a clock's gap later looked like a restored backup](store/accepted-clock-gap-faked-a-restore.md)
+- [The check for an archiver missed one, and refused a safe quorum](store/archiver-check-misjudges.md)
+- [An archiver of the log confirmed commits in the replica's place](store/archiver-confirms-for-the-replica.md)
+- [An archiver of PostgreSQL's log stopped loads and keyed requests](store/archiver-taken-for-a-replica.md)
+- [A base backup confirmed commits in a quorum](store/backup-in-a-quorum.md)
+- [`backup` copied a damaged file, and could not finish on a slow link](store/backup-of-damage.md)
+- [A base backup under another loader passed for a crash](store/base-backup-on-a-new-machine.md)
+- [One generation number named two sets of weights after every disk was put back](store/copied-disks-reuse-generation.md)
+- [Four kinds of copy passed for the store itself](store/copies-that-passed-for-the-store.md)
+- [A loader that reached no node gave the lead away only once](store/cut-off-leader-gives-way-once.md)
+- [A leader that was cut off from every node kept the lead](store/cut-off-leader-keeps-the-lead.md)
+- [A cut-off loader keeps the lead the second time](store/cut-off-loader-keeps-the-lead-again.md)
+- [A backup copied a tenant's damaged name](store/damaged-tenant-name.md)
+- [After a lost journal, `drain` refused a real host](store/drain-refuses-real-host.md)
+- [A dump under a running leader left every loader crashing](store/dump-doubles-the-ledger.md)
+- [A dump that was restored under a running leader went unnoticed](store/dump-restored-under-a-leader.md)
+- [A host that was given up before `recover` never became a spare](store/given-up-host-forgotten.md)
+- [A flipped bit in the journal was believed](store/journal-flipped-bit.md)
+- [A failed amendment is never undone if the journal is lost in its swap](store/journal-lost-in-a-failed-swap.md)
+- [Loads and keys were confirmed that a replica lacked](store/lagging-replica.md)
+- [A loader took the lead in the middle of `pg_restore`](store/leading-in-mid-restore.md)
+- [Two loaders deposed each other for ever when the journal was slow to read](store/loaders-depose-each-other.md)
+- [A journal that is lost under a fast clock is vouched for by later runs](store/loss-under-a-fast-clock.md)
+- [A failed amendment is not undone if the journal is lost in its swap](store/lost-journal-forgets-the-way-back.md)
+- [A lost journal lost a move that had only begun](store/lost-journal-loses-a-begun-move.md)
+- [A lost journal lost the history and the plans of ended loads](store/lost-journal-loses-history.md)
+- [After a lost journal, the loader loaded weights that had been rolled back](store/lost-journal-restores-rejected-weights.md)
+- [After a loss of the journal, a node that had been cut off vouched for runs that it never heard of](store/lost-journal-trusted-a-cut-off-node.md)
+- [After a loss of the journal, a node that a live loader had turned away vouched for every run](store/lost-journal-trusted-a-node-that-was-turned-away.md)
+- [With the replica down, loaders used up PostgreSQL's connections](store/lost-replica-uses-connections.md)
+- [Four more copies passed for the store itself](store/more-copies-that-passed.md)
+- [After a restore, a generation that had been replaced answered again](store/old-journal-revives-generation.md)
+- [Other writers could use up the journal's reserve](store/reserve-taken.md)
+- [After a restore, `rollback` loaded weights that had been rejected](store/restore-forgets-a-failed-rollback.md)
+- [After a restore, `load` succeeded while a gateway that the journal lacked still answered](store/restore-forgets-gateway.md)
+- [A restore undid an amendment of the standbys, with every node up](store/restore-mixes-standbys.md)
+- [A restored PostgreSQL database passed for a promotion, or for a restart](store/restored-database.md)
+- [After a restore, `rollback` loaded weights that had been unloaded](store/rollback-after-a-missed-unload.md)
+- [After a restore, a rollback skipped a load](store/rollback-after-restore.md)
+- [After a restore, a rollback skipped a load that the backup had as a canary](store/rollback-skips-load-seen-held.md)
+- [Slow commits kept the loader's timers from running out](store/slow-commits.md)
+- [`load` said "saved", and `backup` succeeded, with the store's files gone](store/store-files-deleted.md)
+- [Two restarts of PostgreSQL were taken for a restore](store/two-restarts-taken-for-a-restore.md)
+- [An `unload` or `undrain` that no node had heard was lost with the journal](store/unheard-command-lost-with-the-journal.md)
+- [A node that had lost its assignment vouched for a lost journal](store/witness-that-lost-its-assignment.md)
+- [A node that could not store its assignments vouched for a lost journal](store/witness-with-a-full-disk.md)
+
+## Usage and bills
+
+- [A backup copied ledger rows that no report could read](usage/backup-of-unreadable-rows.md)
+- [A restored base backup lacked usage and said complete](usage/base-backup-with-no-later-load.md)
+- [A gateway that returned blank after a store's loss opened a gap](usage/blank-gateway-after-a-loss.md)
+- [A cut body was billed for more than the piece that had begun](usage/cut-body-billed-ahead.md)
+- [A damaged row of the ledger stopped the loader at every start](usage/damaged-ledger-row-stopped-the-loader.md)
+- [A damaged total was in no status, and was backed up](usage/damaged-total-in-backups.md)
+- [A report of no time closed the books over open gaps](usage/empty-report-closed-the-books.md)
+- [Expiry dropped the usage of long answers, and of a paused loader](usage/expiry-dropped-live-usage.md)
+- [Expiry read every request while a run was silent](usage/expiry-read-every-request.md)
+- [An exported period changed when its digest was lost with the store and the only gateway's disk](usage/export-digest-lost-everywhere.md)
+- [A rebuilt ledger listed other accepted gaps for an exported period](usage/export-lists-other-accepted-gaps.md)
+- [After a loader with a fast clock, every report was complete](usage/fast-clock-made-reports-complete.md)
+- [Complete periods gained gaps that had nothing to do with them](usage/final-periods-reopened.md)
+- [A period that had not begun was complete](usage/future-period-was-complete.md)
+- [A gateway's credential could book rows, or end a host's log](usage/gateway-could-book-rows.md)
+- [A client that closed only its sending half got tokens that were not billed](usage/half-close-gets-unbilled-tokens.md)
+- [Text that the gateway held back and dropped was billed](usage/held-text-billed.md)
+- [After a fast clock was set right, all new usage was dropped](usage/horizon-of-a-fast-clock.md)
+- [A store that hung before it was lost left a needless gap](usage/hung-store-needless-gap.md)
+- [A host that had no ring logged a request into a period that had closed without it](usage/idle-host-logs-into-a-closed-period.md)
+- [An interrupted resend passed for a first sending that had expired](usage/interrupted-resend-billed-twice.md)
+- [`usage --keep` could not relieve a full ledger](usage/keep-on-full-ledger.md)
+- [A large usage report always failed on PostgreSQL](usage/large-report.md)
+- [A report of a later period moves the usage that a rebuilt ledger awaits](usage/later-report-moves-awaited-usage.md)
+- [A call to the ledger was never given up](usage/ledger-call-hangs.md)
+- [A left-out resend moved between exports](usage/left-out-resend-in-two-exports.md)
+- [A lost journal gave a complete report without the runs that it had known](usage/lost-journal-forgot-runs.md)
+- [A store that was only moved refused an older release's exports](usage/moved-store-doubted-old-exports.md)
+- [An export of many pages kept gaps that its digest had cleared](usage/paged-export-kept-gaps.md)
+- [A moment with no free descriptor skipped a usage log for good](usage/passing-errors-taken-for-losses.md)
+- [A paused leader kept PostgreSQL's ledger locked](usage/paused-leader-locks-ledger.md)
+- [The random test of periods failed now and then, on a history that cannot happen](usage/periods-test-ran-rows-on-an-idle-host.md)
+- [A prompt resend by id was never billed, once other details had expired](usage/prompt-resend-by-id-never-billed.md)
+- [A rebuilt ledger changed periods that had been complete](usage/rebuilt-ledger-changed-complete-periods.md)
+- [A rebuilt ledger refused a period that had left a late resend out](usage/rebuilt-ledger-counts-a-left-out-resend.md)
+- [A rebuilt ledger dropped the log of a stopped host that returned days later](usage/rebuilt-ledger-dropped-a-stopped-hosts-log.md)
+- [A refused request stayed `unknown` in usage](usage/refused-stays-unknown.md)
+- [Bytes that TCP had sent twice billed others that never left](usage/repeated-bytes-billed-after-a-reset.md)
+- [A resend was counted twice once its first sending was forgotten](usage/resend-counted-twice.md)
+- [A resend under a loader with a slower clock took the first sending's bill back](usage/resend-under-slower-clock-unbilled.md)
+- [A host's time with no ring outlived a wrong clock](usage/rest-outlives-a-wrong-clock.md)
+- [Agents that restarted again and again stopped all expiry](usage/restarts-stop-expiry.md)
+- [A store restored from a dump or a copied folder lacked usage, and the report said complete](usage/restored-dump-had-no-gap.md)
+- [A stopping agent could give up rows that it had not logged](usage/rows-after-the-last-entry.md)
+- [A second late resend reopened an exported period](usage/second-late-resend-reopened-a-period.md)
+- [The last stage's second record died with its agent, and could kill it](usage/second-record-died-with-its-agent.md)
+- [Storage that dropped unsynced writes lost usage, and the report said complete](usage/storage-dropped-writes-in-silence.md)
+- [A gateway that started while its predecessor stopped never read that one's usage](usage/successor-ignored-its-predecessor.md)
+- [Tokens in the gateway's socket were billed at an answer's end, a kill or a half-close](usage/unsent-ends-billed.md)
+- [Tokens that never left the gateway's machine were billed](usage/unsent-tokens-billed.md)
+- [Limits of usage that remain](usage/usage-limits-that-remain.md)
+
+## Resends and idempotency keys
+
+- [A damaged `keys.sqlite` was in no `status`, and moving it away gave a key a second answer](resends/damaged-keys-file.md)
+- [After a loss of the store, an expired key could beat a later binding of the same key](resends/expired-key-beats-its-successor.md)
+- [A resend by completion id ignored `Ringserve-Generation`](resends/header-ignored-in-resend.md)
+- [A loader's restart left a hole in a gateway's copy of the keys](resends/key-copy-cut-off.md)
+- [A key that was lost with the store and the only gateway got a second answer](resends/key-lost-with-the-only-gateway.md)
+- [A key that is used again after a week has two bills](resends/key-used-again-after-a-week.md)
+- [A resend by key got 429 in a swap](resends/keyed-resend-in-a-swap-gets-429.md)
+- [A step of the loader's clock billed keyed requests twice, or not at all](resends/keys-dated-on-another-clock.md)
+- [A dump that was restored under a running loader left keys with two answers](resends/keys-in-a-half-restored-dump.md)
+- [After a failover of PostgreSQL in a canary, its promotion stopped keyed requests](resends/keys-refused-after-a-failover-in-a-canary.md)
+- [A key got a second answer while the gateway that had it was silent](resends/lost-key-silent-gateway.md)
+- [A promotion ended the wait for keys that an earlier loss had begun](resends/promotion-ends-the-wait-for-keys.md)
+- [A resend by the client's own key first ran on the newer generation](resends/resend-runs-on-newer-generation.md)
+- [A resend with another label or `model` was answered](resends/resend-with-another-label.md)
+- [A resend with another `cache_salt` was answered](resends/resend-with-another-salt.md)
+- [After a lost store, a host that returned stopped every keyed request](resends/returning-host-holds-keys.md)
+- [A new store dropped keys that a slow clock had dated](resends/slow-clock-loses-keys.md)
+- [A key that was never answered got 410](resends/unanswered-key-gets-410.md)
+
+## The gateway
+
+- [An emptied keys file never revoked its keys](gateway/emptied-keys-file-never-revokes.md)
+- [Limits of gateways and credentials that stay](gateway/gateway-is-trusted.md)
+- [One gateway's read of a new keys file hid its writer from another](gateway/gateways-hide-a-keys-file-s-writer.md)
+- [Requests that a gateway had held passed `sessions`](gateway/held-requests-pass-limits.md)
+- [A revoked key worked while any process had the keys file open for writing](gateway/keys-file-held-open.md)
+- [A gateway that did not own its keys file took a writer's pause for its end](gateway/keys-file-of-another-user.md)
+- [A broken keys file ended all rereading, and a half-saved one locked tenants out](gateway/keys-file.md)
+- [Keys that came from a pipe were revoked 0.7 s after the start](gateway/keys-from-a-pipe.md)
+- [Chats of many short messages froze the gateway](gateway/many-messages-freeze-the-gateway.md)
+- [Readers of a keys file could hide its writer](gateway/readers-hide-a-keys-file-s-writer.md)
+- [`replace` cut the answer of a gateway that was cut off from the loader](gateway/replace-cuts-unheard-gateway.md)
+- [A burst of replays dropped the gateway's link, for ever](gateway/replays-drop-the-link.md)
+- [Requests took gigabytes against a bound of 512 MiB](gateway/request-memory.md)
+- [A gateway that every ring had shut out still passed `/health`](gateway/shut-out-gateway-stays-healthy.md)
+- [A slow reader's answer was cut, and looked complete behind nginx](gateway/slow-readers-cut.md)
+- [A localhost page was refused, and repeated header fields were not counted](gateway/small-http-departures.md)
+- [A steady reader of about 2 KB/s is dropped](gateway/steady-reader-looks-idle.md)
+- [SIGTERM cut answers that clients were still reading](gateway/stop-cuts-unsent-answers.md)
+- [A stopping gateway ended streams that only waited for their link](gateway/stopping-gateway-ends-paced-replays.md)
+- [A stopping gateway gave up on a request in under a second](gateway/stopping-gives-up-early.md)
+- [A request that waited to be parsed had no time limit](gateway/unparsed-body-waits.md)
+- [A request's wait followed rings that could not answer it](gateway/waits-by-other-rings.md)
+- [A gateway that was paused through a reload said that no model was loaded](gateway/woken-gateway-says-no-model.md)
+
+## Admission and tenants' shares
+
+- [A reload of a crowded ring refused every new request](admission/crowded-reload-refuses-everyone.md)
+- [One request that lacked room blocked all tenants](admission/lack-of-room-blocks-all.md)
+- [Answers that take turns on a slow ring pause for many minutes](admission/long-pauses-on-a-slow-ring.md)
+- [One long prompt shut out short ones](admission/long-prompt-shuts-out-short-ones.md)
+- [Two long prompts took another tenant's share](admission/long-prompts-take-anothers-share.md)
+- [The longest silence cut and refused sound requests](admission/longest-silence-cuts-sound-requests.md)
+- [Thousands of tenants nearly stopped the ring](admission/many-tenants-stop-ring.md)
+- [Shares of the cache did not hold in a live move](admission/no-share-in-live-move.md)
+- [A prompt that was paused in mid-step crashed the head](admission/paused-prompt-crashes-the-head.md)
+- [Two long prompts kept another tenant out of the cache](admission/pressed-prompts-keep-the-cache.md)
+- [A request that was repeated often froze the head later](admission/repeated-request-freezes-head.md)
+- [Two rings passed a prompt to and fro for ever](admission/rings-pass-a-prompt-round.md)
+- [Requests could be silent without bound](admission/silences-without-bound.md)
+- [One tenant's streams took another's share of prefill](admission/streams-take-prefill.md)
+- [One tenant's own turns shut another out of the cache](admission/turn-takes-another-tenants-share.md)
+- [Turns in a full cache did nothing but replay](admission/turns-thrash.md)
+- [Two floods shut a third tenant out](admission/two-floods-shut-out-third.md)
+- [A tenant with prompts in two generations had two shares of the prefill](admission/two-generations-two-shares.md)
+- [Two long prompts shut out another tenant](admission/two-long-prompts-shut-out-a-tenant.md)
+- [An answer that waited for its turn got short prompts refused](admission/waiting-turn-refuses-short-prompts.md)
+
+## Hosts, standbys and moves
+
+- [An agent that crashed in a callback logged nothing](hosts/agent-crash-not-logged.md)
+- [A host that damaged its rows had the next host moved](hosts/bad-memory-blames-the-next-host.md)
+- [A full btrfs still killed stages in a compressed folder](hosts/compressed-btrfs-killed-a-stage.md)
+- [Damage to the block that a stream was filling got a good checksum](hosts/damage-in-open-block-was-sealed.md)
+- [A failed `replace` moved a ring that waited](hosts/failed-replace-moves-waiting-ring.md)
+- [A full btrfs killed a stage](hosts/full-btrfs-killed-a-stage.md)
+- [A live move swamped the head](hosts/live-move-swamps-head.md)
+- [A ring's only host that dropped large packets was never moved](hosts/lone-host-drops-large-packets.md)
+- [A ring's only host kept its moved stages when it woke with no loader](hosts/lone-host-keeps-stages.md)
+- [A long lease kept a ring's only host from being replaced](hosts/lone-host-long-lease.md)
+- [A pause of over a minute ran rows again](hosts/long-pause-breaks-links.md)
+- [Memory that changed under a running stage gave a wrong answer](hosts/memory-changes-under-a-stage.md)
+- [Lowering `mirror_rows` freed nothing](hosts/mirror-stays-large.md)
+- [A live move cut a preempted answer](hosts/move-cuts-preempted-answer.md)
+- [A move to a dead host held up the standby](hosts/move-holds-up-standby.md)
+- [`replace` handed a working ring to a host whose link had failed meanwhile](hosts/move-onto-a-cut-host.md)
+- [A stage could not start on a full disk once the spare records were used](hosts/no-spare-record-on-a-full-disk.md)
+- [Before Linux 6.15, a ring stayed down long after a cut](hosts/old-kernel-after-a-cut.md)
+- [Faults of hosts that stay open, and why](hosts/open-in-health.md)
+- [The same lines on other pages were refused as changed](hosts/pages-in-a-digest.md)
+- [After all hosts had slowed, a reload moved one of them](hosts/reload-singles-out-a-host.md)
+- [While a `replace` loaded its stages, a lost host got no standby](hosts/replace-holds-up-a-standby.md)
+- [A host that an operator had replaced became the standby of a plan that left it out](hosts/replaced-host-becomes-a-spare.md)
+- [A spare that an operator had replaced stayed a standby](hosts/replaced-spare-stays-a-standby.md)
+- [Agents' memory rose with every reload](hosts/retired-heads-stay-in-memory.md)
+- [Plain traffic got a healthy last host moved](hosts/sampling-counts-as-slowness.md)
+- [A low `hung_s` stopped a sound ring](hosts/short-hung-s-stops-ring.md)
+- [Connections that said nothing used up a node's files](hosts/silent-connections.md)
+- [A new loader or generation took a slow host for normal](hosts/slow-host-forgotten.md)
+- [Stages moved to a host that the plan did not name](hosts/spare-that-no-plan-names.md)
+- [A stage that stuttered was not left](hosts/stuttering-stage-stays.md)
+- [A takeover and a stage's restart read the model's folder](hosts/takeover-reads-the-folder.md)
+- [In a ring of two hosts, a head that refused connections was never suspected](hosts/two-hosts-refused-dial.md)
+- [In a ring of two hosts, the sound one was given up](hosts/two-hosts-wrong-end.md)
+
+## Models, schemas and tools
+
+- [YaRN's attn_factor was applied, though the reference ignores it](models/attn-factor.md)
+- [A plug-in's big-endian weights changed their values in a stage](models/big-endian-weights.md)
+- [A number with bounds lost its exponent](models/bounded-number-loses-its-exponent.md)
+- [A step of 65536 between two bounds ended in `model_error`](models/bounded-step-fails-in-the-answer.md)
+- [A class such as `[\s-']` was refused](models/class-with-space-and-hyphen.md)
+- [Ordinary schemas timed out once each had a process of its own](models/cold-schemas.md)
+- [A costly pattern failed in one attempt and passed in another](models/costly-pattern-depends-on-attempt.md)
+- [A draft call became a real one if its block began within a sentence](models/draft-after-a-colon.md)
+- [A draft call became a real one if text came before the thinking](models/draft-call-after-text.md)
+- [An end token that was not special was sent as text](models/end-token-text.md)
+- [A failover could end begun answers under costly schemas](models/failover-of-costly-schemas.md)
+- [48 strict tools with a `uri` field were refused](models/formats-in-many-tools.md)
+- [A schema's impossible optional part ended an answer in 500](models/impossible-optional-part.md)
+- [An `integer` with `enum` or `const` could be written `4.0`](models/integer-constant-with-a-fraction.md)
+- [Steps such as 1048576 were refused](models/large-steps-refused.md)
+- [A folder's list of control tokens was ignored](models/listed-control-tokens.md)
+- [Under a response format, calls and JSON were confused](models/llama3-call-escapes-schema.md)
+- [A lookahead or a recursive definition still led into a dead end](models/lookahead-and-recursion-dead-ends.md)
+- [Three formats took invalid text](models/loose-formats.md)
+- [A tool that is not strict got 400 for sound numeric keywords](models/loose-tool-refused-for-a-number.md)
+- [Mask processes outlived their answers, and a killed one blamed the schema](models/mask-processes.md)
+- [An answer that mentioned `<think>` lost its tool call](models/mention-of-think.md)
+- [A repeated key counted towards minProperties](models/min-properties-repeats.md)
+- [`multipleOf` let invalid numbers through](models/multiple-of-lets-invalid-numbers-through.md)
+- [A tokenizer's normalizer could make a control token of a user's text](models/normalizer-makes-a-token.md)
+- [Parameters that may be null escaped a strict tool's schema](models/nullable-parameters.md)
+- [A step or a bound led a model into zeros without end](models/number-led-into-endless-zeros.md)
+- [A number near a bound gained a digit](models/number-near-a-bound-gains-a-digit.md)
+- [Numbers that a mask still mishandles](models/numbers-that-a-mask-mishandles.md)
+- [An overlapping oneOf was taken for anyOf in keys](models/one-of-in-keys.md)
+- [A pattern's dot and white space were Python's](models/pattern-dot.md)
+- [A pause of over 15 s made every stream under a schema replay](models/pause-replays-schema-streams.md)
+- [A plug-in's 64-bit ids changed the prompt](models/plug-in-ids.md)
+- [A plug-in's tokenizer passed its trial and then ended the gateway](models/plug-in-random-seed.md)
+- [A plug-in with only load failed if it declared the protocol](models/plug-in-with-only-load.md)
+- [A plug-in whose slice took no new attributes no longer loaded](models/plug-in-with-slots.md)
+- [A prompt could depend on the gateway's random secret](models/prompt-depends-on-secret.md)
+- [A quoted block lost a strict tool's call](models/quoted-block-loses-a-strict-call.md)
+- [Reasoning did not reach templates that call it thinking](models/reasoning-as-thinking.md)
+- [Logits drifted from transformers at long contexts](models/rotary-rates.md)
+- [A number's bound above 2^53 was rounded outwards](models/rounded-bounds.md)
+- [The search for impossible parts had a sound schema refused](models/schema-checks-pass-time-limit.md)
+- [One schema could crash, block or exhaust a gateway](models/schema-takes-the-gateway.md)
+- [Costly schemas held up every new schema in the last stage](models/schemas-block-the-last-stage.md)
+- [Streams under a schema were silent for 25 s after a kill](models/slow-resumed-masks.md)
+- [A schema's mask steers some valid answers](models/steered-answers.md)
+- [A template that edits text let a user forge a turn](models/template-joins-a-token.md)
+- [Thinking could not be turned off where the model opens it](models/thinking-off-ignored.md)
+- [A panic in the tokenizer ended the gateway](models/tokenizer-panic.md)
+- [Gateways with different versions of `tokenizers` gave different prompts](models/tokenizers-version.md)
+- [A line break after a call forced another call](models/white-space-forces-another-call.md)
+
+## Upgrades
+
+- [After an upgrade, `check --hosts` predicted no goodput](upgrades/check-ignores-costs-after-an-upgrade.md)
+- [A copy of a killed 0.6.0 loader's folder, put back in place, was not noticed](upgrades/copy-of-a-killed-loader-s-folder.md)
+- [A gateway of 0.5.0 that never returned left no gap](upgrades/gateway-of-050-never-returns.md)
+- [`load --keep-hosts` waited for ever for a loader of an earlier release](upgrades/keep-hosts-waits-for-an-older-loader.md)
+- [A gateway of the last release answered a new generation with other prompts](upgrades/late-gateway-answers-new-generation.md)
+- [A late resend that an earlier release left out was billed after the upgrade](upgrades/late-resend-billed-across-the-upgrade.md)
+- [An upgrade was taken for a restore if the folder had once been moved](upgrades/moved-folder-taken-for-a-restore.md)
+- [A new loader forgets an older gateway for a moment](upgrades/new-loader-forgets-an-older-gateway-briefly.md)
+- [A new loader forgot an older gateway that was restarting](upgrades/new-loader-forgets-an-older-gateway.md)
+- [A late resend through a head of 0.6.0 was billed again](upgrades/older-head-bills-a-resend-again.md)
+- [An older standby looked well to a gateway that dropped large packets](upgrades/older-standby-gets-no-probe.md)
+- [A plain chat's completion id had two answers across an upgrade](upgrades/plain-resend-across-upgrade.md)
+- [A rebuilt ledger dropped the tokens of a stream whose 0.5.0 gateway was killed](upgrades/rebuilt-ledger-drops-a-killed-050-stream.md)
+- [A rebuilt ledger called 0.5.0's usage complete without a gateway's tokens](upgrades/rebuilt-ledger-ignored-050-gateways.md)
+- [In an upgrade, an older gateway that had been restarting refused a true resend](upgrades/resend-to-a-restarting-older-gateway.md)
+- [Across the upgrade, a resend with a name or several text parts got 422](upgrades/resent-chat-refused-across-the-upgrade.md)
+- [On an upgraded journal, a rollback loaded the current weights again](upgrades/rollback-on-upgraded-journal.md)
+- [In a rolling upgrade, a sick gateway can get a sound head moved](upgrades/sick-gateway-moves-a-head.md)
+- [After an upgrade, the same `up` brought back replaced weights](upgrades/up-after-an-upgrade.md)
+- [`up` put the old weights back after the upgrade from 0.5.0](upgrades/up-reloads-after-upgrade.md)
+- [An upgraded gateway changed a running generation's grammars](upgrades/upgrade-changed-grammars.md)
+- [An upgraded gateway changed the grammars of a plug-in's running generation](upgrades/upgrade-changed-plug-in-grammars.md)
+- [An upgraded gateway changed a running generation's prompts](upgrades/upgrade-changed-prompts.md)
+- [An upgrade reopened periods if a backup had ever been restored](upgrades/upgrade-doubted-old-restores.md)
+- [An upgrade could stop the ring that an unloaded rollback had left](upgrades/upgrade-drains-ring-after-unloaded-rollback.md)
+- [The upgrade failed a plug-in's chats with strict tools](upgrades/upgrade-fails-plug-in-tool-chats.md)
+- [`status` could not tell upgraded nodes from those of 0.6.0](upgrades/version-hides-an-upgrade.md)
+
+## Commands
+
+- [An argument that was not UTF-8 gave a traceback](commands/argument-not-utf-8.md)
+- [Exit statuses, `--json` after Ctrl-C and `check` on a host departed from the manual](commands/exit-statuses-and-json.md)
+- [An export by root left `cluster.json` unreadable to the nodes](commands/export-by-root-locked-out-nodes.md)
+- [A web page or a proxy could read every tenant's metrics](commands/metrics-foreign-host.md)
+- [`slow` refused `--reason`, though the manual lists it as a change](commands/slow-refuses-reason.md)
+- [`status --check` exited 3 when no gateway could answer](commands/status-misses-no-service.md)
+- [`up` after `recover` loaded its old plan over the weights that served](commands/up-after-recover-loads-the-old-plan.md)
+- [`up` never served again once its folder had moved](commands/up-in-a-moved-folder.md)
+- [`up v7.toml` served v8 after an interrupted `up v8.toml`](commands/up-serves-interrupted-plan.md)
+- [A failed `up` cut a running cluster off from its loader](commands/up-takes-foreign-folder.md)
