@@ -109,6 +109,9 @@ class Call:
         """It has its status line, or has ended."""
         self.sift: Callable[[bytes], bytes] = bytes
         """Takes each part of a stream, and returns what is to be read."""
+        self.resumes = 0
+        self.last_event_id = ""
+        """A client that resumes streams sets these two."""
 
     def note_answer(self) -> None:
         if not self.answered.done():

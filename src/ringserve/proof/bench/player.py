@@ -288,40 +288,52 @@ class _Player:
         previous_tokens: int = 0,
     ) -> None:
         self._keep(exchange)
-        request = Request(
-            due=due,
-            end=exchange.ended_at - self._origin,
-            pause_s=turn.pause_s,
-            tenant=tenant,
-            prompt_tokens=generate.count_tokens(exchange.body["messages"]),
-            asked_tokens=turn.answer_tokens,
-            status=exchange.status,
-            error=_error(exchange),
-            generation=exchange.generation,
-            previous_tokens=previous_tokens,
-        )
+        request, times = summarize(exchange, self._origin, turn, due, tenant, previous_tokens)
         self._load.requests.append(request)
-        if exchange.tokens:
-            request.prompt_tokens, request.cached_tokens, _ = exchange.tokens
-        times = _token_times(exchange) - self._origin
         if not len(times):
             return
-        gaps = np.diff(times)
-        request.tokens = len(times)
-        request.first = float(times[0])
-        request.last = float(times[-1])
-        if len(gaps):
-            longest = gaps.argmax()
-            request.longest_gap_s = float(gaps[longest])
-            request.longest_gap_from = float(times[longest])
         inside = (times >= self._traffic.warm_s) & (times < self._traffic.end_s)
         self._seconds.update(times.astype(int).tolist())
         self._load.moments.update((times / MOMENT_S).astype(int).tolist())
-        self._gaps.update(_buckets(gaps[inside[1:]]))
+        self._gaps.update(_buckets(np.diff(times)[inside[1:]]))
         self._load.tokens += int(inside.sum())
         self._load.rows += int(inside[1:].sum())
         if inside[0] and request.cached_tokens is not None:
             self._load.rows += request.prompt_tokens - request.cached_tokens
+
+
+def summarize(
+    exchange: Exchange,
+    origin: float,
+    turn: generate.Turn,
+    due: float,
+    tenant: int,
+    previous_tokens: int,
+) -> tuple[Request, npt.NDArray[np.float64]]:
+    """An exchange's record, and when each of its tokens came. Times count from `origin`."""
+    times = _token_times(exchange) - origin
+    request = Request(
+        due=due,
+        end=exchange.ended_at - origin,
+        pause_s=turn.pause_s,
+        tenant=tenant,
+        prompt_tokens=generate.count_tokens(exchange.body["messages"]),
+        asked_tokens=turn.answer_tokens,
+        status=exchange.status,
+        error=_error(exchange),
+        generation=exchange.generation,
+        tokens=len(times),
+        previous_tokens=previous_tokens,
+    )
+    if exchange.tokens:
+        request.prompt_tokens, request.cached_tokens, _ = exchange.tokens
+    if len(times):
+        request.first, request.last = float(times[0]), float(times[-1])
+    if len(gaps := np.diff(times)):
+        longest = gaps.argmax()
+        request.longest_gap_s = float(gaps[longest])
+        request.longest_gap_from = float(times[longest])
+    return request, times
 
 
 def _error(exchange: Exchange) -> str | None:

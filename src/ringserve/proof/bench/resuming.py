@@ -26,18 +26,22 @@ class ResumingClient:
     async def run(self, call: Call) -> Exchange:
         """Record all tries as one exchange, as the transport's caller would see them."""
         attempts = Attempts(self._gateways)
+        call.request = replace(call.request, gateway=attempts.url)
         try:
             while True:
                 got = await self._try(call, attempts)
                 has_failed = got.outcome in ("broken", "cut")
                 if not ((has_failed or attempts.may_pass(got.status)) and await attempts.move_on()):
                     break
-                if not call.chunks:
+                if call.chunks:
+                    call.resumes += 1
+                else:
                     self._abandoned(got)
             call.end(
                 "error" if call.chunks and got.outcome == "refused" else got.outcome, got.error
             )
         finally:
+            call.last_event_id = attempts.last_event_id
             call.hang_up()
         return call.ended.result()
 

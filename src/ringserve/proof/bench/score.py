@@ -64,10 +64,10 @@ def miss(request: Request) -> str | None:
 
 def miss_so_far(request: Request) -> str | None:
     """Like `miss`, but a request that the run's end cut short is judged by what it had got."""
-    return miss(_as_if_ended(request))
+    return miss(as_if_ended(request))
 
 
-def _as_if_ended(request: Request) -> Request:
+def as_if_ended(request: Request) -> Request:
     if request.error != UNFINISHED:
         return request
     if not request.tokens:
@@ -95,7 +95,7 @@ def score(record: Record) -> Figures:
     scored = [request for request in requests if traffic.warm_s <= request.due < traffic.end_s]
     is_whole_reload = record.cluster.get("reload", {}).get("whole")
     if is_whole_reload or record.workload == "weights":
-        scored = list(map(_as_if_ended, scored))
+        scored = list(map(as_if_ended, scored))
     answered = [request for request in scored if request.tokens]
     failures = [r for r in requests if r.error and r.error != UNFINISHED]
     failed = Counter(r.error for r in failures)
@@ -113,14 +113,14 @@ def score(record: Record) -> Figures:
         "shards": f"{len(record.shards)}/{record.shard_count}",
         "checked": record.checked,
         "wrong": len(record.wrong),
-        **_judge(scored),
+        **judge(scored),
         "failed": failed.total(),
         "failed_by_code": dict(failed),
         "failed_by_10_s": dict(Counter(sorted(int(r.due // 10) * 10 for r in failures))),
-        "by_prompt_tokens": _judge_by(scored, _size_class),
-        "by_tenant": _judge_by(scored, lambda request: request.tenant),
-        "worst_10_s": _worst_span(scored, traffic.warm_s, traffic.end_s),
-        "by_10_s": _judge_by(scored, lambda request: int(request.due // 10) * 10),
+        "by_prompt_tokens": judge_by(scored, size_class),
+        "by_tenant": judge_by(scored, lambda request: request.tenant),
+        "worst_10_s": worst_span(scored, traffic.warm_s, traffic.end_s),
+        "by_10_s": judge_by(scored, lambda request: int(request.due // 10) * 10),
         "offered_tokens_per_s": per_s(request.asked_tokens for request in scored),
         "good_tokens_per_s": per_s(r.asked_tokens for r in scored if not miss(r)),
         "tokens_per_s": per_s(load.tokens for load in loads),
@@ -129,16 +129,16 @@ def score(record: Record) -> Figures:
             sum(request.cached_tokens or 0 for request in answered),
             sum(request.prompt_tokens for request in answered),
         ),
-        "lost_cache_share": _lost_cache_share(answered),
-        "small_tenant": _judge([request for request in scored if request.tenant == SMALL_TENANT]),
+        "lost_cache_share": lost_cache_share(answered),
+        "small_tenant": judge([request for request in scored if request.tenant == SMALL_TENANT]),
         "sessions": mean_open((request.due, request.end) for request in requests),
         "peak_sessions": _peak(requests),
         "conversations": mean_open((r.due - r.pause_s, r.end) for r in requests),
-        "first_token_ms": _spread(request.first - request.due for request in answered),
-        "mean_gap_ms": _spread(mean_gap_s(request) for request in answered if request.tokens > 1),
-        "longest_gap_ms": _spread(request.longest_gap_s for request in answered),
+        "first_token_ms": spread(request.first - request.due for request in answered),
+        "mean_gap_ms": spread(mean_gap_s(request) for request in answered if request.tokens > 1),
+        "longest_gap_ms": spread(request.longest_gap_s for request in answered),
         "gap_ms": _bucket_spread(add_counts([load.gaps for load in loads])),
-        "refusal_ms": _spread(r.end - r.due for r in scored if miss(r) == "refused"),
+        "refusal_ms": spread(r.end - r.due for r in scored if miss(r) == "refused"),
         "by_generation": dict(Counter(request.generation for request in answered)),
         "tokens_by_second": [seconds[second] for second in range(max(seconds, default=-1) + 1)],
         "client": {
@@ -180,9 +180,9 @@ def _of_cluster(cluster: Figures, requests: Sequence[Request], rows_per_s: float
 
 
 def _first_part(requests: Sequence[Request], start: float) -> Figures:
-    part = [_as_if_ended(r) for r in requests if start <= r.due < start + FIRST_PART_S]
+    part = [as_if_ended(r) for r in requests if start <= r.due < start + FIRST_PART_S]
     offered = sum(request.asked_tokens for request in part) / FIRST_PART_S
-    return _judge(part) | {"offered_tokens_per_s": offered}
+    return judge(part) | {"offered_tokens_per_s": offered}
 
 
 def _trouble(scored: Sequence[Request], at: float, end: float) -> Figures:
@@ -212,7 +212,7 @@ def _harm(requests: Sequence[Request], loads: Sequence[Load], at: float) -> Figu
         "refused": causes["refused"],
         "lost": causes["error"],
         "silence_s": max(b - a for a, b in itertools.pairwise(heard)),
-        "later_gap_ms": _spread(r.longest_gap_s for r in later if r.tokens and r.first > at),
+        "later_gap_ms": spread(r.longest_gap_s for r in later if r.tokens and r.first > at),
     }
 
 
@@ -224,7 +224,7 @@ def _of_swap(requests: Sequence[Request], at: float) -> Figures:
     return {
         "good_share": _share(max(0, in_window - misses.total()), in_window),
         "misses": misses,
-        "first_token_ms": _spread(r.first - r.due for r in requests if r.tokens and r.due >= at),
+        "first_token_ms": spread(r.first - r.due for r in requests if r.tokens and r.due >= at),
     }
 
 
@@ -241,8 +241,8 @@ def _of_fault(requests: Sequence[Request], at: float) -> Figures:
         "streaming": len(streaming),
         "interrupted": len(interrupted),
         "first_resumed_after_s": min(resumed, default=None),
-        "longest_gap_ms": _spread(map(_longest_gap_s, streaming)),
-        "interrupted_gap_ms": _spread(request.longest_gap_s for request in interrupted),
+        "longest_gap_ms": spread(map(_longest_gap_s, streaming)),
+        "interrupted_gap_ms": spread(request.longest_gap_s for request in interrupted),
     }
 
 
@@ -250,7 +250,7 @@ def _share(part: float, whole: float) -> float | None:
     return part / whole if whole else None
 
 
-def _lost_cache_share(answered: Sequence[Request]) -> float | None:
+def lost_cache_share(answered: Sequence[Request]) -> float | None:
     """Of later turns, those that had to compute some whole block of the last prompt again."""
     lost = [
         request.cached_tokens <= request.previous_tokens - BLOCK_ROWS
@@ -260,29 +260,31 @@ def _lost_cache_share(answered: Sequence[Request]) -> float | None:
     return _share(sum(lost), len(lost))
 
 
-def _size_class(request: Request) -> int:
+def size_class(request: Request) -> int:
     return PROMPT_SIZES[bisect.bisect(PROMPT_SIZES, request.prompt_tokens) - 1]
 
 
-def _judge(requests: Sequence[Request]) -> Figures:
+def judge(requests: Sequence[Request]) -> Figures:
     causes = Counter(map(miss, requests))
     good = causes.pop(None, 0)
     return {"requests": len(requests), "good_share": _share(good, len(requests)), "misses": causes}
 
 
-def _judge_by(requests: Sequence[Request], key: Callable[[Request], int]) -> dict[int, Figures]:
+def judge_by(requests: Sequence[Request], key: Callable[[Request], int]) -> dict[int, Figures]:
     groups = defaultdict(list)
     for request in requests:
         groups[key(request)].append(request)
-    return {group: _judge(groups[group]) for group in sorted(groups)}
+    return {group: judge(groups[group]) for group in sorted(groups)}
 
 
-def _worst_span(scored: Sequence[Request], start: float, end: float) -> Figures | None:
+def worst_span(
+    scored: Sequence[Request], start: float, end: float, span_s: int = WORST_SPAN_S
+) -> Figures | None:
     due = Counter(int(request.due - start) for request in scored)
     good = Counter(int(request.due - start) for request in scored if not miss(request))
     spans = []
-    for first in range(max(0, math.ceil(end - start) - WORST_SPAN_S) + 1):
-        span = range(first, first + WORST_SPAN_S)
+    for first in range(max(0, math.ceil(end - start) - span_s) + 1):
+        span = range(first, first + span_s)
         if count := sum(due[second] for second in span):
             spans.append((sum(good[second] for second in span) / count, start + first))
     return dict(zip(("good_share", "from_s"), min(spans), strict=True)) if spans else None
@@ -293,7 +295,7 @@ def _peak(requests: Sequence[Request]) -> int:
     return max(itertools.accumulate(change for _, change in changes), default=0)
 
 
-def _spread(seconds: Iterable[float]) -> dict[str, float] | None:
+def spread(seconds: Iterable[float]) -> dict[str, float] | None:
     return _percentiles(Counter(seconds))
 
 
