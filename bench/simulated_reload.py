@@ -13,7 +13,7 @@ words below, and its loads: output tokens a second for `chat`, and how many for 
     quick      hops of 0.1 ms in place of 0.4
     slow       hops of 0.8 ms, with more jitter
 
-With `TRACE=FILE` in the environment, `chat` replays that trace.
+With `TRACE=FILE` in the environment, `chat` replays that trace. For `STEPS`, see `reload_trace`.
 Requests are scored from the load command until 30 s after the old generation has been retired.
 """
 
@@ -31,6 +31,7 @@ from random import Random
 import numpy as np
 from msgspec.structs import replace
 
+from bench import reload_trace
 from ringserve.gateway import instructions as do
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import Ask
@@ -283,6 +284,8 @@ def agents(world, seed, count):
 
 def run(case, level, seed, make_world=World):
     workload, *options = case.split("+")
+    if folder := os.environ.get("STEPS"):
+        reload_trace.patch(folder)
     hops = HOPS[next((word for word in options if word in HOPS), "usual")]
     costs = {"device_gb": 73 * ("borrow" in options)}
     costs |= LONG_PROFILE["stand_in"] if workload == "agents" or "long" in options else {}
