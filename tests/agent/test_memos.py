@@ -7,9 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.gateway.core import Gateway
-from ringserve.protocol.control import Current
-from ringserve.protocol.memo import Memos
-from ringserve.protocol.memo_file import KEPT_S, NamedMemo
+from ringserve.protocol.control import Current, Hold
+from ringserve.protocol.memo import LEASE_S, Memos
+from ringserve.protocol.memo_file import NamedMemo
 from ringserve.system import clock
 from tests.gateway.rig import DRAINING, SERVING, Rig, load, ring_id
 
@@ -24,7 +24,8 @@ def memo_of(rig):
 
 def restarted(memo):
     rig = Rig()
-    rig.call("go_on", Memos(memo, print).take_over(None, rig.now, lambda since: True))
+    memo = Memos(memo, print).take_over(None, rig.now, lambda since: True)
+    rig.call("go_on", memo, rig.now + LEASE_S)
     return rig
 
 
@@ -33,6 +34,19 @@ def test_a_gateway_serves_from_its_memo_with_no_loader():
     rig.report(1, "a")
     rig.ask()
     assert rig.core.healthy and len(rig.opens) == 1
+
+
+@pytest.mark.parametrize("word", ["none", "early hold", "late hold", "late assignment"])
+def test_a_memo_admits_no_request_after_its_lease_unless_a_loader_has_spoken(word):
+    rig = restarted(memo_of(Rig(load(1, a=SERVING))))
+    if word == "early hold":
+        rig.call("from_loader", Hold(()))
+    rig.wait(LEASE_S + 1)
+    if word.startswith("late"):
+        rig.call("from_loader", Hold(()) if word == "late hold" else rig.core.rings.known)
+    rig.report(1, "a")
+    rig.ask()
+    assert rig.core.healthy == bool(rig.opens) == (word in ("early hold", "late assignment"))
 
 
 def test_a_ring_that_was_reported_as_drained_is_not_used_after_a_restart():
@@ -68,7 +82,7 @@ def test_a_gateways_memo_is_only_for_a_prompt_restart_on_its_folder(tmp_path, mo
     if event == "it has left":
         first.remove()
     del first
-    later = clock.now() + KEPT_S * (event == "a minute passes")
+    later = clock.now() + LEASE_S * (event == "a minute passes")
     monkeypatch.setattr(clock, "now", lambda: later)
     folder = tmp_path.parent if event == "other folder" else tmp_path
     assert NamedMemo(tmp_path, identity, folder).left == (b"memo" if event == "none" else b"")

@@ -1,6 +1,7 @@
 """Nodes that are cut off from the loader see just what they see when it is down, and serve on."""
 
 from ringserve.protocol.control import RingState
+from ringserve.protocol.memo import LEASE_S
 from ringserve.protocol.operator import Forget, Settled, Unload, Unloaded, Wait
 from tests.loader.world import Node, World, plan
 
@@ -44,6 +45,19 @@ def test_a_forgotten_gateway_holds_up_no_load_though_it_serves_behind_a_partitio
     cut_off(world, "h1", is_cut=False)
     world.run(5)
     assert not world["h1"].running()
+
+
+def test_a_load_completes_only_once_a_forgotten_gateway_can_no_longer_restart_and_serve():
+    world = World("h1 h2", "g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    cut_off(world, "g1 h1")
+    generation = world.save(plan("b", {"east": "h2"})).generation
+    while not world.core.state.unsilenced:
+        world.run(1)
+    world.ask(Forget("gateway", "g1"))
+    waiting = world.begin(Wait(generation))
+    assert world.answer(waiting, LEASE_S) is None
+    assert world.answer(waiting, 10) == Settled(2, unconfirmed_hosts=("h1",))
 
 
 def test_a_stage_has_two_processes_while_a_new_machine_has_a_cut_off_one_s_name():

@@ -5,7 +5,6 @@ import argparse
 from ringserve.cli import changes, options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import show_result
-from ringserve.protocol.memo_file import KEPT_S
 from ringserve.protocol.operator import Done, Forget
 
 
@@ -19,5 +18,4 @@ def run(args: argparse.Namespace) -> None:
     request = Forget(args.role, args.name, **changes.signature(args))
     note = Client(args.cluster).call(request, Done).note
     result = {"role": args.role, "name": args.name, "note": note}
-    advice = f"; keep it stopped for {KEPT_S:g} s" if args.role == "gateway" else ""
-    show_result(args.json, result, note or f"{args.role} {args.name} is forgotten{advice}")
+    show_result(args.json, result, note or f"{args.role} {args.name} is forgotten")

@@ -92,6 +92,8 @@ class Gateway:
         self.warming = Warming(self.rings, self.router, self.answers.births, random, self.out)
         self.stopping = False
         self.left = False
+        self.memo_until: float | None = None
+        """When its memo's lease ends, while it has only that and no loader's word."""
         self.api_keys: KeysFile | None = None
         """For the loader. The shell keeps it up to date."""
         self._address = ""
@@ -118,7 +120,11 @@ class Gateway:
         return tuple(view.id for view in self.rings.views.values() if view.drained)
 
     def serves(self, model: str) -> bool:
-        return self.router.is_open(model) and not self.stopping
+        return self.router.is_open(model) and not (self.stopping or self._lapsed(self._ticked_at))
+
+    def _lapsed(self, now: float) -> bool:
+        # Safeguard: a memo's lease ends
+        return self.memo_until is not None and now >= self.memo_until
 
     def check_invariants(self) -> None:
         self.answers.check_invariants()
@@ -131,7 +137,10 @@ class Gateway:
     # Clients.
 
     def arrived(self, now: float, arrival: Arrival) -> None:
-        if not self.router.canaries.holds(now, arrival):
+        if self._lapsed(now):
+            text = "this gateway has restarted, and must hear a loader before it serves any longer"
+            self.out.append(Fail(arrival.client, ApiError("no_ring", text)))
+        elif not self.router.canaries.holds(now, arrival):
             self._admit(now, arrival)
 
     def _admit_early(self, now: float) -> None:
@@ -220,9 +229,10 @@ class Gateway:
 
     # The loader.
 
-    def go_on(self, now: float, memo: Memo) -> None:
+    def go_on(self, now: float, memo: Memo, until: float) -> None:
         """Begin where the last process stopped."""
         if memo.known and memo.loader_clock:
+            self.memo_until = until
             self.answers.births.loader_clock = memo.loader_clock
             self._assign(now, memo.known)
             for view in self.rings.views.values():
@@ -236,6 +246,10 @@ class Gateway:
         self.answers.questions.ask_again(now, older_than_s=0)
 
     def from_loader(self, now: float, message: Assignment | Bound | Current | Hold) -> None:
+        # Any word shows that the gateway is enrolled again. Once it has lapsed, it needs the news.
+        is_news = isinstance(message, Assignment) and not self.rings.is_stale(message)
+        if is_news or not self._lapsed(now):
+            self.memo_until = None
         if isinstance(message, Assignment):
             self._assign(now, message)
         elif isinstance(message, Hold):

@@ -70,6 +70,8 @@ class LiveRing(Struct):
     """Why the last move was called off."""
     outgoing: "LiveRing | None" = None
     """The previous placement, while it finishes its answers."""
+    in_a_memo: bool = False
+    """A gateway that knew this ring was forgotten, and may restart: see `protocol.memo`."""
 
     @property
     def name(self) -> str:

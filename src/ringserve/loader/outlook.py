@@ -7,7 +7,7 @@ from ringserve.loader import moves, records, trials
 from ringserve.loader.checks import LoadChecks
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.progress import progress
-from ringserve.loader.retirement import unfenced_gateways, witnesses
+from ringserve.loader.retirement import MEMO_S, unfenced_gateways, witnesses
 from ringserve.loader.review import STOP_S, Review, listed
 from ringserve.loader.state import State
 from ringserve.protocol.control import RingState
@@ -106,7 +106,11 @@ def _complete(checks: LoadChecks) -> None:
     for (generation, _), ring in state.unsilenced.items():
         # Safeguard: a load completes once older rings are silenced
         if generation != live.generation and _is_same_model(ring, live):
-            gateways = listed("gateway", unfenced_gateways(review, ring))
+            if not (unfenced := unfenced_gateways(review, ring)):
+                why = "a forgotten gateway could restart and use it"
+                checks.waits.append(f"{ring.id} is retired, but {why} for up to {MEMO_S:g} s")
+                return
+            gateways = listed("gateway", unfenced)
             why = f"{ring.id} is retired but may still answer: it needs word from {gateways}"
             if hosts := witnesses(ring):
                 why += f", or from one of {listed('host', hosts)}"

@@ -155,6 +155,8 @@ def recover(review: Review, request: operator.Recover, loader: str, term: int) -
     journal.write(records.NumbersRaised(highest, first_free))
     if newest:
         adoption.adopt(journal, newest[1])
+        for name in sorted(set(newest[1].gateways) - set(offered.gateways)):
+            journal.write(records.NodeLeft("gateway", name, former=True))  # For the adopted rings.
     adoption.drop_doubts(journal, start_empty=request.start_empty)
     _enrol(review, "gateway", offered.gateways)
     _enrol(review, "agent", offered.agents)

@@ -1,14 +1,18 @@
 """Follows rings out: draining, retired, silenced, and their processes gone.
 
 A retired ring is silenced once every gateway has the fence, or once one of its own agents has and
-the lease that the others may still hold has run out.
+the lease that the others may still hold has run out. A gateway that is forgotten counts as having
+the fence once its memo's lease has run out.
 """
 
 from ringserve.loader import drains, moves, records
 from ringserve.loader.live import LiveRing
 from ringserve.loader.review import Review, cannot_start
 from ringserve.protocol.control import RingState
+from ringserve.protocol.memo import LEASE_S
 
+MEMO_S = 1.1 * LEASE_S
+"""A memo's lease is long, so a tenth more allows for the clocks."""
 LEASE_SLACK = 2
 """Leases are waited out this many times over, for clocks that run at different rates."""
 RESTART_S = 5.0
@@ -86,9 +90,14 @@ def witnesses(ring: LiveRing) -> list[str]:
     return [host for host in ring.hosts if host not in ring.newcomers]
 
 
+def _memos_have_lapsed(review: Review, ring: LiveRing) -> bool:
+    # Safeguard: a forgotten gateway's memo is waited out
+    return not ring.in_a_memo or review.waited("memo", ring.id) >= MEMO_S
+
+
 def _silenced(review: Review, ring: LiveRing) -> bool:
     # Safeguard: silence needs every gateway
-    if not unfenced_gateways(review, ring):
+    if not unfenced_gateways(review, ring) and _memos_have_lapsed(review, ring):
         return True
     agents = review.fleet.agents
     # Safeguard: or else one of the ring's own agents

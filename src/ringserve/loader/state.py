@@ -363,6 +363,9 @@ class State(Struct):
         self.sources[record.role, record.name] = record.source
 
     def _leave(self, record: records.NodeLeft, at: float) -> None:
+        if record.role == "gateway" and not record.stopped:
+            for ring in self._every_ring():
+                ring.in_a_memo |= ring.state != RingState.WAITING
         if record.former:
             for ring in self._every_ring():
                 ring.strays -= {(record.role, record.name)}

@@ -10,11 +10,10 @@ from pathlib import Path
 
 from ringserve import __version__
 from ringserve.protocol.handshake import Identity
+from ringserve.protocol.memo import LEASE_S
 from ringserve.system import clock
 from ringserve.system.linux import Descriptor
 
-KEPT_S = 60.0
-"""A gateway that has been away for longer may have been forgotten, so it waits for a loader."""
 _PREFIX = "ringserve-memo-"
 _STAMP = struct.Struct("<32sd")
 """Which release wrote it, on which state folder, and when that process last showed life."""
@@ -35,12 +34,12 @@ class NamedMemo:
     """A gateway's memo. It has none if it cannot have the file to itself."""
 
     def __init__(self, memory: Path, identity: Identity, state_dir: Path) -> None:
-        self.left = b""
+        self.left, self.good_until = b"", 0.0
         self._path = memory / f"{_PREFIX}{identity.cluster.id}-{identity.name}"
         self._file: Descriptor | None = None
         for path in memory.glob(f"{_PREFIX}*"):
             with suppress(OSError):
-                if path.lstat().st_mtime < time.time() - 2 * KEPT_S and _lock(path):
+                if path.lstat().st_mtime < time.time() - 2 * LEASE_S and _lock(path):
                     path.unlink()
         with suppress(OSError, struct.error):
             folder = state_dir.stat()
@@ -49,8 +48,8 @@ class NamedMemo:
             ).digest()
             self._file = _lock(self._path, os.O_CREAT)
             writer, alive_at = _STAMP.unpack_from(found := contents(self._file))
-            if writer == self._writer and clock.now() < alive_at + KEPT_S:
-                self.left = found[_STAMP.size :]
+            if writer == self._writer and clock.now() < alive_at + LEASE_S:
+                self.left, self.good_until = found[_STAMP.size :], alive_at + LEASE_S
 
     def write(self, memo: bytes) -> None:
         if self._file:

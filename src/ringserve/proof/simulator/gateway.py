@@ -38,7 +38,7 @@ from ringserve.protocol.control import (
     Verify,
 )
 from ringserve.protocol.marks import Mark
-from ringserve.protocol.memo import Memos
+from ringserve.protocol.memo import LEASE_S, Memos
 from ringserve.protocol.sessions import Ended, HeadToGateway, Held, Open
 from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
@@ -109,7 +109,7 @@ class Gateway(Process):
         memo = self._memos.take_over(self.core.rings.known, self.clock, begin_usage)
         self.world.reached["gateway went on from a memo"] += bool(memo.known)
         self._site.require_news(self.machine, memo.known)
-        self._feed(self.core.go_on, self.clock, memo)
+        self._feed(self.core.go_on, self.clock, memo, self.clock + LEASE_S)
 
     def _join(self) -> None:
         self._feed(self.core.loader_linked, self.clock, self.machine, self.mark)
