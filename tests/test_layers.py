@@ -11,7 +11,8 @@ import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
 LAYERS = (
-    "client system rows backends protocol weights usage head host gateway loader migrate proof cli"
+    "client system rows backends protocol weights usage head host gateway loader migrate deploy "
+    "proof cli"
 )
 """Each imports only from those before it. `migrate` has a test of its own below."""
 SHELLS = {

@@ -1,24 +1,18 @@
-"""Waiting works through real proxies: HAProxy as the deployment guide sets it up, and plain nginx.
+"""Waiting works through real proxies: HAProxy as `ringserve deploy` sets it up, and nginx."""
 
-`.ci/run` unpacks Debian's builds of both into the virtual environment.
-"""
-
-import os
 import re
-import sys
-from pathlib import Path
 
 import httpx
 import pytest
 
 from ringserve.cli.local.ports import reserve
+from ringserve.deploy.contents import balancer_settings
 from ringserve.proof.client import Request
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from tests.faults.scenario import BRISK, completion, http_status
+from tests.proxies import PROXIES, proxy
 
-PROXIES = Path(sys.prefix, "proxies")
-GUIDE = Path(__file__).parents[2] / "docs" / "guides/deployment.md"
 NGINX = """
 daemon off; master_process off; pid nginx.pid; events {}
 http {
@@ -37,21 +31,17 @@ def free_address():
 
 
 def serve(cluster, address, program, *options):
-    libraries = os.pathsep.join(str(each) for each in {so.parent for so in PROXIES.rglob("*.so.*")})
-    argv = ["env", f"LD_LIBRARY_PATH={libraries}", PROXIES / "usr/sbin" / program, *options]
     with (cluster.root / f"{program}.log").open("ab") as log:
-        cluster.spawn(argv, log)
+        cluster.spawn([*proxy(program), *options], log)
     wait_for(lambda: http_status(f"http://{address}/health") == 200, program)
     return f"http://{address}"
 
 
 def haproxy(cluster):
     address, path = free_address(), cluster.root / "haproxy.cfg"
-    [block] = re.findall(r"```text\n(defaults\n.*?)```", GUIDE.read_text(), re.S)
-    block = re.sub(r"bind .*", f"bind {address}", block)
-    for number, url in enumerate(cluster.gateways, 1):
-        block = block.replace(f"gw{number}:8000", url.removeprefix("http://"))
-    path.write_text(f"global\n    maxconn 500\n    nbthread 1\n{block}")
+    gateways = {node.name: node.address for node in cluster.role("gateway")}
+    plain = re.sub(r" ssl crt .*", "", balancer_settings(address, gateways, tls=False))
+    path.write_text(f"global\n    maxconn 500\n    nbthread 1\n{plain}")
     return serve(cluster, address, "haproxy", "-db", "-f", path)
 
 

@@ -1,4 +1,4 @@
-"""A real Prometheus, set up as the manual says, raises every sample alert for a real fault.
+"""A real Prometheus, with the shipped settings, raises every shipped alert for a real fault.
 
 Only the waits are shortened: each rule's `for`, the rates' window and the scrape interval.
 """
@@ -12,10 +12,10 @@ import sys
 from contextlib import closing
 from pathlib import Path
 
-import httpx
 import pytest
 from msgspec.structs import replace
 
+from ringserve.deploy import shipped
 from ringserve.loader.monitor import tokens
 from ringserve.loader.monitor.metrics import render
 from ringserve.proof.local import wait_for
@@ -26,14 +26,12 @@ from tests.faults.scenario import LEISURELY
 from tests.gateway.slowed import restart_slowed
 from tests.loader.test_full_disk import ON_A_SMALL_DISK, kept_full
 from tests.monitor.conftest import CHROMIUM
+from tests.monitor.prometheus import PROMETHEUS, Server
 from tests.monitor.statuses import fleet
 
-DOCS = Path(__file__).parents[2] / "docs"
-RULES = (DOCS / "alerts.yml").read_text()
+RULES = shipped("alerts.yml")
 RINGS = ring("east", "h1 h1 h2", 12), ring("west", "h3 h4", 12)
 DELAY = {"batch_ms": 2}
-PROGRAMS = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
-PROMETHEUS = shutil.which("prometheus", path=PROGRAMS)
 SYMPTOMS = {
     "link_slow": "LinkSlow",
     "latency_missed": "LatencyMissed",
@@ -53,62 +51,23 @@ def replaced(text, changes):
     return text
 
 
-class Prometheus:
+class Prometheus(Server):
     def __init__(self, cluster, loader, *, hurried=True):
         folder = cluster.root / "prometheus"
         folder.mkdir()
-        manual = re.search(
-            r"```yaml\n(.*?)```", (DOCS / "guides/monitoring.md").read_text(), re.DOTALL
+        gateways = [cluster.gateways[0].removeprefix("http://")]
+        settings = shipped(
+            "prometheus.yml", loaders=[loader], gateways=gateways, gateway_scheme="http"
         )
-        here = {
-            r"\b5s": "500ms" if hurried else "5s",
-            r" +scheme: https\n +tls_config: .*\n": "",
-            "ctl:7402": loader,
-            '"gw1:8000", "gw2:8000"': cluster.gateways[0].replace("http://", '"') + '"',
-        }
+        here = {r"\b5s": "500ms" if hurried else "5s", r" +(scheme|tls_config): .*\n": ""}
         for name, text in {
-            "prometheus.yml": replaced(manual[1], here),
+            "prometheus.yml": replaced(settings, here),
             "alerts.yml": replaced(RULES, {r"for: \w+": "for: 1s", r"\[5m\]": "[5s]"}),
             "ringserve-monitor.token": tokens.read(cluster.node("loader").state_dir)[0],
             "ringserve-api.key": "any",
         }.items():
             (folder / name).write_text(text)
-        options = f"--config.file={folder}/prometheus.yml", f"--storage.tsdb.path={folder}/data"
-        with (folder / "log").open("wb") as log:
-            self.process = cluster.spawn(
-                [PROMETHEUS, *options, "--web.listen-address=127.0.0.1:0"], log
-            )
-        port = r'(?s)Listening on" .*?address=(\S+).*ready to receive'
-        started = wait_for(lambda: re.search(port, (folder / "log").read_text()), "Prometheus")
-        self._url = f"http://{started[1]}/api/v1"
-        self.fired = set()
-
-    def _get(self, path, **params):
-        reply = httpx.get(f"{self._url}/{path}", params=params, timeout=60, trust_env=False)
-        return reply.raise_for_status().json()["data"]
-
-    def query(self, expression):
-        return self._get("query", query=expression)["result"]
-
-    def fires(self, name, summary=""):
-        """Wait for that alert, with those words in its summary."""
-
-        def firing():
-            return any(
-                (alert["labels"]["alertname"], alert["state"]) == (f"Ringserve{name}", "firing")
-                and summary in alert["annotations"]["summary"]
-                for alert in self._get("alerts")["alerts"]
-            )
-
-        wait_for(firing, f"the alert {name}")
-        self.fired.add(name)
-
-    def settles(self, fact):
-        """Wait until it knows that fact, and no alert is even pending."""
-        quiet = f"({fact}) unless on () ALERTS"
-        wait_for(lambda: self.query(quiet), f"{fact} with no alert")
-        # The rules may not have run on that scrape yet.
-        wait_for(lambda: self.query(f"count_over_time(({quiet})[2s:500ms]) >= 4"), "lasting quiet")
+        super().__init__(cluster, folder)
 
 
 @pytest.fixture
@@ -265,4 +224,4 @@ def test_a_full_disk_raises_an_alert(cluster, prometheus):
 def test_what_clients_suffer_is_named_in_status_on_the_page_and_by_an_alert(tmp_path):
     """In a process of its own, since shaping a link takes it off the machine's network."""
     command = [sys.executable, "-m", "tests.monitor.symptoms", tmp_path]
-    subprocess.run(command, check=True, cwd=DOCS.parent)
+    subprocess.run(command, check=True, cwd=Path(__file__).parents[2])

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import httpx
 
+from ringserve.deploy import shipped
 from ringserve.loader.monitor import tokens
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
@@ -61,7 +62,7 @@ def test_the_manual_has_every_metric_and_the_alerts_use_no_other(cluster):
     manual = (DOCS / "guides/monitoring.md").read_text()
     short = {re.sub("^(ringserve_(gateway_)?|vllm:)", "", name) for name in names}
     assert {name for name in short if f"`{name}`" not in manual} == set()
-    assert set(re.findall(r"(?:ringserve_|vllm:)\w+", (DOCS / "alerts.yml").read_text())) <= names
+    assert set(re.findall(r"(?:ringserve_|vllm:)\w+", shipped("alerts.yml"))) <= names
 
 
 def test_a_loader_serves_https_and_takes_a_renewed_certificate(cluster):

@@ -20,6 +20,7 @@ from ringserve.system.errors import OptionError, RingserveError
 
 COMMANDS = {
     "up": "run a whole cluster on this machine",
+    "deploy": "install a cluster on many machines, under systemd",
     "init": "create a cluster's journal and credentials",
     "recover": "bring back a store that is halted or lost",
     "backup": "copy a running cluster's store",

@@ -32,19 +32,19 @@ def write(target: Path, hosts: Sequence[str], *, in_place: bool = False) -> str:
     """
     loaders = target / LOADERS
     make_folder(loaders)
-    authority = _certify(target / "authority", "ringserve store")
+    authority = certify(target / "authority", "ringserve store")
     # The loaders' certificate is its own authority, which PostgreSQL alone trusts.
-    loader = _certify(loaders / "loader", "ringserve")
+    loader = certify(loaders / "loader", "ringserve")
     write_durably(loaders / "authority.crt", authority)
     for host in hosts:
         folder = target / host
         make_folder(folder)
-        _certify(folder / "member", "member", host, target / "authority")
+        certify(folder / "member", "member", host, target / "authority")
         write_durably(folder / "authority.crt", authority)
         write_durably(folder / "clients.crt", authority + loader)
         values = {
             "host": host,
-            "listen": _address(host) or "0.0.0.0",
+            "listen": listen_address(host),
             "folder": folder if in_place else ON_A_MEMBER,
             "etcd_peers": ",".join(f"{each}=https://{each}:{ETCD_PEER_PORT}" for each in hosts),
             "etcd_clients": ",".join(f"{each}:{PORTS['etcd']}" for each in hosts),
@@ -69,13 +69,18 @@ def _url(hosts: Sequence[str], folder: Path) -> str:
     return f"postgresql://ringserve@{servers}/ringserve?{query}"
 
 
+def listen_address(host: str) -> str:
+    """A name may resolve to loopback on its own machine, so only an address narrows the choice."""
+    return str(_address(host) or "0.0.0.0")
+
+
 def _address(host: str) -> IPv4Address | None:
     with suppress(ValueError):
         return IPv4Address(host)
     return None
 
 
-def _certify(stem: Path, name: str, host: str = "", issuer: Path | None = None) -> bytes:
+def certify(stem: Path, name: str, host: str = "", issuer: Path | None = None) -> bytes:
     """Return `stem`.crt, which is first made, with `stem`.key, if it is missing."""
     path = stem.with_suffix(".crt")
     if path.exists():

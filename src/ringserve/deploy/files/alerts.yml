@@ -1,4 +1,4 @@
-# Sample Prometheus alert rules. They expect one cluster, and jobs whose names start "ringserve".
+# Prometheus alert rules. They expect one cluster, and jobs whose names start "ringserve".
 groups:
   - name: ringserve
     rules:

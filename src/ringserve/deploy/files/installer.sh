@@ -1,0 +1,68 @@
+#!/bin/sh
+# Installs, changes or upgrades the machine @@name. This file holds that machine's secret keys.
+#
+#     ssh root@HOST sh < @@name.sh
+#
+# `sh @@name.sh --root DIR` only writes its files below DIR, with the ringserve on the PATH.
+set -eu
+
+install_packages() {
+    missing=""
+    for package in @@packages; do
+        state=$(dpkg-query --show --showformat '${db:Status-Status}' $package 2>/dev/null || true)
+        [ "$state" = installed ] && continue
+        missing="$missing $package"
+        # These packages would start servers of their own.
+        case $package in
+            etcd-server) systemctl mask --quiet etcd ;;
+            haproxy) systemctl mask --quiet haproxy ;;
+            postgresql) systemctl mask --quiet postgresql postgresql@.service ;;
+        esac
+    done
+    if [ -n "$missing" ]; then
+        echo "@@name: installing$missing"
+        apt-get update -qq
+        DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $missing >/dev/null
+    fi
+    id ringserve >/dev/null 2>&1 ||
+        useradd --system --home-dir /var/lib/ringserve --shell /usr/sbin/nologin ringserve
+}
+
+# Each release has a folder of its own, so running nodes keep their code, and a failure harms none.
+install_release() {
+    [ -e $release/complete ] && return
+    echo "@@name: installing $release"
+    python3 -m venv --clear $release
+    $release/bin/pip install --quiet --disable-pip-version-check \
+        --constraint "$work/constraints.txt" --requirement "$work/requirements.txt" \
+        "$work"/@@requirement
+    sync --file-system $release
+    touch $release/complete
+}
+
+unpack() {
+@@payload
+}
+
+main() {
+    work=$(mktemp -d)
+    trap 'rm -r "$work"' EXIT
+    trap 'exit 1' HUP INT PIPE TERM
+    umask 022
+    unpack
+    if [ $# -gt 0 ]; then
+        ringserve deploy install "$work/machine.json" "$@"
+        return
+    fi
+    [ "$(id -u)" = 0 ] || { echo "@@name: run this as root" >&2; exit 1; }
+    command -v apt-get >/dev/null || { echo "@@name: this needs Debian or Ubuntu" >&2; exit 1; }
+    exec 9>/run/ringserve-deploy.lock
+    flock 9
+    release=@@release
+    install_packages
+    install_release
+    $release/bin/ringserve deploy install "$work/machine.json"
+}
+
+# This comes last, so a copy that was cut short does nothing.
+main "$@" </dev/null

@@ -1,0 +1,124 @@
+"""Writes the cluster folder: its secrets once, and the installers and monitoring every time."""
+
+import base64
+import json
+import secrets
+import shlex
+import ssl
+import tomllib
+from pathlib import Path
+
+import msgspec
+
+from ringserve.deploy import contents, shipped
+from ringserve.deploy.inventory import MONITOR_PORT, Inventory
+from ringserve.gateway.tenants import ApiKeys
+from ringserve.loader.monitor import tokens
+from ringserve.loader.replicated import folders
+from ringserve.protocol import credentials
+from ringserve.protocol.cluster import SETTINGS_FILE, Cluster, Settings
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import make_folder, write_durably
+
+PACKAGES = {"store": ["etcd-server", "postgresql"], "balancer": ["haproxy", "procps"]}
+
+
+def write(inventory: Inventory, folder: Path) -> list[str]:
+    """Return the machines that have an installer from before, and now have no role."""
+    if certificate := inventory.roles["balancer"].files.get("certificate"):
+        _check_certificate(certificate)
+    _create(inventory, folder)
+    _keep_store(inventory, folder)
+    monitoring = _monitoring(inventory, folder)
+    Settings(Cluster(folder).id, tuple(inventory.addresses("loader"))).write(folder)
+    cluster = Cluster(folder)
+    if members := inventory.hosts_of("store"):
+        folders.write(folder / "store", sorted(members))
+    for name in ("machines", "monitoring"):
+        make_folder(folder / name)
+    for name, text in monitoring.items():
+        write_durably(folder / "monitoring" / name, text.encode())
+    removed = sorted({path.stem for path in folder.glob("machines/*.sh")} - set(inventory.hosts))
+    for name in (*inventory.hosts, *removed):
+        write_durably(folder / "machines" / f"{name}.sh", _installer(inventory, cluster, name))
+    return removed
+
+
+def _check_certificate(path: Path) -> None:
+    try:
+        ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER).load_cert_chain(path, password="")
+    except ssl.SSLError:
+        raise RingserveError(
+            f"{path} must hold a certificate chain and its key, in PEM and with no password"
+        ) from None
+
+
+def _create(inventory: Inventory, folder: Path) -> None:
+    if not (folder / SETTINGS_FILE).exists():
+        make_folder(folder)
+        # Safeguard: a deployment never replaces a cluster's credentials
+        if any(folder.iterdir()):
+            raise RingserveError(f"{folder} is not empty, and has no {SETTINGS_FILE}")
+        folder.chmod(0o700)
+        credentials.issue(folder)
+        Settings(secrets.token_hex(8), tuple(inventory.addresses("loader"))).write(folder)
+        first, monitor = (f'"sk-{secrets.token_hex(24)}"' for _ in range(2))
+        keys = f"first-tenant = {first}\nprometheus = {{ key = {monitor}, monitor = true }}\n"
+        write_durably(folder / contents.API_KEYS, keys.encode())
+        write_durably(folder / ".gitignore", b"*\n")
+    if not (folder / "credentials" / credentials.AUTHORITY).exists():
+        raise RingserveError(f"{folder} lacks the cluster's authority; use the folder that has it")
+
+
+def _keep_store(inventory: Inventory, folder: Path) -> None:
+    """Another store would start empty, and etcd's members are fixed when it first starts."""
+    own = "your own PostgreSQL" if inventory.roles["store"].files else ""
+    members = ", ".join(sorted(inventory.hosts_of("store")))
+    loader = inventory.roles["loader"].machines[0]
+    store = own or (f"PostgreSQL on {members}" if members else f"SQLite on {loader}")
+    path = folder / "store.txt"
+    if path.exists() and (known := path.read_text()) != store:
+        raise RingserveError(
+            f"this cluster's store is {known}, and its data would not move to {store}; "
+            f"if it has none yet, or you will move or recover it yourself, delete {path}"
+        )
+    write_durably(path, store.encode())
+
+
+def _monitoring(inventory: Inventory, folder: Path) -> dict[str, str]:
+    keys = folder / contents.API_KEYS
+    if not (monitors := ApiKeys(keys).monitors):
+        line = 'prometheus = { key = "A-NEW-KEY", monitor = true }'
+        raise RingserveError(f"{keys} needs a tenant that reads the metrics, such as: {line}")
+    key = tomllib.loads(keys.read_text("utf-8-sig"))[min(monitors)]["key"]
+    make_folder((authority := folder / contents.HTTPS_AUTHORITY).parent)
+    return {
+        "prometheus.yml": shipped(
+            "prometheus.yml",
+            loaders=json.dumps(inventory.addresses("loader", MONITOR_PORT)),
+            gateways=json.dumps(inventory.addresses("gateway")),
+            gateway_scheme="https" if inventory.roles["gateway"].tls else "http",
+        ),
+        "alerts.yml": shipped("alerts.yml"),
+        "dashboard.json": shipped("dashboard.json"),
+        "ringserve-authority.crt": folders.certify(authority, "ringserve https").decode(),
+        "ringserve-monitor.token": tokens.ensure(folder),
+        "ringserve-api.key": key if isinstance(key, str) else "".join(key[-1:]),
+    }
+
+
+def _installer(inventory: Inventory, cluster: Cluster, name: str) -> bytes:
+    machine = contents.Contents(inventory, cluster, name).machine
+    carried = {"machine.json": msgspec.json.encode(machine), **contents.pip_files(inventory)}
+    packages = [package for role in inventory.roles_of(name) for package in PACKAGES.get(role, ())]
+    return shipped(
+        "installer.sh",
+        name=name,
+        packages=" ".join(["python3-venv", *packages]),
+        release=machine.release,
+        requirement=shlex.quote(contents.requirement(inventory)),
+        payload="\n".join(
+            f"base64 -d >\"$work\"/{shlex.quote(file)} <<'.'\n{base64.encodebytes(data).decode()}."
+            for file, data in carried.items()
+        ),
+    ).encode()

@@ -1,0 +1,69 @@
+"""The journal of a deployed cluster, as seen from a loader's machine.
+
+No installer makes it. An installer cannot tell a new cluster from one that has lost its store, and
+a fresh journal for the second would use its generation numbers again.
+"""
+
+import os
+import time
+from pathlib import Path
+
+from ringserve.deploy.machine import SETTINGS, STATE
+from ringserve.loader import store
+from ringserve.loader.replicated.folders import ON_A_LOADER
+from ringserve.protocol.cluster import Cluster
+from ringserve.system import store_url
+from ringserve.system.errors import RingserveError
+
+STORE_S = 120.0
+"""How long a new replicated store may take to have a primary and its replicas."""
+
+
+def _state_dir(root: Path) -> Path:
+    return root / STATE.relative_to("/") / "loader"
+
+
+def _location(root: Path) -> str | Path:
+    url = root / ON_A_LOADER.relative_to("/") / "url"
+    return store_url.read(f"@{url}") if url.exists() else _state_dir(root)
+
+
+def is_absent(root: Path) -> bool:
+    """Whether the journal is missing or out of reach. SQLite's lock is left to the loader."""
+    if isinstance(location := _location(root), Path):
+        return not (location / "journal.sqlite").exists()
+    try:
+        return store.is_missing(location)
+    except RingserveError:
+        return True
+
+
+def advice(root: Path) -> str:
+    is_local = isinstance(_location(root), Path)
+    where = f"--state-dir {STATE}/loader" if is_local else f"--store @{ON_A_LOADER}/url"
+    return (
+        "Once its store is up, run here:\n"
+        "  for a new cluster:     ringserve deploy init\n"
+        f"  if the store was lost: runuser -u ringserve -- ringserve recover --cluster {SETTINGS} "
+        + where
+    )
+
+
+def create(root: Path) -> bool:
+    """Return whether there was none. This process becomes the loader's user."""
+    if not _state_dir(root).exists():
+        raise RingserveError("run this on a loader's machine, after its installer")
+    owner = _state_dir(root).stat()
+    os.setgid(owner.st_gid)
+    os.setuid(owner.st_uid)
+    cluster, location = Cluster(root / SETTINGS.relative_to("/")), _location(root)
+    give_up_at = time.monotonic() + STORE_S
+    while is_absent(root):
+        try:
+            store.create(location, cluster.id)
+            return True
+        except RingserveError:
+            if isinstance(location, Path) or time.monotonic() > give_up_at:
+                raise
+        time.sleep(1)
+    return False
