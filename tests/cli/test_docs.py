@@ -3,11 +3,13 @@
 import re
 import shlex
 import shutil
+import sys
 from pathlib import Path
 
 import msgspec
 
 from ringserve.cli import COMMANDS
+from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.plan.parse import parse_plan, parse_toml
 from ringserve.protocol.plan.schema import Limits, Reload
@@ -28,6 +30,34 @@ def run_commands(cluster, name):
     lines = [line for block in blocks(name, "sh") for line in block.splitlines()]
     commands = [shlex.split(line.partition(" > ")[0], comments=True) for line in lines]
     return [cluster.run(*words[1:]).stdout for words in commands if words]
+
+
+def test_the_tutorial_prints_what_it_shows(cluster):
+    def shell(script):
+        setup = f'PATH={shlex.quote(str(Path(sys.executable).parent))}:"$PATH"\n'
+        variables = f"RINGSERVE_CLUSTER={cluster.folder}", "no_proxy=127.0.0.1"
+        return ["env", *variables, "sh", "-ec", setup + script]
+
+    step = r"(?s)```sh\n(.*?)```\n(?:\n```text\n(.*?)```)?"
+    _install, *steps = re.findall(step, page("tutorial.md"))
+    log = cluster.root / "step.txt"
+    for script, shown in steps:
+        log.unlink(missing_ok=True)
+        with log.open("wb") as output:
+            if script.startswith("ringserve up"):
+                cluster.launcher = cluster.spawn(shell(f"exec {script.strip()} --port 0"), output)
+                wait_for(lambda: "Live page" in log.read_text(), "`up`")
+                wait_for((cluster.folder / "nodes.json").exists, "the list of nodes")
+                cluster.adopt()
+                (cluster.family.home / ".ringserve").symlink_to(cluster.folder)
+            else:
+                here = re.sub("http://127.0.0.1:8000", lambda _: cluster.gateways[0], script)
+                assert cluster.spawn(shell(here), output).wait(HANG_S) == 0, log.read_text()
+        if script.startswith("ringserve status"):
+            continue  # A busy machine may add problems of its own.
+        for part in re.split(r"\.\.\.|\n|/tmp/demo\S*|:8000", shown):
+            assert part in log.read_text()
+    assert "from h2 to" in cluster.run("history").stdout
 
 
 def test_the_runbook_works_from_top_to_bottom(cluster):

@@ -59,7 +59,7 @@ def test_the_manual_has_every_metric_and_the_alerts_use_no_other(cluster):
     pages = get(link.replace("/?", "/metrics?")).text + get(f"{cluster.gateways[0]}/metrics").text
     assert 'ringserve_ring_healthy{generation="1",ring="west"} 1.0' in pages
     names = set(re.findall(r"^# TYPE ((?:ringserve_|vllm:)\S+)", pages, re.MULTILINE))
-    manual = (DOCS / "guides/monitoring.md").read_text()
+    manual = (DOCS / "reference/metrics.md").read_text()
     short = {re.sub("^(ringserve_(gateway_)?|vllm:)", "", name) for name in names}
     assert {name for name in short if f"`{name}`" not in manual} == set()
     assert set(re.findall(r"(?:ringserve_|vllm:)\w+", shipped("alerts.yml"))) <= names
