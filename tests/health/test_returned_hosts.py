@@ -169,6 +169,24 @@ def load_on_todays_hosts(world):
     world.load(on_running_hosts(plan("c", RING, "h7"), today))
 
 
+@pytest.mark.parametrize("loads", [1, 2])
+@pytest.mark.parametrize("returns_first", [False, True])
+def test_a_host_whose_place_a_returned_one_took_is_a_spare_after_keep_hosts(loads, returns_first):
+    world = loaded()
+    pause(world, "h3", 10)
+    lose(world, "h2", 10)
+    world["h2"].up = returns_first
+    world.run(70 * returns_first)
+    for model in "bc"[:loads]:
+        today = world.ask(op.GetLoad("today")).load.plan
+        world.load(on_running_hosts(plan(model, RING, "h7"), today))
+    world["h2"].up = True
+    world.run(70)
+    assert spares(world) == ("h2",)
+    assert isinstance(world.ask(op.Replace("h3", "h2")), op.Done)
+    assert "h3" not in listed(world)
+
+
 BETWEEN = {
     "rollback": roll_back,
     "lost journal": lambda world: (world.lose_journal(), world.recover()),

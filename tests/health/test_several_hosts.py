@@ -180,6 +180,33 @@ def test_standbys_are_fit_again_as_soon_as_a_partition_heals(side, dead_for_s):
     assert in_force(world)[0] == 1 and "standby_unfit" not in world.problems()
 
 
+@pytest.mark.parametrize(
+    ("hosts", "standbys", "side", "after"),
+    [
+        ("h1 h2 h3", "s1 s2", "h2 h3", "h1 s1 s2"),
+        ("h1 h2 h3", "s1 s2", "h1", "s1 h2 h3"),
+        ("h1 h2 h3", "s1 s2", "h1 s1", "s2 h2 h3"),
+        ("h1 h2 h3 h4", "s1 s2 s3", "h1 h2 h4", "s1 s2 h3 s3"),
+        (SIX, "s1 s2 s3 s4", "h3 h4 h5 h6", "h1 h2 s1 s2 s3 s4"),
+    ],
+)
+def test_a_partitioned_ring_moves_to_a_side_with_enough_standbys(hosts, standbys, side, after):
+    world = World(f"{hosts} {standbys}")
+    world.load(plan("a", {"east": hosts}, standbys))
+    partition(world, side)
+    world.run(30)
+    assert in_force(world) == (1, after)
+
+
+def test_a_host_that_no_standby_can_dial_stays_when_another_is_cut_off():
+    world = with_two_standbys(SIX)
+    for standby in "h7", "h8":
+        world[standby].unreachable.add("h5")
+    partition(world, "h2")
+    world.run(10)
+    assert in_force(world) == (1, "h1 h7 h3 h4 h5 h6")
+
+
 def test_the_only_standby_goes_to_the_host_that_is_by_far_the_slower():
     world = loaded()
     world["h2"].step_s, world["h4"].step_s = 0.3, 0.03

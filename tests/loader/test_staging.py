@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from ringserve.protocol.control import Staged
 from ringserve.protocol.operator import Amend, Drain, Promote, Replace, Settled, Wait
 from ringserve.protocol.plan.schema import Limits
-from tests.loader.scenes import always, begin
+from tests.loader.scenes import always, begin, lose
 from tests.loader.world import PIN, World, placement, plan
 
 EAST = {"east": "h1 h1 h2 h3"}
@@ -203,3 +203,16 @@ def test_a_loader_that_has_lost_every_host_takes_no_weights_for_ready():
             node.cut_from_loader = is_cut
         world.run(15)
         assert world.placed() == placed
+
+
+def test_a_standby_that_took_over_in_one_generation_stands_by_for_no_other_ring_of_another():
+    world = World("h1 h2 h3 h4 h7")
+    world.load(plan("a", {"west": "h3 h4"}, "h7"))
+    world["g1"].busy = True
+    world.save(plan("b", {"east": "h1 h2", "west": "h3 h4"}, "h7"))
+    world.run(6)
+    assert staged(world, "h7").keys() == {1, 2}
+    lose(world, "h2", 5)
+    assert (2, "east", "h7") in world.placed() and (1, "west", "h3") in world.placed()
+    assert staged(world, "h7") == {}
+    assert not any(ring.standby or ring.staged for ring in world.status().rings)

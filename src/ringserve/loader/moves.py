@@ -112,6 +112,7 @@ def patience_s(review: Review, live: LiveLoad, ring: LiveRing) -> float:
 
 
 def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> None:
+    suspects.take_sides(review, live, ring, standbys.idle(ring))
     if standby := standbys.first(ring):
         suspects.narrow(review, live, ring, standby)
     lost_s = patience_s(review, live, ring)

@@ -65,14 +65,19 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
             if host not in each.hosts and has_left(review.state, each, host)
         )
         # A plan on today's hosts has the standby in use already, and no word of the host it freed.
-        stand_ins = set(placed.hosts).intersection(ring.standby)
+        # Nor does it say which of its other hosts stand in, having come back as standbys.
+        standbys = ring.standby
+        if namesakes and not set(ring.hosts).isdisjoint(standbys):
+            returned = (host for host in namesakes[-1].ring.standby if host in ring.hosts)
+            standbys = tuple(dict.fromkeys((*standbys, *returned)))
+        stand_ins = set(placed.hosts).intersection(standbys)
         freed = {
             host
             for host in review.state.given_up
             if host in substitutions or replaced.get(host) in stand_ins
         }
         spares = tuple(host for host in proven if host in freed and host not in ring.standby)
-        rings.append(replace(placed, standby=ring.standby + spares))
+        rings.append(replace(placed, standby=standbys + spares))
     return replace(plan, rings=tuple(rings)), tuple(notes.values())
 
 

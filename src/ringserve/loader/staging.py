@@ -10,7 +10,7 @@
 from msgspec.structs import replace
 
 from ringserve.loader.live import LiveLoad, LiveRing
-from ringserve.loader.standbys import returning
+from ringserve.loader.standbys import busy_hosts, returning
 from ringserve.loader.state import State
 from ringserve.protocol.control import RingState, Staging
 from ringserve.protocol.plan.schema import Stage
@@ -24,8 +24,7 @@ def by_host(state: State) -> dict[str, list[Staging]]:
     lineages: dict[str, int] = {}
     for live in sorted(state.live.values(), key=lambda live: _claim(state, live), reverse=True):
         rings = live.within(RingState.WAITING, RingState.DRAINING)
-        busy = state.resting_hosts.union(*(ring.hosts for ring in rings))
-        busy |= state.hosts_of_others(live.lineage)
+        busy = state.resting_hosts | busy_hosts(state, live)
         named: dict[str, list[LiveRing]] = {}
         for ring in rings:
             for host in _candidates(state, ring):

@@ -89,6 +89,15 @@ def returning(state: State, ring: LiveRing) -> list[str]:
     ]
 
 
+def busy_hosts(state: State, live: LiveLoad) -> set[str]:
+    """The hosts that cannot stand by for a generation, though its plan may name them."""
+    own = {h for ring in live.within(RingState.WAITING, RingState.DRAINING) for h in ring.hosts}
+    # One that has taken over in another generation can take only the same host's stages here.
+    stand_ins = set(state.replaced.values()).difference(own, map(state.replaced.get, own))
+    in_use = (host for ring in state.rings(live.lineage) for host in ring.hosts)
+    return own | state.hosts_of_others(live.lineage) | (stand_ins and stand_ins & set(in_use))
+
+
 class Standbys:
     """One generation's standbys, as one review finds them."""
 
@@ -96,10 +105,8 @@ class Standbys:
         self._review = review
         self._live = live
         self._rings = live.within(RingState.WAITING, RingState.DRAINING)
-        self._in_use = {host for ring in self._rings for host in ring.hosts}
-        self._in_use |= review.state.hosts_of_others(live.lineage)
         named = dict.fromkeys(host for ring in self._rings for host in self.of(ring))
-        self._checks = StandbyChecks(idle=named.keys() - self._in_use)
+        self._checks = StandbyChecks(idle=named.keys() - busy_hosts(review.state, live))
         review.standby_checks[live.generation] = self._checks
         for host in named:
             if host in self._checks.idle and host in review.fleet.agents:
@@ -119,10 +126,13 @@ class Standbys:
         begun = ring.substitutions().values() if ring.move and ring.move.automatic else ()
         return tuple(dict.fromkeys((*own, *proven, *begun)))
 
+    def idle(self, ring: LiveRing) -> list[str]:
+        """The ring's standbys that are free and in contact, whether or not they are fit."""
+        return [h for h in self.of(ring) if h in self._checks.idle and self._is_available(h)]
+
     def first(self, ring: LiveRing) -> str | None:
         """The standby that the ring would use next."""
-        idle = (host for host in self.of(ring) if host in self._checks.idle)
-        return next(filter(self._is_fit, idle), None)
+        return next(filter(self._is_fit, self.idle(ring)), None)
 
     def choose(self, ring: LiveRing, lost: list[str]) -> dict[str, str]:
         """A standby for each of the lost hosts, or none at all if that would not mend the ring."""
@@ -152,11 +162,11 @@ class Standbys:
         # Safeguard: a takeover needs room
         return self._is_fit(standby) and (has_begun or self._review.fits_moved(ring, old, standby))
 
+    def _is_available(self, host: str) -> bool:
+        return host in self._review.fleet.agents and host not in self._review.state.resting_hosts
+
     def _is_fit(self, host: str) -> bool:
-        available = (
-            host in self._review.fleet.agents and host not in self._review.state.resting_hosts
-        )
-        return available and host not in self._checks.faults
+        return self._is_available(host) and host not in self._checks.faults
 
     def _is_staging(self, host: str) -> bool:
         """False for a standby that stays silent, has failed to read a slice, or has stalled."""

@@ -7,6 +7,7 @@
 - When both ends of a link are suspect, the standby takes the place of each in turn: links are timed
   from the sender to it, and from it to the receiver, both ways if both dial. The end with the
   slowest one is at fault.
+- In a partition, the ring keeps the side that its standbys are on, if they suffice for the rest.
 - Gateways are a head's neighbours too. One that does not hear a healthy ring dials its head and
   another host. If only the head fails, it is the head that must move, since a gateway cannot.
 - A host that holds one ring up does the same to its other rings, even if they are idle.
@@ -54,6 +55,32 @@ def find(review: Review) -> None:
             named = {host for each in found for host in each.hosts}
             if set(suspicion.hosts) <= set(ring.hosts) - named:
                 found.append(suspicion)
+
+
+def take_sides(review: Review, live: LiveLoad, ring: LiveRing, standbys: list[str]) -> None:
+    """Where links are cut, suspect the hosts that no working links join to any standby."""
+    found = review.suspicions.get(ring.id, [])
+    others = [each for each in found if not each.cut]
+    if others == found:
+        return
+    agents = review.fleet.agents
+    hosts = agents.keys() & set(ring.hosts).difference(*(e.hosts for e in others if e.stops))
+    dials = [
+        (host, preflight.can_dial(review, "side", live.load, agents[standby], host))
+        for standby in standbys
+        for host in sorted(hosts)
+    ]
+    if review.waited("side", ring.id) < TIMING_S and any(works is None for _, works in dials):
+        return
+    far = set(hosts)
+    near = {host for host, works in dials if works}
+    while near:
+        far -= near
+        words = (word for host in near for word in agents[host].neighbours.values())
+        near = far.intersection(word.host for word in words if word.state != "unheard")
+    if far and far != hosts and len(ring.hosts) - len(hosts - far) <= len(standbys):
+        reason = "a partition cuts it off from the standbys"
+        found[:] = *others, *(Suspicion((host,), reason, stops=True) for host in sorted(far))
 
 
 def narrow(review: Review, live: LiveLoad, ring: LiveRing, standby: str) -> None:

@@ -56,6 +56,8 @@ class Suspicion:
     reason: str
     stops: bool
     """Next to no rows get through now. Otherwise running answers can finish where they are."""
+    cut: bool = False
+    """It rests on failed links alone, so the hosts at their other ends could leave instead."""
 
 
 @dataclass(frozen=True)
@@ -176,7 +178,7 @@ class Judge:
             clear = len(ends) == 1 and ends[0] in unheard
             if self._lasted("links", ends) >= (0 if clear else UNCLEAR_S):
                 where = _between(ends) if len(ends) == 2 else "between it and both its neighbours"
-                found.append(Suspicion(ends, f"full-size probes fail {where}", stops=True))
+                found.append(Suspicion(ends, f"full-size probes fail {where}", True, cut=True))
         down = {host for host, stage in stages if stage.state in ("failed", "starting")}
         return found, {*map(frozenset, bad), *(frozenset([host]) for host in (*reasons, *down))}
 
