@@ -143,7 +143,7 @@ def test_recover_stops_nothing_for_a_plan_that_a_host_cannot_run(cluster):
         wait_for(psutil.Process(command.pid).net_connections, "the command to dial")
         shutil.copytree(cluster.model(1), plan.model, dirs_exist_ok=True)
     refusal = command.communicate(timeout=HANG_S)[1]
-    assert "nothing was changed, since the plan cannot run on h1" in refusal
+    assert "nothing was changed" in refusal and "cannot fetch the model" in refusal
     assert "halted" in cluster.problems() and cluster.stages() == stages
 
 

@@ -3,8 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.backends.inventory import Inventory, Piece
+from ringserve.loader import fetching
 from ringserve.protocol.control import Staged
-from ringserve.protocol.operator import Amend, Drain, Promote, Replace, Settled, Wait
+from ringserve.protocol.operator import Amend, Drain, Promote, Replace, Save, Settled, Wait
 from ringserve.protocol.plan.schema import Limits
 from tests.loader.scenes import always, begin, lose
 from tests.loader.world import PIN, World, placement, plan
@@ -216,3 +218,23 @@ def test_a_standby_that_took_over_in_one_generation_stands_by_for_no_other_ring_
     assert (2, "east", "h7") in world.placed() and (1, "west", "h3") in world.placed()
     assert staged(world, "h7") == {}
     assert not any(ring.standby or ring.staged for ring in world.status().rings)
+
+
+def test_a_host_is_told_to_fetch_all_that_it_stages_in_a_takeover_and_on_its_return(monkeypatch):
+    monkeypatch.setattr(fetching, "lag", lambda *_: fetching.Lag())
+    world = World("h1 h2 h3 h7")
+    inventory = Inventory((("f", 1),), ((0,),), (Piece(0, 0, 1, "d", 0),))
+    world.ask(Save(1, plan("a", EAST, "h7"), replace(PIN, inventory=inventory)))
+    assert world.ask(Wait(1)) == Settled(1)
+
+    def shares_cover_the_slices():
+        for host, agent in world.core.fleet.agents.items():
+            for each in agent.sent.staging if agent.sent else ():
+                [share] = agent.shares.shares
+                assert set(sum(each.slices, ())) <= (share.layers or set()), host
+
+    world.observers.append(shares_cover_the_slices)
+    lose(world, "h2", 10)
+    world["h2"].up = True
+    world.run(2)
+    assert staged(world, "h2") == {1: SLICES}

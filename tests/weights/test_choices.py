@@ -1,5 +1,7 @@
 """Whom a node asks, when it gives up, and what it prunes."""
 
+import pytest
+
 from ringserve.backends.interface import Pin
 from ringserve.backends.inventory import Inventory, Piece
 from ringserve.protocol.weights import Route, Share, Shares
@@ -47,6 +49,18 @@ def test_the_oldest_unneeded_weights_go_first():
     assert to_prune(stored, keep, budget=15, short=0) == ["a", "b"]
     assert to_prune(stored, keep, budget=30, short=1) == ["a"]
     assert to_prune(stored, keep, budget=0, short=999) == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize(("kept", "then"), [({"old"}, {"old", "new"}), (set(), set())])
+def test_a_halted_loaders_shares_take_nothing_from_what_runs(kept, then):
+    stock = Stock()
+    stock.assign(Shares((Share(1, URL, PIN, frozenset([0])),), keep=frozenset(kept)))
+    stock.heard(Report(*stock.orders, folder="/depot", fetched=True))
+    for number in -1, -2:
+        share = Share(number, f"{URL}/new", PIN, frozenset([1]))
+        stock.assign(Shares((share,), keep=frozenset(["new"]), besides=True))
+        assert list(stock.orders.values()) == [number]
+        assert (stock.folder(URL, PIN, [0]), stock.shares.keep) == ("/depot", then)
 
 
 def test_layers_that_are_there_do_not_wait_for_those_that_are_added():

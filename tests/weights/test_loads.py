@@ -118,3 +118,23 @@ def test_a_stage_that_waits_for_its_bytes_has_not_hung(cluster, tmp_path):
         assert "401" in error.splitlines()[-1] or "fetching" in error.splitlines()[-1]
         web.admits = lambda asked: True
         wait_for(lambda: {stage.generation for stage in cluster.stages()} == {3}, "the rollback")
+
+
+def test_recover_fetches_its_plans_model_before_it_stops_anything(cluster, tmp_path):
+    with Web(tmp_path) as web:
+        web.admits = lambda asked: SECRET in asked.path
+        cluster.up(cluster.plan(*RINGS, stand_in=BRISK))
+        stages = cluster.stages()
+        cluster.wipe("loader")
+        cluster.make_journal()
+        cluster.restart("loader")
+        wait_for(lambda: "halted" in cluster.problems() and cluster.all_joined(), "the halt")
+        bad = published(cluster, web, 2)
+        with (bad.model / "model.safetensors").open("r+b") as file:
+            file.seek(-8, 2)
+            file.write(b"damaged!")
+        error = cluster.run("recover", "--plan", bad, check=False).stderr
+        assert "nothing was changed" in error and "other bytes" in error
+        assert "halted" in cluster.problems() and cluster.stages() == stages
+        [generation] = cluster.recover("--plan", published(cluster, web, 3))["generations"]
+        wait_for(lambda: {s.generation for s in cluster.stages()} == {generation}, "new stages")

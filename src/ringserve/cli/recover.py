@@ -6,6 +6,8 @@ import sys
 import time
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from ringserve.backends.interface import Pin
 from ringserve.cli import changes, loader, options
 from ringserve.cli.client import QUIET_S, Client, whoami
@@ -19,12 +21,13 @@ from ringserve.protocol.operator import (
     GetOffer,
     HostsChecked,
     Offer,
+    Prefetch,
     Recover,
     Saved,
     Settled,
     Wait,
 )
-from ringserve.protocol.plan.file import read_plan
+from ringserve.protocol.plan.file import private_url, read_plan
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.redial import dial_loader
 from ringserve.system.errors import OptionError, RingserveError
@@ -76,6 +79,7 @@ def run(args: argparse.Namespace) -> None:
     for line in _shown(offer):
         say(line)
     if given:
+        client.call(Prefetch(*given, private_url(args.plan)), Done)
         _check_hosts(client, *given)
     elif not args.yes:
         _confirm()
@@ -85,6 +89,7 @@ def run(args: argparse.Namespace) -> None:
     generations = [load.generation for load in offer.loads]
     if given:
         save = changes.new_save(client, *given, signed | {"if_generation": None})
+        save = replace(save, private_url=private_url(args.plan))
         generations = [client.call(save, Saved).generation]
         client.call(Wait(generations[0]), Settled)
     return show_result(
@@ -163,10 +168,7 @@ def _shown(offer: Offer) -> list[str]:
 
 
 def _check_hosts(client: Client, plan: Plan, pin: Pin) -> None:
-    """All that runs is stopped before the plan is loaded, so a mistake must show first.
-
-    A halted loader has nothing fetched, so the nodes must have their files already.
-    """
+    """All that runs is stopped before the plan is loaded, so a mistake must show first."""
     checked = client.call(CheckHosts(plan, pin, may_fetch=False), HostsChecked)
     verdicts = *checked.errors.items(), *checked.gateways.items()
     if faults := [f"{name}: {error}" for name, error in verdicts if error]:

@@ -85,7 +85,7 @@ _UNDOABLE = (
 )
 """Requests that a later one may undo, and that would undo it in turn if they were made again."""
 _READS = operator.GetStatus | operator.GetHistory | operator.GetLoad | operator.CheckHosts
-_OF_RECOVERY = operator.GetOffer | operator.Recover
+_OF_RECOVERY = operator.GetOffer | operator.Prefetch | operator.Recover
 _NOT_OF_LOADS = (
     "unsigned_news",
     "name_in_use",
@@ -583,6 +583,8 @@ class Loader:
     def _handle(self, link: int, request: OperatorToLoader, begun: bool) -> LoaderToOperator:
         if isinstance(request, operator.Recover):
             return self._recover(request, begun)
+        if isinstance(request, operator.Prefetch):
+            return self.sharing.prefetch(self._review, request, link)
         if isinstance(request, operator.GetStatus):
             return self.status()
         if isinstance(request, operator.Wait):

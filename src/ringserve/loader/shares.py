@@ -1,23 +1,28 @@
 """Who fetches what from whom, and which weights nodes must keep.
 
-- A host needs its stages' layers, and an idle standby all of them. A gateway needs none.
+- A host needs its stages' layers and those that it stages, and a standby all. A gateway needs none.
 - The hosts that need the same pieces form a chain, in which each passes them to the next.
 - Hosts that carry no rows come first. So with a standby, a ring's own hosts send no weights.
+- A halted loader shares out only the model that `recover --plan` is about to load.
 """
 
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from msgspec import UNSET
 
 from ringserve.backends.inventory import Inventory
-from ringserve.loader import loads
+from ringserve.loader import fetching, loads, staging
 from ringserve.loader.fleet import Node
-from ringserve.loader.live import LiveLoad
-from ringserve.loader.review import Review
+from ringserve.loader.intent import Target
+from ringserve.loader.live import LiveLoad, LiveRing
+from ringserve.loader.recovery import NOT_HALTED
+from ringserve.loader.review import Review, placement_s
 from ringserve.loader.state import State
-from ringserve.protocol.control import RingState
+from ringserve.protocol.control import Load, RingState
+from ringserve.protocol.operator import Done, Prefetch, Progress
 from ringserve.protocol.weights import Route, Share, Shares
+from ringserve.system.errors import RingserveError
 
 NEIGHBOURS = 3
 """How many hosts of its chain a node knows on each side."""
@@ -25,29 +30,41 @@ HOLDERS = 16
 """How many hosts with the model's folder a node is told of, unless those have failed it."""
 
 
-def layers_by_host(state: State, live: LiveLoad) -> dict[str, set[int]]:
+def layers_by_host(live: LiveLoad, busy: Collection[str] = ()) -> dict[str, set[int]]:
     needs: dict[str, set[int]] = {}
     rings = live.within(RingState.WAITING, RingState.DRAINING)
     for ring in rings:
         for placed in ring.ring, ring.incoming, ring.outgoing.ring if ring.outgoing else None:
             for stage in placed.stages if placed else ():
                 needs.setdefault(stage.host, set()).update(stage.layers)
-    busy = state.hosts_of_others(live.lineage)
     for host in (host for ring in rings for host in ring.ring.standby if host not in busy):
         needs.setdefault(host, set(range(live.load.pin.layers)))
+    return needs
+
+
+def _needs(state: State) -> dict[int, dict[str, set[int]]]:
+    """By generation and host."""
+    needs = {
+        number: layers_by_host(live, state.hosts_of_others(live.lineage))
+        for number, live in state.live.items()
+    }
+    for host, stagings in staging.by_host(state).items():
+        for each in stagings:
+            layers = (range(first, last + 1) for first, last in each.slices)
+            needs[each.load.generation].setdefault(host, set()).update(*layers)
     return needs
 
 
 class _Chains:
     """One generation's. They have only hosts in contact, so a lost rack leaves no gap in one."""
 
-    def __init__(self, review: Review, live: LiveLoad, inventory: Inventory) -> None:
+    def __init__(
+        self, review: Review, live: LiveLoad, inventory: Inventory, needs: dict[str, set[int]]
+    ) -> None:
         agents = review.fleet.agents
         self._load = live.load
         self._private_url = review.private_urls.get(live.load.plan.model, "")
-        self._layers = {
-            host: frozenset(layers) for host, layers in layers_by_host(review.state, live).items()
-        }
+        self._layers = {host: frozenset(layers) for host, layers in needs.items()}
         # A host with a folder and no stages is there to be the source.
         self._holders = sorted(holders(review, live.generation), key=self._layers.__contains__)
         running = {host for ring in live.rings.values() for host in ring.hosts}
@@ -121,6 +138,8 @@ class Sharing:
         """What this loader offers, from the folders on its own machine."""
         self._basis: object = None
         self._addresses: dict[str, str] = {}
+        self._prefetcher = 0
+        """The link of the newest `Prefetch`."""
 
     def due(self, review: Review) -> list[tuple[int, object]]:
         state, nodes = review.state, review.fleet.joined()
@@ -135,14 +154,49 @@ class Sharing:
         has_moved = not before.items() <= self._addresses.items()
         for model in review.private_urls.keys() - {load.plan.model for load in kept}:
             del review.private_urls[model]
+        needs = _needs(state)
         chains = [
-            _Chains(review, live, live.load.pin.inventory)
+            _Chains(review, live, parts, needs[live.generation])
             for live in state.live.values()
-            if live.load.pin.inventory is not UNSET
+            if (parts := live.load.pin.inventory) is not UNSET
         ]
+        return self._news(review, chains, keep, has_moved=has_moved)
+
+    def prefetch(self, review: Review, request: Prefetch, link: int) -> Done | Progress:
+        plan, pin = request.plan, request.pin
+        if not review.state.halted:
+            raise RingserveError(NOT_HALTED)
+        self._prefetcher = max(self._prefetcher, link)
+        if link < self._prefetcher:
+            raise RingserveError("nothing was changed, since another `recover` has begun")
+        if pin.inventory is UNSET:
+            return Done()
+        if request.private_url:
+            review.private_urls[plan.model] = request.private_url
+        load = Load(-link, 0, plan, pin)  # No generation has such a number.
+        live = LiveLoad(load, Target(load.generation, 0, plan, plan), 0)
+        for ring in plan.rings:
+            ring_id = load.ring_id(ring.name)
+            live.rings[ring.name] = LiveRing(ring_id, ring, ring.hosts, plan.name, 0)
+        layers = layers_by_host(live)
+        chains = [_Chains(review, live, pin.inventory, layers)]
+        review.messages += self._news(review, chains, frozenset([pin.inventory.digest()]))
+        nodes = [n for n in review.fleet.joined() if n.role == "gateway" or n.name in layers]
+        lag = fetching.lag(load, nodes)
+        if not lag.why:
+            return Done()
+        stalled_s = min(review.waited("request", link), fetching.stalled_s(review, load, nodes))
+        if lag.final or stalled_s >= placement_s(plan, pin):
+            raise RingserveError(f"nothing was changed, since the fetch has failed: {lag.why}")
+        return Progress(lag.why)
+
+    def _news(
+        self, review: Review, chains: list[_Chains], keep: frozenset[str], has_moved: bool = False
+    ) -> list[tuple[int, object]]:
+        state = review.state
         self.own = Shares(tuple(each.offer() for each in chains))
         messages: list[tuple[int, object]] = []
-        for node in nodes:
+        for node in review.fleet.joined():
             shares = tuple(each.share(node) for each in chains)
             if (shares, keep) == (node.shares.shares, node.shares.keep) and not has_moved:
                 continue
@@ -150,7 +204,8 @@ class Sharing:
             hosts = {host for route in routes for host in route.ahead + route.behind}
             hosts.update(*(share.holders for share in shares))
             hosts = {host for host in hosts if host in state.agents}
-            message = Shares(shares, {host: state.agents[host] for host in sorted(hosts)}, keep)
+            addresses = {host: state.agents[host] for host in sorted(hosts)}
+            message = Shares(shares, addresses, keep, besides=bool(state.halted))
             if message != node.shares:
                 node.shares = message
                 messages.append((node.link, message))

@@ -71,7 +71,7 @@ class Memos:
 
     def heard(self, message: object, now: float) -> None:
         """Take any message from a loader."""
-        if isinstance(message, Shares):
+        if isinstance(message, Shares) and not message.besides:
             public = tuple(replace(each, private_url="") for each in message.shares)
             self._keep(replace(self.memo, shares=replace(message, shares=public)))
         elif isinstance(message, Current) and message.unix_time:

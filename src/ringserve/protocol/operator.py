@@ -279,6 +279,14 @@ class Offer(Struct, frozen=True, tag=True):
     """Live generations that some node in contact holds, and of which the source knows nothing."""
 
 
+class Prefetch(Struct, frozen=True, tag=True):
+    """Have a halted loader's nodes fetch a plan's model. `Done` once they have it, or cannot."""
+
+    plan: Plan
+    pin: Pin
+    private_url: str = ""
+
+
 class Recover(Change, frozen=True):
     """End a halt, with the loads of the `Offer` that has this version: `Done`."""
 
@@ -487,7 +495,7 @@ class Failure(Struct, frozen=True, tag=True):
 OperatorToLoader = (
     Save | Rollback | Amend | Wait | Share | Promote | Abort | Unload
     | Drain | Undrain | Forget | Slow | Replace | AcceptGap
-    | CheckHosts | GetLoad | GetStatus | GetHistory | GetOffer | Recover
+    | CheckHosts | GetLoad | GetStatus | GetHistory | GetOffer | Prefetch | Recover
 )  # fmt: skip
 Answer = (
     Offer | Saved | Settled | Unloaded | Done | HostsChecked | Fetched | Status | History | Failure

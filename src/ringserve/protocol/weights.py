@@ -56,6 +56,8 @@ class Shares(Struct, frozen=True, tag=True):
     addresses: dict[str, str] = {}
     keep: frozenset[str] = frozenset()
     """The digests of the inventories that a live generation or a default rollback needs."""
+    besides: bool = False
+    """A halted loader does not know what runs, so these add to the last that a node was given."""
 
 
 class Invitation(Struct, frozen=True, tag=True):

@@ -37,8 +37,16 @@ class Stock:
         self._whole: dict[int, tuple[frozenset[int], Report]] = {}
         """The layers last found whole. Their stages do not wait for those that are added later."""
         self._orders = 0
+        self._standing = Shares()
+        """The last that did not come `besides` others."""
 
     def assign(self, shares: Shares) -> None:
+        if shares.besides:
+            own = self._standing
+            keep = own.keep and own.keep | shares.keep  # With none named, all are kept.
+            shares = Shares(own.shares + shares.shares, own.addresses | shares.addresses, keep)
+        else:
+            self._standing = shares
         before, self._shares = self._shares, {}
         for share in shares.shares:
             number = share.generation
