@@ -111,7 +111,8 @@ class Admission:
         rows = sum(needs.values())
         overdue = sum(each.unsent_rows for queue in queues for each in queue.overdue(now))
         row_s = self._seconds_for(new.tenant, rows + min(rows, overdue)) / max(rows, 1) / SURE_RATE
-        starts_at = now + capacity.transit_s[Lane.PREFILL]
+        lane = Lane.DECODE if self._work.shares.rides(new) else Lane.PREFILL
+        starts_at = now + capacity.transit_s[lane]
         timely.sort(key=ORDER)
 
         def fits(more: float, due: float) -> bool:
@@ -151,7 +152,10 @@ class Admission:
                 due[name] = rows * queue.weight / tenant.share.weight
         others.pop(tenant.name, None)
         beside = sum(min(queued, due[name]) for name, queued in others.items())
-        return (rows + beside) / capacity.prefill_rows_per_s
+        planned_s = (rows + beside) / capacity.prefill_rows_per_s
+        # The plan has only the room that others' streams leave now, and they will give way.
+        owed = self._work.shares.owed_rows_per_s(tenant)
+        return min(planned_s, rows * capacity.weight / owed) if owed else planned_s
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant, tenants = session.tenant, self._work.tenants

@@ -2,7 +2,7 @@
 
 import bisect
 from collections.abc import Callable
-from functools import partial
+from functools import cache, partial
 from itertools import accumulate
 from operator import attrgetter
 
@@ -52,6 +52,10 @@ class Batcher:
         `weigh` says for how many rows some streams count, from their number and their tokens.
         """
         ready = sorted(self._queues.ready, key=_TOKEN_DUE)
+        if self._shares.divides_microbatches:
+            # Prompts that ride displace only the streams of tenants beyond their share.
+            has_few_streams = cache(self._shares.has_few_streams)
+            ready.sort(key=lambda each: not has_few_streams(each.tenant))
         if weigh:
             totals = list(enumerate(accumulate(len(each.tokens) for each in ready), 1))
             rows = bisect.bisect(totals, rows + 0.5, key=lambda total: weigh(*total))
@@ -173,7 +177,8 @@ class Batcher:
         return span
 
     def _will_be_late(self, session: Session, lane: Lane, now: float) -> bool:
-        left_s = self._capacity.rows_for(session) / self._capacity.prefill_rows_per_s
+        owed = self._shares.owed_rows_per_s(session.tenant) / self._capacity.weight
+        left_s = self._capacity.rows_for(session) / max(self._capacity.prefill_rows_per_s, owed)
         nearly_done = session.started and left_s < self._capacity.inter_token_s
         if session.priority is not Priority.PROMPT or nearly_done:
             return False

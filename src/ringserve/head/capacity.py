@@ -1,7 +1,7 @@
 """What the planner's last round means for admission, and for the order of sessions."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from ringserve.head.schedule.costs import Cost, Size, size_between
 from ringserve.head.schedule.planner import RoundPlan
@@ -75,6 +75,13 @@ class Capacity:
     def round_rows(self) -> float:
         """The prefill that fits in one round."""
         return self.prefill_rows_per_s * self.inter_token_s
+
+    @property
+    def empty_round_rows(self) -> float:
+        """The plain rows of prefill that would fit in a round with no streams."""
+        if self.plan is None:
+            return self.round_rows
+        return replace(self.plan.conditions, streams=()).round_of(self.inter_token_s).prefill_rows
 
     @property
     def most_rows_per_s(self) -> float:

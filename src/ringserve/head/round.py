@@ -26,7 +26,7 @@ TAPER = 0.04
 CLOSED_UP = 0.5
 """The share of a microbatch's lag that the next round waits for. The taper makes up the rest."""
 OWED_SHARE = 8
-"""Where streams leave no gap for prefill, prompts that must advance get one row in so many."""
+"""Where streams leave no gap for prefill, prompts get at least one row in so many."""
 EXTRA_MICROBATCHES = 2
 """How many more a round may have than its streams would fill."""
 
@@ -115,10 +115,11 @@ class Round:
         most, plain_rows = self._microbatch_rows(epoch), work.capacity.plain_rows_of
         plain_share = plan.conditions.costs.trip.row_s / plan.conditions.decode.trip.row_s
         prompts = []
-        if plan.crowded or work.shares.is_throttling:
+        if work.shares.divides_microbatches:
             only = work.shares.is_owed if plan.crowded else work.shares.rides
+            share = max(work.shares.riding_share, 1 / OWED_SHARE)
             prompts = work.batcher.take_prefill(
-                math.ceil(most / plain_share / OWED_SHARE), Lane.DECODE, now, only
+                math.ceil(share * most / plain_share), Lane.DECODE, now, only
             )
         left = most - round(plain_share * plain_rows(prompts))
         streams = work.batcher.take_decodes(max(1, left), plan.weigh)

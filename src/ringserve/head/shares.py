@@ -16,6 +16,8 @@ from ringserve.rows import MAX_BATCH_ROWS
 
 OWN_STREAMS = 0.75
 """An urgent prompt leads if its tenant has this share of all streams. The rest fit beside it."""
+SLOW_PREFILL = 1 / 3
+"""With less of a round than this, prefill steps go round too slowly for a first token's target."""
 FLOOD_ROWS = 2**31
 MET_S = 5.0
 """Another head shares the devices for this long after their last round together."""
@@ -97,6 +99,16 @@ class Shares:
         return bool(self._queues.throttled)
 
     @property
+    def divides_microbatches(self) -> bool:
+        """Whether streams fill the ring, so that tenants must share each microbatch."""
+        plan = self._capacity.plan
+        if plan is None:
+            return False
+        is_full = plan.fullest.prefill_s < SLOW_PREFILL * plan.fullest.period_s
+        has_rivals = len(self._tenants) > 1 or self._tenants.on_devices.absent_weight > 0
+        return (is_full and has_rivals) or plan.crowded or self.is_throttling
+
+    @property
     def contested(self) -> bool:
         """Whether one tenant would take all the room that others leave."""
         is_flooded = any(tenant.flooded for tenant in self._tenants)
@@ -104,9 +116,11 @@ class Shares:
 
     def is_owed(self, session: Session) -> bool:
         """Whether a prompt must advance even though streams could fill the ring."""
-        if not session.refusable:
-            return True
-        tenant, others = session.tenant, self._tenants.on_devices
+        return not session.refusable or self.has_few_streams(session.tenant)
+
+    def has_few_streams(self, tenant: Tenant) -> bool:
+        """Whether a tenant competes with others, and has less than its share of the decode."""
+        others = self._tenants.on_devices
         rows = self._queues.streams + self._attention_rows + others.decode_rows
         own_rows = tenant.streams * tenant.token_rows + others.of(tenant).decode_rows
         has_few_streams = own_rows < self._tenants.share_of(tenant, others) * rows
@@ -134,10 +148,37 @@ class Shares:
         return goes
 
     def rides(self, session: Session) -> bool:
-        """While some tenant rests, prefill steps are rare. Others' short prompts avoid them."""
-        in_prefill_lane = session.started and session.lane is Lane.PREFILL
-        is_short = self._queues.waiting.rows_of(session.tenant) <= MAX_BATCH_ROWS
-        return is_short and not (session.tenant.throttled or in_prefill_lane)
+        """Whether a prompt goes in its tenant's share of the microbatches, not in prefill steps.
+
+        Those steps carry more, so a queue that riding would not read in time waits for them.
+        """
+        tenant, plan = session.tenant, self._capacity.plan
+        is_light = not (tenant.throttled or tenant.flooded)
+        if not (plan and is_light and self.divides_microbatches and self.has_few_streams(tenant)):
+            return False
+        limits = plan.conditions.limits
+        allowed_s = limits.first_token_s + len(session.tokens) * limits.first_token_row_ms / 1000
+        most_rows = allowed_s * self.owed_rows_per_s(tenant) / tenant.prompt_rows
+        is_short = self._queues.waiting.rows_of(tenant) <= max(most_rows, MAX_BATCH_ROWS)
+        return is_short and not (session.started and session.lane is Lane.PREFILL)
+
+    @property
+    def riding_share(self) -> float:
+        """The part of a microbatch that goes to prompts, where streams fill the ring."""
+        tenants = (queue.tenant for queue in self._queues.waiting.queues.values())
+        others = self._tenants.on_devices
+        # Safeguard: a tenant's prompts have its share of the microbatches
+        return sum(self._tenants.share_of(t, others) for t in tenants if self.has_few_streams(t))
+
+    def owed_rows_per_s(self, tenant: Tenant) -> float:
+        """The plain rows of prefill that other tenants' streams must make room for."""
+        capacity, others = self._capacity, self._tenants.on_devices
+        if self._tenants.is_alone(tenant, others):
+            return 0
+        rows = capacity.decode_rows + capacity.round_rows * capacity.weight
+        own_rows = tenant.decode_rows + others.of(tenant).decode_rows
+        left = self._tenants.share_of(tenant, others) * rows - own_rows
+        return max(0, left) / capacity.inter_token_s
 
     def meet(self, others: Iterable["Shares"], now: float) -> None:
         """These share a round with this one."""
@@ -170,13 +211,23 @@ class Shares:
                 tenant.share.weight,
                 tenant.answers,
                 tenant.blocks,
-                FLOOD_ROWS
-                if (rows := self._queues.waiting.rows_of(tenant)) and tenant.flooded
-                else rows * tenant.prompt_rows,
+                self._queues.waiting.rows_of(tenant) * tenant.prompt_rows,
                 tenant.decode_rows,
+                self._prefill_rows(tenant),
             )
             for tenant in self._tenants
         ]
+
+    def _prefill_rows(self, tenant: Tenant) -> float:
+        """Rows that have left count too, since every later stage needs time for them."""
+        queue = self._queues.waiting.queues.get(tenant.name)
+        if queue and tenant.flooded:
+            return FLOOD_ROWS
+        flying = (s for s in tenant.started if s.lane is Lane.PREFILL and s.returned < s.sent)
+        rows = sum(self._capacity.plain_rows(each, each.returned, each.sent) for each in flying)
+        if queue and not all(map(self.rides, queue.sessions)):
+            rows += queue.rows * tenant.prompt_rows
+        return rows
 
     def _weigh(self, tenant: Tenant) -> None:
         capacity, queue = self._capacity, self._queues.waiting.queues.get(tenant.name)

@@ -42,6 +42,7 @@ def merged(claims: Iterable[Claim]) -> dict[str, Claim]:
             before.blocks + claim.blocks,
             before.waiting_rows + claim.waiting_rows,
             before.decode_rows + claim.decode_rows,
+            before.prefill_rows + claim.prefill_rows,
         )
     return by_name
 

@@ -14,7 +14,7 @@ from ringserve.protocol.ring import Claim
 LEAST_ROWS = 0.2
 """Of each round, for each stream. So a short one still gets a token every fifth round."""
 CLEARED_S = 0.5
-"""A tenant is taken to want its waiting rows read within this time."""
+"""A tenant is taken to want its prefill read within this time."""
 
 
 def throttled_shares(claims: Collection[Claim], capacity: Capacity) -> dict[str, float]:
@@ -33,15 +33,13 @@ def throttled_shares(claims: Collection[Claim], capacity: Capacity) -> dict[str,
 
 
 def _owed_rows_per_s(claims: Collection[Claim], capacity: Capacity) -> float:
-    """The prefill that streams must make room for, if a round's rows were divided by weight."""
-    round_s = capacity.inter_token_s
-    wants = [
-        (claim, claim.decode_rows + claim.waiting_rows * round_s / CLEARED_S) for claim in claims
-    ]
-    division = _divided(capacity.decode_rows + capacity.round_rows * capacity.weight, wants)
-    if all(given >= claim.decode_rows for claim, given in division):
-        return 0
-    return sum(max(0, given - claim.decode_rows) for claim, given in division) / round_s
+    """The prefill that streams must make room for, if a round's time were divided by weight."""
+    round_s, whole = capacity.inter_token_s, capacity.empty_round_rows
+    # Microbatches are small, so each of their rows takes the time of this many rows of prefill.
+    cost = max(1, (whole - capacity.round_rows * capacity.weight) / max(1, capacity.decode_rows))
+    wants = [(c, cost * c.decode_rows + c.prefill_rows * round_s / CLEARED_S) for c in claims]
+    left = [given - cost * claim.decode_rows for claim, given in _divided(whole, wants)]
+    return sum(max(0, each) for each in left) / round_s if min(left) < 0 else 0
 
 
 def _divided(room: float, wants: list[tuple[Claim, float]]) -> list[tuple[Claim, float]]:

@@ -297,7 +297,8 @@ def _order(epochs: Sequence[Epoch], last: Round | None, plan: RoundPlan) -> list
 
 
 def _not_riding(work: Work) -> Callable[[Session], bool] | None:
-    return (lambda session: not work.shares.rides(session)) if work.shares.is_throttling else None
+    shares = work.shares
+    return (lambda session: not shares.rides(session)) if shares.divides_microbatches else None
 
 
 def _busiest(epochs: Sequence[Epoch]) -> Epoch:

@@ -143,7 +143,9 @@ class Claim(Struct, frozen=True, array_like=True):
     blocks: int = 0
     waiting_rows: float = 0
     decode_rows: float = 0
-    """These two are plain rows: of its prompts, and of one token for each of its answers."""
+    prefill_rows: float = 0
+    """These three are plain rows: those that wait, those of one token for each of its answers,
+    and those that need prefill steps or are on their way round in one."""
 
 
 class CacheSize(Struct, frozen=True, array_like=True):
