@@ -22,6 +22,7 @@ FLOOD_ROWS = 2**31
 MET_S = 5.0
 """Another head shares the devices for this long after their last round together."""
 _ANSWERING = {*STREAMING, State.THROTTLED}
+_READING = {State.PREFILL, State.PREFILLED}
 
 
 class Shares:
@@ -205,6 +206,7 @@ class Shares:
         self._neighbours.clear()
 
     def claims(self) -> list[Claim]:
+        may_ride = self.divides_microbatches
         return [
             Claim(
                 tenant.name,
@@ -213,19 +215,21 @@ class Shares:
                 tenant.blocks,
                 self._queues.waiting.rows_of(tenant) * tenant.prompt_rows,
                 tenant.decode_rows,
-                self._prefill_rows(tenant),
+                self._prefill_rows(tenant, may_ride=may_ride),
             )
             for tenant in self._tenants
         ]
 
-    def _prefill_rows(self, tenant: Tenant) -> float:
+    def _prefill_rows(self, tenant: Tenant, *, may_ride: bool) -> float:
         """Rows that have left count too, since every later stage needs time for them."""
         queue = self._queues.waiting.queues.get(tenant.name)
         if queue and tenant.flooded:
             return FLOOD_ROWS
-        flying = (s for s in tenant.started if s.lane is Lane.PREFILL and s.returned < s.sent)
-        rows = sum(self._capacity.plain_rows(each, each.returned, each.sent) for each in flying)
-        if queue and not all(map(self.rides, queue.sessions)):
+        rows = 0.0
+        for each in tenant.started:
+            if each.lane is Lane.PREFILL and each.state in _READING:
+                rows += self._capacity.plain_rows(each, each.returned, each.sent)
+        if queue and not (may_ride and all(map(self.rides, queue.sessions))):
             rows += queue.rows * tenant.prompt_rows
         return rows
 
