@@ -21,7 +21,8 @@ class Server:
             self.process = cluster.spawn(
                 [PROMETHEUS, *options, "--web.listen-address=127.0.0.1:0"], log
             )
-        port = r'(?s)Listening on" .*?address=(\S+).*ready to receive'
+        # Two threads write these lines, in either order.
+        port = r'(?s)\A(?=.*ready to receive).*Listening on" .*?address=(\S+)'
         started = wait_for(lambda: re.search(port, (folder / "log").read_text()), "Prometheus")
         self._url = f"http://{started[1]}/api/v1"
         self.fired = set()
