@@ -8,7 +8,7 @@ from typing import NoReturn
 import msgspec
 
 from ringserve.cli import agent, gateway, loader, options
-from ringserve.cli.terminal import listed, show_result
+from ringserve.cli.terminal import listed, say, show_result
 from ringserve.deploy import contents, folder, install, inventory, journal
 from ringserve.deploy.machine import SETTINGS, Machine
 from ringserve.system.errors import RingserveError
@@ -39,6 +39,7 @@ def run(args: argparse.Namespace) -> None:
     if args.action == "write":
         _write(args)
     elif args.action == "init":
+        say(f"A store that is still starting may take {journal.STORE_S:g} s.")
         made = journal.create(args.root or Path("/"))
         print("Made the journal." if made else "The cluster has a journal already.")
     else:

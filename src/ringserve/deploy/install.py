@@ -156,8 +156,9 @@ def install(machine: Machine, system: Files) -> Iterator[str]:
         # Until this succeeds, nobody knows which settings the service has.
         record.services[unit] = Service(wanted.restart_on if reloads else "")
         save()
-        yield f"{'reloading' if reloads else 'starting'} {unit}"
-        news = system.start(unit, "reload" if reloads else "restart")
+        verb = "reload" if reloads else "restart"
+        yield f"{verb if running.restart_on else 'start'}ing {unit}"
+        news = system.start(unit, verb)
         record.services[unit] = wanted
         save()
         yield f"{unit} {news}"

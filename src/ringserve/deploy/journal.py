@@ -42,7 +42,7 @@ def advice(root: Path) -> str:
     is_local = isinstance(_location(root), Path)
     where = f"--state-dir {STATE}/loader" if is_local else f"--store @{ON_A_LOADER}/url"
     return (
-        "Once its store is up, run here:\n"
+        "If its store is up and has none, run here:\n"
         "  for a new cluster:     ringserve deploy init\n"
         f"  if the store was lost: runuser -u ringserve -- ringserve recover --cluster {SETTINGS} "
         + where

@@ -22,7 +22,7 @@ install_packages() {
     if [ -n "$missing" ]; then
         echo "@@name: installing$missing"
         apt-get update -qq
-        DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $missing >/dev/null
+        DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $missing >&2
     fi
     id ringserve >/dev/null 2>&1 ||
         useradd --system --home-dir /var/lib/ringserve --shell /usr/sbin/nologin ringserve
@@ -46,7 +46,7 @@ unpack() {
 
 main() {
     work=$(mktemp -d)
-    trap 'rm -r "$work"' EXIT
+    trap '[ ! -e "$work/errors" ] || cat "$work/errors" >&3 || true; rm -r "$work"' EXIT
     trap 'exit 1' HUP INT PIPE TERM
     umask 022
     unpack
@@ -59,10 +59,12 @@ main() {
     exec 9>/run/ringserve-deploy.lock
     flock 9
     release=@@release
-    install_packages
+    # A sound run has warnings about the masked servers, which read like errors.
+    install_packages 2>"$work/errors"
+    rm "$work/errors"
     install_release
     $release/bin/ringserve deploy install "$work/machine.json"
 }
 
 # This comes last, so a copy that was cut short does nothing.
-main "$@" </dev/null
+main "$@" </dev/null 3>&2
