@@ -66,6 +66,22 @@ def test_clients_that_are_slow_to_retry_come_out_of_an_overload_too():
     assert refusals(ring, last_s=600) and not refusals(ring, last_s=30)
 
 
+@pytest.mark.parametrize(("crowd_s", "retry_s"), [(45, 1), (10, 3), (10, 8), (45, 5)])
+def test_refusals_end_soon_after_a_crowd_however_long_it_stays(crowd_s, retry_s):
+    ring = slow_ring()
+    loop(ring, [(36, 30), (150, crowd_s), (36, 70)], retry_s)
+    assert refusals(ring, last_s=80) and not refusals(ring, last_s=60)
+
+
+def test_the_bursts_of_a_lasting_overload_do_not_each_have_it_lifted():
+    ring = slow_ring()
+    requests = ring.offer(14, 230, 200, 5)
+    for at in range(10, 230, 40):
+        ring.after(at, ring.offer, 20, 10, 200, 5)
+    ring.run(240)
+    assert all(each.on_time or each.ended for each in requests[len(requests) // 3 :])
+
+
 def test_lifting_a_true_overload_makes_few_prompts_late_and_delays_no_refusal():
     ring = slow_ring()
     requests = ring.offer(14, 200, 200, 5)

@@ -75,6 +75,7 @@ class Admission:
     ) -> float | None:
         work, tenant = self._work, session.tenant
         backlog = self._backlogs.get(tenant.name) or Backlog(self._served_s)
+        backlog.demand += 1
         if work.waiting.replaying:  # They may have come since the last tick.
             backlog.since = self._served_s
         wait_s = tenant.stuck_s

@@ -5,9 +5,9 @@
   that each wait for their answers are no overload: their queue stands, but their number is fixed.
 
 Once such clients are refused, their retries look like endless new ones. Only letting them in tells
-the two apart, so an overload is lifted from time to time, and goes on only if the sessions grow.
-journal/decisions/one-admission-rule.md and journal/decisions/overloads-end.md have what each part
-gains.
+the two apart, so an overload is lifted whenever demand has fallen, and else from time to time. It
+goes on only if the sessions then keep growing. journal/decisions/one-admission-rule.md and
+journal/decisions/overloads-end.md have what each part gains.
 """
 
 import math
@@ -25,13 +25,17 @@ OVERLOAD_S = 2.0
 RECOVERY_S = 60.0
 """Overload for the first of these times uses up a tenant's patience.
 It returns over the second."""
-LIFT_S = 10.0
-"""An overload is over once it has been lifted for this long."""
+RETURN_S = 10.0
+"""In a lift, refused clients have this long to return."""
+WATCH_S = 8.0
+"""An overload is over if the sessions then do not grow for this long."""
 FIRST_LIFT_S = 30.0
 NEXT_LIFT_S = 240.0
-"""Each lift of a true overload makes a few seconds' prompts late, so they are rare."""
-RETURN_SHARE = 0.01
-"""In a lift, refused clients have `BURST_S` to return, or this share of the overload's length."""
+"""Each lift of a true overload makes a few seconds' prompts late, so timed ones are rare,
+and the first gives clients only `BURST_S` to return."""
+DEMAND_S = 5.0
+FALL = 0.8
+"""Demand is the requests of about the last `DEMAND_S`. It has fallen at this share of a level."""
 
 
 @dataclass(slots=True)
@@ -48,8 +52,12 @@ class Backlog:
     patience: float = 1
     """The share of the limit that overload has left."""
     refused_at: float = -math.inf
-    overloaded_since: float = math.inf
+    demand: float = 0
+    """The tenant's recent requests, refused or not."""
+    excess_demand: float = 0
+    """The least demand that is known to be too much: its peak, or that at a lift which failed."""
     lift_at: float = math.inf
+    return_s: float = BURST_S
 
     def limit_s(self, queue_s: float, wait_s: float, now: float) -> float:
         """The longest wait for a new prompt, which would find a queue of `wait_s`."""
@@ -74,6 +82,7 @@ class Backlog:
         if replays or not wait_s:
             self.since = now
         self.burst_s = wait_s if before < self.since + BURST_S else min(self.burst_s, wait_s)
+        self.demand *= math.exp((before - now) / DEMAND_S)
         if before >= self.lift_at:
             self._watch_lift(sessions, before, now)
             return
@@ -86,17 +95,27 @@ class Backlog:
         change = -1 / OVERLOAD_S if is_overload else 1 / RECOVERY_S
         self.patience = min(max(0, self.patience + change * (now - before)), 1)
         if not self.patience and self.lift_at == math.inf:
-            self.overloaded_since, self.lift_at = now, now + FIRST_LIFT_S
+            self.lift_at = now + FIRST_LIFT_S
+        if self.return_s < RETURN_S:  # No lift has failed yet.
+            self.excess_demand = max(self.excess_demand, self.demand)
+        has_fallen = self.demand < FALL * self.excess_demand - 1.5 * _chance(self.excess_demand)
+        # Safeguard: an overload is lifted once its crowd has gone
+        if has_fallen and not is_long and self.lift_at < math.inf:
+            self.lift_at, self.return_s = now, RETURN_S
         if now >= self.lift_at:
             self.long_since, self.most_sessions = math.inf, 0
+            self.excess_demand = min(self.excess_demand, self.demand)
 
     def _watch_lift(self, sessions: int, before: float, now: float) -> None:
-        lasted_s = now - self.overloaded_since
-        if before < self.lift_at + max(BURST_S, RETURN_SHARE * lasted_s):
-            # Chance alone moves a count by about its square root.
-            self.most_sessions = max(self.most_sessions, sessions + math.sqrt(sessions))
+        if before < self.lift_at + self.return_s:
+            self.most_sessions = max(self.most_sessions, sessions + _chance(sessions))
         if sessions > self.most_sessions or self.refused_at >= before:
-            self.patience, self.lift_at = 0, now + NEXT_LIFT_S
+            self.patience, self.lift_at, self.return_s = 0, now + NEXT_LIFT_S, RETURN_S
         # Safeguard: every overload ends
-        elif now >= self.lift_at + LIFT_S:
-            self.patience, self.lift_at = 1, math.inf
+        elif now >= self.lift_at + self.return_s + WATCH_S:
+            self.patience, self.lift_at, self.return_s = 1, math.inf, BURST_S
+
+
+def _chance(count: float) -> float:
+    """By how much chance alone moves a count."""
+    return math.sqrt(count)
