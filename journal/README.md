@@ -1,6 +1,6 @@
 # Journal
 
-The journal says why ringserve is built as it is. The [manual](../README.md#manual) describes today's product.
+The journal says why ringserve is built as it is. The [manual](../docs/README.md) describes today's product.
 
 | Folder | Holds |
 |---|---|

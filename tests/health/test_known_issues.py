@@ -1,4 +1,4 @@
-"""What still goes wrong with sick hosts and restarts. The README describes each."""
+"""What still goes wrong with sick hosts and restarts. The page of known issues has each."""
 
 import pytest
 
