@@ -21,6 +21,7 @@ from typing import Literal, NoReturn
 import msgspec
 import numpy as np
 import uvloop
+from msgspec.structs import replace
 
 from ringserve.gateway.shell import FROM_LOADER
 from ringserve.host.health.links import links
@@ -47,9 +48,9 @@ from ringserve.usage import log, reporter, scribe
 class Seat:
     role: Literal["agent", "gateway"]
     name: str
-    turn: int
-    turns: int
-    """The node has the requests whose number leaves `turn` when divided by this."""
+    turn: int = 0
+    turns: int = 0
+    """The node has the requests whose number leaves `turn` when divided by this, or else none."""
 
 
 @dataclass
@@ -63,6 +64,8 @@ class Tally:
     """When each new link to a leading loader was made."""
     booking_s: float = 0
     """The longest that any usage waited to be booked."""
+    binds_s: list[float] = field(default_factory=list)
+    """From each key's lookup to the answer to its binding."""
     assignments: int = 0
     gateway_bytes: int = 0
     """Of those assignments, which are the gateways'."""
@@ -78,8 +81,8 @@ class Crowd:
         self.loaded_at: dict[tuple[RingId, str], float] = {}
 
     def is_loaded(self, ring: RingId, *hosts: str) -> bool:
-        now = clock.now()
-        return all(self.loaded_at.get((ring, host), math.inf) <= now for host in hosts)
+        last = max(self.loaded_at.get((ring.unplaced, host), math.inf) for host in hosts)
+        return last <= clock.now() and self.traffic.lost.isdisjoint(hosts)
 
 
 class LightNode:
@@ -101,10 +104,11 @@ class LightNode:
 
     async def run(self) -> None:
         await asyncio.sleep(random.uniform(0, reporter.ROUND_S))
+        obeying = asyncio.create_task(stay_with_loader(self._identity, "control", self._obey))
         await asyncio.gather(
-            stay_with_loader(self._identity, "control", self._obey),
             stay_with_loader(self._identity, "usage", self._report, silent_s=reporter.SILENT_S),
-            self._keep_telling(),
+            self._keep_telling(obeying),
+            self._keep_binding(),
             self._keep_logging(),
         )
 
@@ -112,7 +116,9 @@ class LightNode:
         for assigned in self._known.loads if self._known else ():
             for ring in assigned.load.plan.rings:
                 if assigned.states[ring.name].has_stages:
-                    yield assigned, ring, assigned.load.ring_id(ring.name)
+                    yield assigned, ring, (at := assigned.load.ring_id(ring.name))
+                    if incoming := assigned.incoming.get(ring.name):
+                        yield assigned, incoming, replace(at, placement=at.placement + 1)
 
     async def _obey(self, link: Link) -> NoReturn:
         is_gateway = self._seat.role == "gateway"
@@ -141,6 +147,10 @@ class LightNode:
                     self._tell()
                 case control.Verify():
                     link.send(control.Verified(message.question))
+                case control.Bound(asked_us, _, 0, key):
+                    link.send(control.Bind(asked_us, key, key, 1, born=message.born))
+                case control.Bound(asked_us):
+                    tally.binds_s.append(clock.now() - asked_us / 1e6)
 
     def _assign(self, assignment: control.Assignment) -> None:
         self._known, crowd = assignment, self._crowd
@@ -148,14 +158,26 @@ class LightNode:
             if not self._first and self._seat.role == "agent":
                 self._append(usage.Entry(0, rings=((ring_id, ring),)))
             self._first = self._first or (ring_id, ring)
-            crowd.loaded_at.setdefault((ring_id, self._seat.name), clock.now() + crowd.load_s)
+            crowd.loaded_at.setdefault(
+                (ring_id.unplaced, self._seat.name), clock.now() + crowd.load_s
+            )
         self._tell()
 
-    async def _keep_telling(self) -> NoReturn:
-        while True:
+    async def _keep_telling(self, obeying: asyncio.Task[NoReturn]) -> None:
+        while self._seat.name not in self._crowd.traffic.lost:
             is_head = any(ring.head == self._seat.name for _, ring, _ in self._rings())
             await asyncio.sleep(STATUS_S / 2 if is_head else STATUS_S)
             self._tell()
+        obeying.cancel()
+
+    async def _keep_binding(self) -> None:
+        """A question's number is the time at which it was due."""
+        due = clock.now()
+        while self._seat.role == "gateway":
+            rate = self._crowd.traffic.keyed / self._seat.turns
+            await asyncio.sleep((due := due + random.expovariate(rate or 1)) - clock.now())
+            if rate and self._loader:
+                self._loader.send(control.Bind(int(due * 1e6), os.urandom(16), b"", 0, 0, True))
 
     def _tell(self) -> None:
         if self._loader:
@@ -164,12 +186,13 @@ class LightNode:
 
     def _gateway_status(self, sequence: int) -> control.GatewayStatus:
         rings = list(self._rings())
+        alive = [each for each in rings if self._crowd.traffic.lost.isdisjoint(each[1].hosts)]
         return control.GatewayStatus(
             clock.now(),
             sequence,
             tuple(at for a, ring, at in rings if a.states[ring.name] == RingState.DRAINING),
-            trials=tuple(control.Trial(at, b"ok") for a, r, at in rings if r.name in a.on_trial),
-            healthy=tuple(at for *_, at in rings),
+            trials=tuple(control.Trial(at, b"ok") for a, r, at in alive if r.name in a.on_trial),
+            healthy=tuple(at for *_, at in alive),
             fetching=self._fetching,
         )
 
@@ -191,7 +214,10 @@ class LightNode:
         return control.AgentStatus(
             clock.now(), sequence, tuple(stages), tuple(reports),
             staged=tuple(control.Staged(each.load.generation, 1, 1) for each in staging),
-            neighbours=tuple(Neighbour(h, "heard", 1e-9, busy) for h in sorted(near - {name})),
+            neighbours=tuple(
+                Neighbour(host, "unheard" if host in crowd.traffic.lost else "heard", 1e-9, busy)
+                for host in sorted(near - {name})
+            ),
             devices=tuple(devices), fetching=self._fetching,
         )  # fmt: skip
 
@@ -217,7 +243,7 @@ class LightNode:
 
     def _log_facts(self, now: float, running_before: float) -> None:
         traffic, seat = self._crowd.traffic, self._seat
-        if not self._first:
+        if not (self._first and seat.turns):
             return
         ring_id, ring = self._first
         layers = [stage.last_layer for stage in ring.stages if stage.host == seat.name]

@@ -10,6 +10,8 @@ from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace as changed
+
 from ringserve.proof.bench import shape
 from ringserve.proof.bench.control import nodes
 from ringserve.proof.bench.control.nodes import Seat, Tally
@@ -32,6 +34,9 @@ class Settings:
     stages_per_host: int
     gateways: int
     requests_per_s: float
+    keyed_per_s: float
+    standbys: int
+    lost_hosts: int
     window: float
     load_s: float
     strategy: str
@@ -44,9 +49,13 @@ class ControlRun:
     def __init__(self, cluster: LocalCluster, settings: Settings, stack: ExitStack) -> None:
         self._cluster, self._settings, self._stack = cluster, settings, stack
         splits = shape.fleet_splits(settings.total_stages, STAGES, LAYERS)
-        self._rings = shape.place(splits, settings.stages_per_host)
+        self._rings = [
+            changed(ring, standby=tuple(f"{ring.name}s{n}" for n in range(settings.standbys)))
+            for ring in shape.place(splits, settings.stages_per_host)
+        ]
         self._seats = [
             [Seat("agent", host, turn, len(self._rings)) for host in ring.hosts]
+            + [Seat("agent", host) for host in ring.standby]
             for turn, ring in enumerate(self._rings)
         ] + [[Seat("gateway", f"gw{n}", n, settings.gateways)] for n in range(settings.gateways)]
         self._crowds: list[Any] = []
@@ -63,7 +72,7 @@ class ControlRun:
             self._watch(self._begin_load())
         with self._phase("idle"):
             time.sleep(settings.window / 3)
-        self._traffic = Traffic(settings.requests_per_s, time.time())
+        self._traffic = Traffic(settings.requests_per_s, time.time(), keyed=settings.keyed_per_s)
         with self._phase("traffic"):
             self._watch(self._commands.submit(time.sleep, settings.window))
         with self._phase("report") as figures:
@@ -78,6 +87,8 @@ class ControlRun:
             self._watch(loading)
         loading = self._begin_load()
         cluster.kill(leader := self._leader())
+        lost = (host for ring in self._rings[::10] for host in ring.hosts[: settings.lost_hosts])
+        self._traffic = replace(self._traffic, lost=frozenset(lost))
         with self._phase("new_leader"):
             if len(addresses) == 1:
                 cluster.restart(leader)
@@ -108,7 +119,7 @@ class ControlRun:
         return [crowd.recv() for crowd in self._crowds]
 
     def _await_all(self) -> None:
-        count = sum(map(len, self._seats))
+        count = sum(map(len, self._seats)) - len(self._traffic.lost)
         wait_for(lambda: sum(len(t.back_s) for t in self._ask()) == count, "every node to be heard")
 
     @contextmanager
@@ -128,6 +139,8 @@ class ControlRun:
             figures |= {"joins": len(joined_s), "first_join_s": min(joined_s)}
             figures["last_join_s"] = max(joined_s)
         figures["booking_s"] = max(each.booking_s for each in tallies)
+        if binds_s := sorted(s for each in tallies for s in each.binds_s):
+            figures |= {"binds": len(binds_s), "bind_p99_s": binds_s[len(binds_s) * 99 // 100]}
         if assignments := sum(each.assignments for each in tallies):
             figures["assignment_bytes"] = sum(each.gateway_bytes for each in tallies) / assignments
         figures |= machine.shares()
@@ -141,7 +154,11 @@ class ControlRun:
             *self._rings,
             model=cluster.model(self._seed, LAYERS),
             stand_in={"load_s": settings.load_s},
-            reload={"strategy": settings.strategy, "rings_at_a_time": settings.rings_at_a_time},
+            reload={
+                "strategy": settings.strategy,
+                "rings_at_a_time": settings.rings_at_a_time,
+                "dead_rings": len(self._rings[::10]) * (settings.lost_hosts > settings.standbys),
+            },
         )
         cluster.load(plan, "--no-wait")
         return self._commands.submit(cluster.load, plan, within_s=LIMIT_S)
