@@ -256,7 +256,7 @@ class Loader:
     def committed(self, now: float) -> None:
         self._committing = False
         self.durable = self._mark
-        is_acting = self.sure and not self._listening
+        is_acting = self.sure and not self.listening
         self.runs_known_at = self.unix_time(self._beat_at) if is_acting else 0
         # Marks are made as they leave, so that a node's last one is its newest.
         mark = cache(self.signed_mark)
@@ -320,7 +320,7 @@ class Loader:
         if self.state.halted:
             kept = (problem for problem in problems if problem.kind in _NOT_OF_LOADS)
             problems = marks.halted(self.state), *kept
-        elif not (self.sure or self._listening):
+        elif not (self.sure or self.listening):
             problems = marks.waiting(self.marks.awaited()), *problems
         return replace(status, problems=(*problems, *self.usage_problems, *self.key_problems))
 
@@ -396,7 +396,7 @@ class Loader:
     def _listen(self, now: float) -> None:
         state = self._journal.state
         self._expected = state.nodes()
-        self._listening, self._listening_since = True, now
+        self.listening, self._listening_since = True, now
         has_a_past = self._expected or state.halted
         self._listen_until = now + (LISTEN_S if has_a_past else QUIET_S)
         self._listen_limit = now + (MAX_LISTEN_S if has_a_past else QUIET_S)
@@ -404,14 +404,14 @@ class Loader:
     def _review_all(self, now: float, *, stalled: bool) -> None:
         if stalled:
             self._listen(now)
-        elif self._listening:
+        elif self.listening:
             present = all(self._has_reported(*node) for node in self._expected)
             over = now >= min(self._listen_until, self._listen_limit)
-            self._listening = not (over or (present and self._expected))
+            self.listening = not (over or (present and self._expected))
         self._review.begin(now, keep_timers=not stalled)
         self._news = False
         # Safeguard: a new leader listens first
-        if self._listening:
+        if self.listening:
             for link, request in self._requests.items():
                 self._tell(link, request, Progress("the loader is waiting for the nodes to report"))
         else:
@@ -433,7 +433,7 @@ class Loader:
         # A store that is always this slow has not stood still, or no timer would ever run out.
         usual_s = min(max(1.5 * self._beat_gap_s, SILENT_S / 2), SILENT_S)
         self._beat_gap_s, self._beat_at = now - self._beat_at, now
-        stalled = self._beat_gap_s > usual_s and not self._listening
+        stalled = self._beat_gap_s > usual_s and not self.listening
         while self._nodes and self._silent_s(node := next(iter(self._nodes.values()))) > SILENT_S:
             self._close(now, node.link)
         self.fleet.unsigned = {k: at for k, at in self.fleet.unsigned.items() if now - at < DOUBT_S}
@@ -441,7 +441,7 @@ class Loader:
         journal.unix_time = now + self._unix_offset
         if stalled or self._is_review_due(now):
             self._review_all(now, stalled=stalled)
-        if self.sure and not self._listening:
+        if self.sure and not self.listening:
             self._confirm_nodes(now)
         self._mark = self.marks.newest()
         self._unsnapshotted += len(journal.unsaved)
@@ -486,7 +486,7 @@ class Loader:
         """A review that changed nothing and read no clock would only repeat itself, until news."""
         review = self._review
         has_news = self._news or self._journal.unassigned or self._requests
-        if has_news or review.timed or self._listening or not self.sure:
+        if has_news or review.timed or self.listening or not self.sure:
             return True
         review.now = now
         if now - self._judged_at >= min(max(SAMPLE_S, JUDGE_S * len(self._nodes)), STATUS_S):

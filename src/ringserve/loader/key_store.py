@@ -175,15 +175,14 @@ class Keys:
         return {key.request: key for key in (Bound(0, *row) for row in rows)}
 
     def _write(self, before: dict[bytes, Bound], after: dict[bytes, Bound]) -> None:
-        if changed := [key for request, key in after.items() if key is not before.get(request)]:
-            self._database.execute(
-                f"INSERT INTO keys ({COLUMNS}) VALUES "
-                + ", ".join(["(?, ?, ?, ?, ?, ?)"] * len(changed))
-                + " ON CONFLICT (request) DO UPDATE SET input_hash = excluded.input_hash,"
-                " generation = excluded.generation, bound_at = excluded.bound_at,"
-                " load_id = excluded.load_id, born = excluded.born",
-                [value for key in changed for value in _row(key)],
-            )
+        self._database.insert(
+            f"keys ({COLUMNS})",
+            "bytea int8 bytea float8 int8 int8",
+            [_row(key) for request, key in after.items() if key is not before.get(request)],
+            "(request) DO UPDATE SET input_hash = excluded.input_hash,"
+            " generation = excluded.generation, bound_at = excluded.bound_at,"
+            " load_id = excluded.load_id, born = excluded.born",
+        )
 
     def _prepare(self, unix_time: float) -> None:
         database = self._database

@@ -132,6 +132,8 @@ class LedgerProcess:
                     await asyncio.sleep(0.01)
 
     def _has_passed(self, caller: socket.socket) -> bool:
+        if self._answers and self._answers.core.listening:
+            return False  # The handshakes for control go first, since commands wait for those.
         with suppress(BlockingIOError):
             return bool(socket.send_fds(self._door, [b"+"], [caller.fileno()]))
         return False

@@ -163,7 +163,7 @@ class Leadership:
                 case Commit():
                     self._commits.put_nowait(order)
                 case Send(number, message) if link := self._links.get(number):
-                    if isinstance(message, Assignment) and link.peer.role == "gateway":
+                    if isinstance(message, Assignment):
                         if id(message) not in bodies:
                             bodies[id(message)] = msgspec.msgpack.encode(message)
                         link.send_change(bodies[id(message)])

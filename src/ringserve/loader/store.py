@@ -31,7 +31,7 @@ if TYPE_CHECKING:
 
 FORMAT = 6
 """The first loader to lead a journal in an earlier format imports it. See `migrate.journal`."""
-SNAPSHOT_FORMAT = 14
+SNAPSHOT_FORMAT = 15
 """Raise this with any change to `State`. A snapshot in another format is ignored."""
 
 JOURNAL_TABLE = (

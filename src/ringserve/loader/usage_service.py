@@ -372,6 +372,7 @@ class LedgerService:
         if self._shared is not self._loader.journaled or clock.now() >= self._share_at:
             await self._share()
         began = clock.now()
+        self._hurry.clear()
         awaits_answers = any(
             began < max(self._answered_at, node.free_since) + STRAGGLER_S
             for node in self._unanswered
@@ -391,8 +392,7 @@ class LedgerService:
                 booked.set_result(reply)
         self._gather_s = min(max(GATHER_S, 2 * (clock.now() - began)), MAX_GATHER_S)
         self._waiting = [each for each in self._waiting if each[1] not in taken]
-        if self._waiting:
-            self._work.set()
+        self._work.set() if self._waiting else self._work.clear()
 
     async def _answer(self, link: Link, message: wire.OperatorToLedger) -> None:
         work = asyncio.ensure_future(self._work_for(link, message))
@@ -514,7 +514,7 @@ class LedgerService:
                     give_up_at = max(give_up_at, node.free_since + COLLECT_S)
             if not (missing or owing) or clock.now() >= min(give_up_at, began + CATCH_UP_S):
                 return
-            await asyncio.sleep(0.01)
+            await asyncio.sleep(0.01 + len(self._nodes) / 20_000)  # Booking needs the GIL.
 
 
 async def _until(event: asyncio.Event, seconds: float) -> None:

@@ -1,6 +1,6 @@
 """Bytes as their difference from earlier bytes, as `zstd --patch-from` makes it.
 
-A gateway's assignment names the whole fleet, and a step of a rollout changes a few bytes of it. A
+An assignment has whole pins and plans, and a step of a rollout changes a few bytes of it. A
 patch gives back the very bytes that the loader signed, whatever fields they have.
 """
 

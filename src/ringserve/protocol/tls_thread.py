@@ -13,7 +13,7 @@ from typing import Any, cast
 READ_BYTES = 1 << 14
 """A whole record."""
 CLOSE_S = 30.0
-_beginning, _finishing = (ThreadPoolExecutor(2, "handshake") for _ in range(2))
+_beginning, _finishing = (ThreadPoolExecutor(4, "handshake") for _ in range(2))
 """Apart, so that a handshake that has begun does not queue behind all those that have not."""
 
 

@@ -11,14 +11,15 @@ Link = tuple[str, str]
 """The host that dials, and the host that it dials."""
 
 
-def row_links(ring: Ring) -> set[Link]:
-    return {(start, end) for start, end in pairwise(ring.stage_hosts) if start != end}
+@lru_cache(maxsize=4096)
+def row_links(ring: Ring) -> frozenset[Link]:
+    return frozenset((start, end) for start, end in pairwise(ring.stage_hosts) if start != end)
 
 
 @lru_cache(maxsize=4096)
 def links(ring: Ring) -> frozenset[Link]:
     """Those for rows, for heartbeats and for results."""
-    pairs = row_links(ring)
+    pairs = set(row_links(ring))
     pairs.update(pairwise((*ring.hosts, ring.head)))
     if ring.second_recorder:
         pairs.update(pairwise((ring.stage_hosts[-1], ring.second_recorder, ring.head)))

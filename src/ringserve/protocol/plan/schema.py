@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from functools import cached_property
 from pathlib import Path
 from typing import Any, Literal
 
@@ -30,7 +31,7 @@ class Stage(Struct, frozen=True):
         return f"{self.first_layer}-{self.last_layer}"
 
 
-class Ring(Struct, frozen=True):
+class Ring(Struct, frozen=True, dict=True, cache_hash=True):
     name: str
     stages: tuple[Stage, ...]
     standby: tuple[str, ...] = ()
@@ -40,12 +41,12 @@ class Ring(Struct, frozen=True):
     def head(self) -> str:
         return self.stages[0].host
 
-    @property
+    @cached_property
     def hosts(self) -> tuple[str, ...]:
         """Each host once, in the order that a heartbeat visits them."""
         return tuple(dict.fromkeys(stage.host for stage in self.stages))
 
-    @property
+    @cached_property
     def stage_hosts(self) -> tuple[str, ...]:
         return tuple(stage.host for stage in self.stages)
 

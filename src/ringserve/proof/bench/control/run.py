@@ -22,7 +22,7 @@ from ringserve.proof.local import LocalCluster, Node, wait_for
 from ringserve.system.errors import RingserveError
 
 STAGES, LAYERS = 12, 96
-PAUSE_S = 5
+PAUSE_S, IDLE_S = 5, 10
 LIMIT_S = 600
 
 Figures = dict[str, float]
@@ -71,7 +71,7 @@ class ControlRun:
         with self._phase("load"):
             self._watch(self._begin_load())
         with self._phase("idle"):
-            time.sleep(settings.window / 3)
+            time.sleep(min(settings.window / 3, IDLE_S))
         self._traffic = Traffic(settings.requests_per_s, time.time(), keyed=settings.keyed_per_s)
         with self._phase("traffic"):
             self._watch(self._commands.submit(time.sleep, settings.window))
