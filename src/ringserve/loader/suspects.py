@@ -28,6 +28,8 @@ from ringserve.protocol.control import STATUS_S, RingState
 from ringserve.protocol.health import RESTART_S
 
 OLD_WORD_S = 1.5 * STATUS_S
+LATE_S = 15.0
+"""On busy machines, the last of a large fleet may take this long to reach a new leader."""
 TIMING_S = 3.0
 """A link that has not been timed by then carries nothing."""
 
@@ -118,6 +120,8 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
         for host in fleet.silent(ring.hosts)
         # Safeguard: a host has time to dial the loader again
         if review.now - fleet.hung_up_at.get(host, review.started_at) >= RESTART_S
+        # Safeguard: a host that may not have heard of its ring has longer
+        and (ring.served or ("agent", host) in fleet.heard or _has_led_long(review))
         # A misspelt name fails the load instead.
         and (host in review.state.agents or ring.state >= RingState.SERVING)
     ]
@@ -125,6 +129,10 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
     gone = gone if gone and _is_broken(fleet, ring) else []
     unseen = not any(("agent", host) in fleet.heard for host in ring.hosts)
     return Evidence(ring.ring, gone, words, stages, unseen)
+
+
+def _has_led_long(review: Review) -> bool:
+    return review.now - review.started_at >= LATE_S
 
 
 def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:
