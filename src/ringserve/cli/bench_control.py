@@ -24,7 +24,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         ("--gateways", COUNT, 16, "light gateways"),
         ("--requests-per-s", COUNT, 1900, "whose usage the nodes report"),
         ("--keyed-per-s", COUNT_OR_0, 0, "requests that look up and bind a key"),
-        ("--standbys", COUNT_OR_0, 0, "of each ring"),
+        ("--standbys", COUNT_OR_0, 0, "that each ten rings share"),
         ("--lost-hosts", COUNT_OR_0, 0, "of every tenth ring, lost with the leader"),
         ("--window", COUNT, 30, "seconds of steady traffic"),
         ("--load-s", COUNT_OR_0, 3, "how long a stage takes to load"),

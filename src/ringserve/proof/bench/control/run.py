@@ -50,8 +50,8 @@ class ControlRun:
         self._cluster, self._settings, self._stack = cluster, settings, stack
         splits = shape.fleet_splits(settings.total_stages, STAGES, LAYERS)
         self._rings = [
-            changed(ring, standby=tuple(f"{ring.name}s{n}" for n in range(settings.standbys)))
-            for ring in shape.place(splits, settings.stages_per_host)
+            changed(ring, standby=tuple(f"s{turn // 10}h{n}" for n in range(settings.standbys)))
+            for turn, ring in enumerate(shape.place(splits, settings.stages_per_host))
         ]
         self._seats = [
             [Seat("agent", host, turn, len(self._rings)) for host in ring.hosts]
