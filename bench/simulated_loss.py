@@ -13,7 +13,6 @@ import math
 import statistics
 from collections import defaultdict
 from concurrent.futures import ProcessPoolExecutor
-from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
@@ -34,6 +33,7 @@ TAKEOVER_S = 2.0
 TAKEOVER_WITH_LOAD_S = 12.0
 WINDOW_S = 90
 TAIL_S = 5
+HEARTBEAT_S = 0.25
 HOST_BLOCK_BYTES = 65536 * BLOCK_ROWS
 
 
@@ -43,20 +43,20 @@ class LossyWorld(World):
     def __init__(self, shape, seed):
         super().__init__(shape, seed)
         self.standbys, self.image = ["spare"], {}
-        self.head(1).copy_orders = partial(self._copy, self.head(1).copy_orders)
+        self._copy()
 
-    def _copy(self, orders, _, now):
+    def _copy(self):
         head = self.head(1)
-        for order in orders(self.standbys, now):
+        for order in head.copy_orders(self.standbys, self.now):
             for block, place in np.frombuffer(order.blocks, PLACED).tolist():
                 self.image[place] = block, head.work.cache.writers[block]
             ring_bytes = HOST_BLOCK_BYTES * len(self.cores)
             answer = replace(order, ring_bytes=ring_bytes, host_bytes=HOST_BLOCK_BYTES)
             head._service.mirrors.answered([answer])
-        return ()
+        self.after(HEARTBEAT_S, self._copy)
 
     def lose_host(self, takeover_s):
-        """Return what the streams' rows that were not mirrored take at the ring's top speed."""
+        """Return the streams' rows, and the time that those not mirrored take at top speed."""
         head = self.head(1)
         cache = head.work.cache
         stamps = np.zeros(len(cache.writers), STAMP)
@@ -66,13 +66,10 @@ class LossyWorld(World):
                 link = int.from_bytes(cache._keys.get(parent, b"")[:8], "little")
                 stamps[block] = cache._keys[block], link, parent, writer
         HostedRing.stamps = lambda *_: stamps
-        lacking = {
-            block: index * BLOCK_ROWS
-            for session in head.work.sessions.values()
-            for index, block in enumerate(session.blocks if session.ending.count else ())
-            if not stamps[block]["serial"]
-        }
-        cost_s = head.work.capacity.recompute_s
+        streams = [each for each in head.work.sessions.values() if each.ending.count]
+        is_held = stamps != np.zeros((), STAMP)
+        held = [BLOCK_ROWS * np.cumprod(is_held[e.blocks]).sum() for e in streams]
+        rows = [len(each.tokens) for each in streams]
         self.standbys, self.image = [], {}
         self._spilled.clear()
         self.pause("h3", takeover_s)
@@ -80,7 +77,12 @@ class LossyWorld(World):
         for second in range(math.ceil(takeover_s)):
             word = Current(self.now + second, (head.id,))
             self.after(second, self._tell, "from_loader", word)
-        return sum(cost_s(start, start + BLOCK_ROWS) for start in lacking.values())
+        return {
+            "live_krows": sum(rows) / 1000,
+            "mirrored_krows": sum(held) / 1000,
+            "image_krows": np.count_nonzero(is_held) * BLOCK_ROWS / 1000,
+            "replay_s": sum(map(head.work.capacity.recompute_s, held, rows)),
+        }
 
 
 def run(case, seed):
@@ -99,9 +101,9 @@ def run(case, seed):
         world.run(BACK_FOR_S)
     at = world.now
     met = [each for each in world.exchanges if 0 < each.count < each.answer]
-    replay_s = world.lose_host(TAKEOVER_WITH_LOAD_S if "second" in options else TAKEOVER_S)
+    lost = world.lose_host(TAKEOVER_WITH_LOAD_S if "second" in options else TAKEOVER_S)
     world.run(WINDOW_S + TAIL_S)
-    return {"replay_s": replay_s} | score(world, met, at)
+    return lost | score(world, met, at)
 
 
 def score(world, met, at):
