@@ -34,15 +34,15 @@ class Settings:
     stages_per_host: int
     gateways: int
     requests_per_s: float
-    keyed_per_s: float
-    standbys: int
-    lost_hosts: int
     window: float
     load_s: float
     strategy: str
     rings_at_a_time: int
     processes: int
     store: str
+    keyed_per_s: float = 0
+    standbys: int = 0
+    lost_hosts: int = 0
 
 
 class ControlRun:
