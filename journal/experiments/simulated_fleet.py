@@ -27,7 +27,7 @@ WARM_S, WINDOW_S, LOSS_AT_S, TAIL_S = 90, 100, 20, 15
 
 
 class Clock:
-    now, events, order = 0.0, [], itertools.count()  # noqa: RUF012
+    now, events, order = 0.0, [], itertools.count()
 
 
 class Timed:

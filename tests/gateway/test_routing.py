@@ -91,6 +91,20 @@ def test_first_turns_avoid_a_slower_ring_that_is_fuller_with_fewer_sessions():
     assert spread(rig, 50) == {ring_id(1, "b"): 50}
 
 
+def test_a_faster_ring_is_not_crowded_by_more_sessions_than_a_slower_has():
+    rig = Rig(load(1, a=SERVING, b=SERVING))
+    rig.report(1, "a", running=400, rows_per_s=8000, spare_rows_per_s=2000)
+    rig.report(1, "b", running=550, rows_per_s=16000, spare_rows_per_s=4000)
+    assert spread(rig, 50)[ring_id(1, "b")] >= 25
+
+
+def test_first_turns_avoid_a_ring_whose_devices_are_busy_with_the_old_generation():
+    rig = Rig(load(1, a=DRAINING, b=DRAINING), load(2, a=SERVING, b=SERVING))
+    rig.report(2, "a", running=20, capacity_used=0.05, spare_rows_per_s=1000)
+    rig.report(2, "b", running=90, capacity_used=0.25, spare_rows_per_s=5000)
+    assert spread(rig, 50) == {ring_id(2, "b"): 50}
+
+
 @pytest.mark.parametrize(
     ("report", "cached", "fate"),
     [

@@ -31,7 +31,8 @@ FULLER = 0.1
 """A first turn goes to a ring that has this much more of its capacity to spare."""
 CROWDED = 1.1
 SPARE_SESSIONS = 8
-"""A ring is crowded once it has `CROWDED` times its rival's sessions, and this many more."""
+"""A ring is crowded once it has `CROWDED` times its rival's sessions, and this many more. Each
+ring's sessions count against its own speed, or a slower ring would be given as many as a faster."""
 UNREPORTED_LEAD = 1
 """Between two reports, a home may be sent this many more first turns than its rival. All gateways
 agree on a popular prompt's home, and each sees only its own requests until the next report."""
@@ -149,10 +150,11 @@ def _why_worse(home: RingView, rival: RingView, cached_rows: int) -> str:
 
 
 def _is_busier(home: RingView, rival: RingView) -> bool:
-    fuller = home.report.capacity_used - rival.report.capacity_used
+    fuller = home.fullness - rival.fullness
     if abs(fuller) > FULLER:
         return fuller > 0
+    crowd = CROWDED * rival.population + SPARE_SESSIONS
     return (
-        home.population > CROWDED * rival.population + SPARE_SESSIONS
+        home.seconds_for(home.population) > rival.seconds_for(crowd)
         or home.unreported_sessions > rival.unreported_sessions + UNREPORTED_LEAD
     )
