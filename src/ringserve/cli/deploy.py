@@ -61,7 +61,7 @@ def _write(args: argparse.Namespace) -> None:
     removed = folder.write(machines, target)
     name, host = next(iter(machines.hosts.items()))
     lines = [
-        f"Wrote the installers of {len(machines.hosts)} machines. Keep {target} private.",
+        f"Wrote an installer for each machine. Keep {target} private.",
         "Run each as root on its machine, one at a time:",
         f"  ssh root@{host} sh < {shlex.quote(f'{args.folder}/machines/{name}.sh')}",
     ]

@@ -88,7 +88,7 @@ def _keep_store(inventory: Inventory, folder: Path) -> None:
 def _monitoring(inventory: Inventory, folder: Path) -> dict[str, str]:
     keys = folder / contents.API_KEYS
     if not (monitors := ApiKeys(keys).monitors):
-        line = 'prometheus = { key = "A-NEW-KEY", monitor = true }'
+        line = "prometheus = { key = ..., monitor = true }"
         raise RingserveError(f"{keys} needs a tenant that reads the metrics, such as: {line}")
     key = tomllib.loads(keys.read_text("utf-8-sig"))[min(monitors)]["key"]
     make_folder((authority := folder / contents.HTTPS_AUTHORITY).parent)

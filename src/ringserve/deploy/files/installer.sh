@@ -6,6 +6,11 @@
 # `sh @@name.sh --root DIR` only writes its files below DIR, with the ringserve on the PATH.
 set -eu
 
+# Even a sound run warns about the masked servers, in words that read like errors.
+quietly() {
+    said=$("$@" 2>&1) || { printf '%s\n' "$said" >&2; exit 1; }
+}
+
 install_packages() {
     missing=""
     for package in @@packages; do
@@ -14,15 +19,16 @@ install_packages() {
         missing="$missing $package"
         # These packages would start servers of their own.
         case $package in
-            etcd-server) systemctl mask --quiet etcd ;;
-            haproxy) systemctl mask --quiet haproxy ;;
-            postgresql) systemctl mask --quiet postgresql postgresql@.service ;;
+            etcd-server) quietly systemctl mask etcd ;;
+            haproxy) quietly systemctl mask haproxy ;;
+            postgresql) quietly systemctl mask postgresql postgresql@.service ;;
         esac
     done
     if [ -n "$missing" ]; then
         echo "@@name: installing$missing"
-        apt-get update -qq
-        DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $missing >&2
+        export DEBIAN_FRONTEND=noninteractive
+        quietly apt-get update -qq
+        quietly apt-get install -qq --no-install-recommends $missing
     fi
     id ringserve >/dev/null 2>&1 ||
         useradd --system --home-dir /var/lib/ringserve --shell /usr/sbin/nologin ringserve
@@ -46,7 +52,7 @@ unpack() {
 
 main() {
     work=$(mktemp -d)
-    trap '[ ! -e "$work/errors" ] || cat "$work/errors" >&3 || true; rm -r "$work"' EXIT
+    trap 'rm -r "$work"' EXIT
     trap 'exit 1' HUP INT PIPE TERM
     umask 022
     unpack
@@ -59,12 +65,10 @@ main() {
     exec 9>/run/ringserve-deploy.lock
     flock 9
     release=@@release
-    # A sound run has warnings about the masked servers, which read like errors.
-    install_packages 2>"$work/errors"
-    rm "$work/errors"
+    install_packages
     install_release
     $release/bin/ringserve deploy install "$work/machine.json"
 }
 
 # This comes last, so a copy that was cut short does nothing.
-main "$@" </dev/null 3>&2
+main "$@" </dev/null
