@@ -121,3 +121,8 @@ def test_only_a_function_that_has_met_old_data_imports_its_reader():
         statements = ast.parse(path.read_text()).body
         at_load = [node for node in statements if isinstance(node, ast.Import | ast.ImportFrom)]
         assert [text for text in map(ast.unparse, at_load) if "migrate" in text] == [], path
+
+
+def test_tests_share_helper_modules_and_never_import_each_other():
+    for path in Path(__file__).parent.rglob("*.py"):
+        assert not [name for name in imports(path) if ".test_" in name], path

@@ -5,8 +5,7 @@ import math
 import pytest
 
 from tests.agent.moving_ring import MovingRing
-from tests.schedule.model_ring import Shape
-from tests.schedule.test_schedule import offer
+from tests.schedule.model_ring import Shape, offer
 
 
 @pytest.mark.parametrize("host", ["h0", "h3"], ids=["head", "middle"])

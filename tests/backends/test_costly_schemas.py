@@ -29,8 +29,8 @@ from ringserve.gateway.api.grammar import answers
 from ringserve.head.core import IDLE_PROBE_S
 from ringserve.rows import HAS_SAMPLER, SAMPLE
 from ringserve.system import confined
+from tests.backends.choosing import HI, choice, with_schema
 from tests.backends.models import edit_json, tiny_model
-from tests.backends.test_sampler import HI, choice, with_schema
 
 ORDINARY = {"type": "json_object"}
 

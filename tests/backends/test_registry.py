@@ -1,4 +1,3 @@
-import json
 import subprocess
 import sys
 from random import Random
@@ -17,6 +16,7 @@ from ringserve.backends.stand_in import backend, layers, write_model
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import Ask
 from ringserve.host.stage import weights
+from tests.backends.plug_ins import OWN_MEMORY, install
 
 PLUG_IN = """
 from msgspec.structs import replace
@@ -26,27 +26,6 @@ class Outside(StandIn):
     def pin(self, folder, settings):
         return replace(super().pin(folder, settings), backend="outside")
 """
-OWN_MEMORY = """
-from msgspec.structs import replace
-from ringserve.backends.stand_in.backend import StandIn
-
-class Outside:
-    settings_table = "outside"
-    verify, load, tokenizer = StandIn().verify, StandIn().load, StandIn.tokenizer
-
-    def pin(self, folder, settings):
-        return replace(StandIn().pin(folder, settings), backend="outside")
-"""
-
-
-def install(tmp_path, plug_in):
-    (tmp_path / "outside.py").write_text(plug_in)
-    (info := tmp_path / "outside-1.dist-info").mkdir()
-    (info / "METADATA").write_text("Name: outside\nVersion: 1\n")
-    (info / "entry_points.txt").write_text("[ringserve.backends]\noutside = outside:Outside\n")
-    write_model(tmp_path / "model", 3, 1)
-    config = {"model_type": "outside", "num_hidden_layers": 3}
-    (tmp_path / "model/config.json").write_text(json.dumps(config))
 
 
 @pytest.mark.parametrize("plug_in", [PLUG_IN, OWN_MEMORY], ids=["given memory", "own memory"])

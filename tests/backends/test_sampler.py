@@ -18,11 +18,11 @@ from ringserve.backends.features import Sampling
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_for
 from ringserve.backends.sampling import grammar
-from ringserve.cli.reference import answer
 from ringserve.gateway.api import tokenize
 from ringserve.gateway.api.errors import ApiError
 from ringserve.head.tables import probe_table
 from ringserve.rows import HAS_SAMPLER, SAMPLE
+from tests.backends.choosing import HI, ask, choice, with_schema
 from tests.backends.models import (
     CALLING_TEMPLATES,
     edit_json,
@@ -33,7 +33,6 @@ from tests.backends.models import (
 )
 
 PROMPT = [5, 6, 7, 8, 9]
-HI = [{"role": "user", "content": "Hi"}]
 SHAPE = {
     "type": "object",
     "properties": {
@@ -61,22 +60,10 @@ def model(folder):
     return Reference(folder)
 
 
-def ask(model, **body):
-    return json.loads(answer(model, json.dumps(body).encode(), model.pin.context_tokens, "m"))
-
-
-def choice(model, **body):
-    return ask(model, **body)["choices"][0]
-
-
 def picked(model, sampling, count, min_tokens=0, **options):
     sampler = model.tokenizer.sampler(sampling, len(PROMPT), min_tokens)
     options = Options(count, sampler=sampler, ignore_eos=True, **options)
     return [token for token, _, _ in model.generate(PROMPT, options)]
-
-
-def with_schema(schema):
-    return {"type": "json_schema", "json_schema": {"name": "x", "schema": schema}}
 
 
 def test_penalties_and_biases_follow_their_definitions(folder, model):

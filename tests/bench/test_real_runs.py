@@ -4,9 +4,7 @@ import json
 
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.plans import ring, write_plan
-
-SMALL = ["--stages", 4, "--layers", 4, "--load-s", 0, "--gateways", 1, "--warm", 1]
-BRIEF = [*SMALL, "--mix", "brief", "--rate", 100, "--window", 5]
+from tests.bench.sizes import BRIEF, SMALL
 
 
 def test_with_no_window_chat_is_scored_from_the_reload_until_30_s_after_it(bench):

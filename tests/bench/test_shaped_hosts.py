@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from ringserve.cli.options import speeds
-from tests.bench.test_real_runs import BRIEF, SMALL
+from tests.bench.sizes import BRIEF, SMALL
 
 pytestmark = pytest.mark.skipif(
     not shutil.which("ip") or subprocess.run(["unshare", "-Urn", "true"]).returncode != 0,

@@ -13,7 +13,7 @@ from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive, send_signal, title
 from ringserve.proof.sickness import noted, unkillable
 from ringserve.proof.watch import settle
-from tests.backends.test_registry import OWN_MEMORY, install
+from tests.backends.plug_ins import OWN_MEMORY, install
 from tests.faults.scenario import (
     BRISK,
     EAST,

@@ -8,6 +8,7 @@ from random import Random
 
 from msgspec.structs import replace
 
+from ringserve.backends.answer import Finish
 from ringserve.backends.interface import Pin
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.api.request import parse
@@ -25,6 +26,7 @@ from ringserve.gateway.instructions import (
     ToLoader,
 )
 from ringserve.gateway.requests import Arrival
+from ringserve.gateway.trials import ANSWER_TOKENS
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import (
     AssignedLoad,
@@ -208,3 +210,25 @@ class Rig:
         token = opened.session, index, 500 + index, text, finish
         first = {opened.session: cached} if index == opened.generated else {}
         self.hear(Tokens(ring or opened.ring, [token], first))
+
+
+END = Finish.LENGTH
+
+
+def begun(rig, tokens=2, **options):
+    client = rig.ask(**options)
+    opened = rig.opens[-1]
+    for index in range(tokens):
+        rig.give(opened, index)
+    return client, opened
+
+
+def look_up(rig, generation):
+    for look in rig.sent.pop(Bind, ()):
+        assert look.only_looks
+        rig.call("from_loader", Bound(look.question, look.input_hash, generation))
+
+
+def answer(rig, opened):
+    for index in range(ANSWER_TOKENS):
+        rig.give(opened, index, finish=Finish.LENGTH * (index == ANSWER_TOKENS - 1))

@@ -3,7 +3,6 @@
 import numpy as np
 import pytest
 
-from ringserve.backends.answer import Finish
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.core import REDIAL_SILENT_S, STOPPING_WAIT_S
 from ringserve.gateway.instructions import Dial, LoadTokenizer, Tokenize
@@ -12,18 +11,19 @@ from ringserve.protocol.control import Assignment, Bind, Bound, Join, Leave
 from ringserve.protocol.fence import Refused, Tombstones
 from ringserve.protocol.sessions import Cancel, Confirm, Ended, RingReport
 from ringserve.protocol.usage import Delivery
-from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
+from tests.gateway.rig import (
+    DRAINING,
+    END,
+    LIMITS,
+    PLACING,
+    SERVING,
+    WAITING,
+    Rig,
+    begun,
+    load,
+    ring_id,
+)
 from tests.safeguards.rig import retirement
-
-END = Finish.LENGTH
-
-
-def begun(rig, tokens=2, **options):
-    client = rig.ask(**options)
-    opened = rig.opens[-1]
-    for index in range(tokens):
-        rig.give(opened, index)
-    return client, opened
 
 
 def test_nothing_is_served_before_the_first_assignment():

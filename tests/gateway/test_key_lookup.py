@@ -5,8 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.protocol.control import Bind, Bound
 from ringserve.protocol.keys import after_question
-from tests.gateway.rig import DRAINING, LIMITS, SERVING, WAITING, Rig, load
-from tests.gateway.test_answers import END, begun
+from tests.gateway.rig import DRAINING, END, LIMITS, SERVING, WAITING, Rig, begun, load, look_up
 
 
 @pytest.mark.parametrize("old_is_live", [True, False])
@@ -37,12 +36,6 @@ def swapping():
     rig.assign(load(2, a=DRAINING), load(3, a=WAITING, swap=True), retired=[1])
     rig.opens.clear()
     return rig
-
-
-def look_up(rig, generation):
-    for look in rig.sent.pop(Bind, ()):
-        assert look.only_looks
-        rig.call("from_loader", Bound(look.question, look.input_hash, generation))
 
 
 @pytest.mark.parametrize(

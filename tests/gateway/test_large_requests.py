@@ -17,7 +17,7 @@ from ringserve.gateway.web.connection import Connection
 from ringserve.gateway.web.output import Flusher
 from ringserve.gateway.web.tls import Tls
 from ringserve.system import clock
-from tests.gateway.test_slow_clients import Front, serving, until
+from tests.gateway.fronts import Front, serving, until
 from tests.gateway.wire import HELLO, post
 
 LARGE = {**HELLO, "stream": True, "metadata": {"note": "x" * site.INLINE_BYTES}}

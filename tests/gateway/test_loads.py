@@ -7,16 +7,11 @@ from ringserve.backends.answer import Finish
 from ringserve.backends.interface import PromptError
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.api.ids import NO_LOAD, CompletionId, parse_completion_id
-from ringserve.gateway.trials import ANSWER_TOKENS, RETRY_S, trial_prompt
+from ringserve.gateway.trials import RETRY_S, trial_prompt
 from ringserve.protocol.control import Bind, Bound, Unreachable
 from ringserve.protocol.sessions import Ended
 from ringserve.protocol.usage import Delivery
-from tests.gateway.rig import PLACING, SERVING, Rig, load, ring_id
-
-
-def answer(rig, opened):
-    for index in range(ANSWER_TOKENS):
-        rig.give(opened, index, finish=Finish.LENGTH * (index == ANSWER_TOKENS - 1))
+from tests.gateway.rig import PLACING, SERVING, Rig, answer, load, ring_id
 
 
 def other_load(assigned, **changes):

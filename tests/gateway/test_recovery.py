@@ -19,8 +19,18 @@ from ringserve.protocol.plan.schema import Reload, Ring, Stage
 from ringserve.protocol.sessions import Cancel, Ended, Progress, RingReport, Tokens
 from ringserve.protocol.signing import refusal
 from ringserve.protocol.usage import Delivered, Delivery
-from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
-from tests.gateway.test_answers import END, begun
+from tests.gateway.rig import (
+    DRAINING,
+    END,
+    LIMITS,
+    PLACING,
+    SERVING,
+    WAITING,
+    Rig,
+    begun,
+    load,
+    ring_id,
+)
 
 MOVE = Move(1, "a", 1, ("spare",))
 

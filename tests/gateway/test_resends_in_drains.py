@@ -6,8 +6,7 @@ from ringserve.backends.answer import Finish
 from ringserve.gateway.draining import DRAIN_S
 from ringserve.protocol.control import Assignment, Unreachable
 from ringserve.protocol.fence import Tombstones
-from tests.gateway.rig import DRAINING, SERVING, SIGNER, WAITING, Rig, load, ring_id
-from tests.gateway.test_key_lookup import look_up
+from tests.gateway.rig import DRAINING, SERVING, SIGNER, WAITING, Rig, load, look_up, ring_id
 
 OLD = ring_id(1, "a")
 

@@ -9,8 +9,7 @@ from ringserve.gateway.api.request import parse
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.warming import HALF_LIFE, WARM_S
 from ringserve.protocol.sessions import Cancel, Ended
-from tests.gateway.rig import DRAINING, PLACING, SERVING, Rig, load
-from tests.gateway.test_loads import answer
+from tests.gateway.rig import DRAINING, PLACING, SERVING, Rig, answer, load
 
 RULES, RARE = "Be brief and kind. " * 50, "Speak in rhyme. " * 50
 

@@ -9,10 +9,10 @@ from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES, MAX_SAMPLER_BYT
 from ringserve.backends.reference import Reference
 from ringserve.backends.stand_in.weights import write_model
 from ringserve.head.room import Room
-from ringserve.protocol.sessions import Cancel, Share
 from ringserve.rows import PROBE
 from tests.backends.models import tiny_model
-from tests.head.ring import RING, Pipeline
+from tests.head.playing import play
+from tests.head.ring import Pipeline
 
 
 @pytest.fixture(scope="module", params=["stand-in", "llama"])
@@ -22,31 +22,6 @@ def folder(request, tmp_path_factory):
         return tiny_model(folder)
     write_model(folder, 3, seed=1)
     return folder
-
-
-def play(ring, random, options):
-    """Requests with shared prefixes from three tenants, among cancels and broken links."""
-    openings = [random.choices(range(256), k=random.randint(0, 80)) for _ in range(3)]
-    requests = []
-    for _ in range(120):
-        ring.run(random.expovariate(20))
-        dice = random.random()
-        if dice < 0.12:
-            ring.break_link()
-        elif dice < 0.16:
-            ring.break_gateway_link()
-        elif dice < 0.2 and ring.running:
-            request = random.choice(ring.running)
-            request.ended = "cancelled"
-            ring.head.cancel(Cancel(RING, request.session))
-        elif dice < 0.6:
-            prompt = random.choice(openings) + random.choices(range(256), k=random.randint(1, 90))
-            tenant = random.choice("aaabc")
-            share = Share(weight=2 if tenant == "b" else 1)
-            answer = random.randint(1, 150)
-            requests.append(ring.ask(prompt, answer, options=options(), tenant=tenant, share=share))
-    ring.run_dry()
-    return requests
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -5,10 +5,9 @@ from msgspec.structs import replace
 
 from ringserve.protocol.sessions import Share
 from tests.head.effort import lines_run
+from tests.head.playing import FIXED, refused, small
 from tests.head.ring import TICK_S, Pipeline
-from tests.head.test_sharing import FIXED, refused, small
-from tests.schedule.model_ring import ModelRing, Shape
-from tests.schedule.test_schedule import offer
+from tests.schedule.model_ring import ModelRing, Shape, offer
 
 
 @pytest.mark.parametrize(("sessions", "share"), [(5, Share()), (100, Share(sessions=5))])

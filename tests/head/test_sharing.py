@@ -6,18 +6,8 @@ import pytest
 
 from ringserve.protocol.sessions import Share
 from ringserve.rows import BLOCK_ROWS
+from tests.head.playing import FIXED, refused, small
 from tests.head.ring import Pipeline
-
-FIXED = {"ignore_eos": True}
-
-
-def small(**limits):
-    """It runs about 2,000 rows a second, and has room for some 300 streams."""
-    return Pipeline(4, step_s=0.01, row_s=4e-4, **limits)
-
-
-def refused(requests):
-    return [request for request in requests if request.ended]
 
 
 def at_once(requests):

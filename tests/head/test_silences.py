@@ -7,11 +7,9 @@ import pytest
 from ringserve.backends.reference import Reference
 from ringserve.backends.stand_in.weights import write_model
 from ringserve.head.room import Room
+from tests.head.playing import FIXED, play, small
 from tests.head.ring import Pipeline
-from tests.head.test_answers import play
-from tests.head.test_sharing import FIXED, small
-from tests.schedule.model_ring import ModelRing, Shape
-from tests.schedule.test_schedule import offer
+from tests.schedule.model_ring import ModelRing, Shape, offer
 
 SILENCE_S = 120
 

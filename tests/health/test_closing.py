@@ -10,8 +10,7 @@ from ringserve.loader.drains import UNHEARD_S
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Done, Drain, Replace, Settled, Wait
 from ringserve.protocol.sessions import Ended, Open
-from tests.gateway.rig import DRAINING, SERVING, Rig, load
-from tests.gateway.test_recovery import begun
+from tests.gateway.rig import DRAINING, SERVING, Rig, begun, load
 from tests.loader.scenes import Answering
 from tests.loader.world import plan
 from tests.safeguards.rig import GATEWAY, RING, Leader, assignment

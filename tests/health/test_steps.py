@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from ringserve.host.stage.messages import Done, Run
 from ringserve.protocol.ring import Lane
-from tests.agent.test_stage import RING, Stage
+from tests.agent.supervised import RING, Stage
 from tests.safeguards.rig import Follower
 
 

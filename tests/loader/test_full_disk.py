@@ -3,19 +3,15 @@
 import os
 import subprocess
 import sys
-import threading
-from contextlib import closing, contextmanager, suppress
+from contextlib import closing
 
 import pytest
 
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from tests.faults.scenario import BRISK, ONCE, Scenario
+from tests.loader.small_disks import ON_A_SMALL_DISK, kept_full
 
-ON_A_SMALL_DISK = (
-    'cp -a "$0" "$0.old" && mount -t tmpfs -o size=48m tmpfs "$0" && cp -a "$0.old/." "$0" '
-    '&& exec "$@"'
-)
 COMMIT_WHEN_FULL = """
 import contextlib, pathlib, sys
 from ringserve.loader import core, records, store
@@ -76,32 +72,6 @@ print(len(journal.replay()[0].agents), count)
 """
 
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="mounting a small disk needs root")
-
-
-@contextmanager
-def kept_full(path):
-    """Whatever is freed is taken again within a moment, as by a log that grows."""
-    done = threading.Event()
-    with open(path, "ab", buffering=0) as file:
-
-        def fill():
-            with suppress(OSError):
-                while True:
-                    file.write(bytes(4096))
-
-        def refill():
-            while not done.wait(0.05):
-                fill()
-
-        fill()
-        filler = threading.Thread(target=refill)
-        filler.start()
-        try:
-            yield
-        finally:
-            done.set()
-            filler.join()
-    os.unlink(path)
 
 
 def run_on_a_small_disk(tmp_path, program):

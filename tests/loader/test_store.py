@@ -17,6 +17,7 @@ from ringserve.proof.local import wait_for
 from ringserve.protocol.marks import Mark
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database, StoreError
+from tests.loader.stores import joined, lead, set_on, weakness
 from tests.postgres import Postgres, postgres  # noqa: F401
 
 
@@ -30,15 +31,6 @@ def url(request):
     url = request.getfixturevalue("postgres").database()
     store.create(url, "c")
     return url
-
-
-def joined(sequence):
-    return Entry(sequence, 0, NodeJoined("agent", f"h{sequence}", "h:1"))
-
-
-def lead(location, name="a"):
-    leader = Store(location, "c")
-    return leader, leader.claim(leader.lead(), name)
 
 
 def change(location, sql, *parameters):
@@ -267,18 +259,6 @@ def test_no_commit_succeeds_in_a_file_that_has_been_deleted(journaled, files):
         for _ in range(2):
             with pytest.raises(RingserveError, match="was deleted or replaced"):
                 leader.commit(Commit(term, term, (Entry(3, 0, RunsNoted(())),), None))
-
-
-def weakness(leader):
-    term = leader.lead().term
-    return leader.commit(Commit(term, term, (), None))
-
-
-def set_on(server, name, value):
-    server.execute(f"ALTER SYSTEM SET {name} = '{value}'")
-    server.execute("SELECT pg_reload_conf()")
-    applied = f"SELECT 1 WHERE current_setting('{name}') = '{value}'"
-    wait_for(lambda: server.execute(applied), "the setting")
 
 
 def test_a_server_that_does_not_sync_is_refused():

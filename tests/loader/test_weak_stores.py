@@ -22,8 +22,7 @@ from ringserve.protocol.control import Bind
 from ringserve.protocol.operator import Amend, Settled, Unload, Unloaded, Wait
 from ringserve.system import sql, sql_worker
 from ringserve.system.sql import Database, StoreError
-from tests.loader.stores import lacking, lead_once
-from tests.loader.test_store import joined, lead, set_on, weakness
+from tests.loader.stores import joined, lacking, lead, lead_once, set_on, weakness
 from tests.loader.world import PIN, World, plan, why
 from tests.postgres import Postgres, postgres  # noqa: F401
 

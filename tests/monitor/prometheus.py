@@ -8,6 +8,8 @@ from pathlib import Path
 
 import httpx
 
+from ringserve.deploy import shipped
+from ringserve.loader.monitor import tokens
 from ringserve.proof.local import wait_for
 
 PROGRAMS = os.pathsep.join([str(Path(sys.executable).parent), os.environ["PATH"]])
@@ -53,3 +55,39 @@ class Server:
         wait_for(lambda: self.query(quiet), f"{fact} with no alert")
         # The rules may not have run on that scrape yet.
         wait_for(lambda: self.query(f"count_over_time(({quiet})[2s:500ms]) >= 4"), "lasting quiet")
+
+
+RULES = shipped("alerts.yml")
+SYMPTOMS = {
+    "link_slow": "LinkSlow",
+    "latency_missed": "LatencyMissed",
+    "requests_refused": "RequestsRefused",
+    "streams_cut": "StreamsCut",
+    "nothing_loaded": "NoService",
+}
+
+
+def replaced(text, changes):
+    for pattern, new in changes.items():
+        text, count = re.subn(pattern, new, text)
+        assert count, pattern
+    return text
+
+
+class Prometheus(Server):
+    def __init__(self, cluster, loader, *, hurried=True):
+        folder = cluster.root / "prometheus"
+        folder.mkdir()
+        gateways = [cluster.gateways[0].removeprefix("http://")]
+        settings = shipped(
+            "prometheus.yml", loaders=[loader], gateways=gateways, gateway_scheme="http"
+        )
+        here = {r"\b5s": "500ms" if hurried else "5s", r" +(scheme|tls_config): .*\n": ""}
+        for name, text in {
+            "prometheus.yml": replaced(settings, here),
+            "alerts.yml": replaced(RULES, {r"for: \w+": "for: 1s", r"\[5m\]": "[5s]"}),
+            "ringserve-monitor.token": tokens.read(cluster.node("loader").state_dir)[0],
+            "ringserve-api.key": "any",
+        }.items():
+            (folder / name).write_text(text)
+        super().__init__(cluster, folder)

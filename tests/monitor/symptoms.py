@@ -27,7 +27,7 @@ from ringserve.proof.plans import ring
 from ringserve.proof.traffic import Traffic
 from tests.faults.scenario import in_background
 from tests.monitor.conftest import CHROMIUM, QUIET
-from tests.monitor.test_alerts import SYMPTOMS, Prometheus
+from tests.monitor.prometheus import SYMPTOMS, Prometheus
 
 HOSTS = "h1 h2 h3 h4"
 PLAIN = {"may_stop": 0, "next_turn": 0, "keyed": 0, "hung_up": 0, "unstreamed": 0, "sigma": 0}

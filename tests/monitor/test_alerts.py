@@ -15,8 +15,6 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from ringserve.deploy import shipped
-from ringserve.loader.monitor import tokens
 from ringserve.loader.monitor.metrics import render
 from ringserve.proof.local import wait_for
 from ringserve.proof.mix import Mix
@@ -24,50 +22,16 @@ from ringserve.proof.plans import ring
 from ringserve.proof.traffic import Traffic
 from tests.faults.scenario import LEISURELY
 from tests.gateway.slowed import restart_slowed
-from tests.loader.test_full_disk import ON_A_SMALL_DISK, kept_full
+from tests.loader.small_disks import ON_A_SMALL_DISK, kept_full
 from tests.monitor.conftest import CHROMIUM
-from tests.monitor.prometheus import PROMETHEUS, Server
+from tests.monitor.prometheus import PROMETHEUS, RULES, SYMPTOMS, Prometheus
 from tests.monitor.statuses import fleet
 
-RULES = shipped("alerts.yml")
 RINGS = ring("east", "h1 h1 h2", 12), ring("west", "h3 h4", 12)
 DELAY = {"batch_ms": 2}
-SYMPTOMS = {
-    "link_slow": "LinkSlow",
-    "latency_missed": "LatencyMissed",
-    "requests_refused": "RequestsRefused",
-    "streams_cut": "StreamsCut",
-    "nothing_loaded": "NoService",
-}
 OF_GATEWAYS = {"ApiKeysStale", "DiskFull", "GatewayFull"}
 OF_MARKS = {"AwaitingMarks", "Halted"}
 OF_STANDBYS = {"HostSick", "NoStandby", "Problem"}
-
-
-def replaced(text, changes):
-    for pattern, new in changes.items():
-        text, count = re.subn(pattern, new, text)
-        assert count, pattern
-    return text
-
-
-class Prometheus(Server):
-    def __init__(self, cluster, loader, *, hurried=True):
-        folder = cluster.root / "prometheus"
-        folder.mkdir()
-        gateways = [cluster.gateways[0].removeprefix("http://")]
-        settings = shipped(
-            "prometheus.yml", loaders=[loader], gateways=gateways, gateway_scheme="http"
-        )
-        here = {r"\b5s": "500ms" if hurried else "5s", r" +(scheme|tls_config): .*\n": ""}
-        for name, text in {
-            "prometheus.yml": replaced(settings, here),
-            "alerts.yml": replaced(RULES, {r"for: \w+": "for: 1s", r"\[5m\]": "[5s]"}),
-            "ringserve-monitor.token": tokens.read(cluster.node("loader").state_dir)[0],
-            "ringserve-api.key": "any",
-        }.items():
-            (folder / name).write_text(text)
-        super().__init__(cluster, folder)
 
 
 @pytest.fixture

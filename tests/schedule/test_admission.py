@@ -4,8 +4,7 @@ import math
 
 import pytest
 
-from tests.schedule.model_ring import ModelRing, Shape
-from tests.schedule.test_schedule import offer
+from tests.schedule.model_ring import ModelRing, Shape, offer
 
 
 def ring_of_shaped_hosts():

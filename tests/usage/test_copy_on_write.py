@@ -11,7 +11,7 @@ from ringserve.proof.plans import ring
 from ringserve.usage.spares import MIN_SPARES, SPARE_BYTES
 from tests.hosts import conftest
 from tests.hosts.conftest import machines  # noqa: F401
-from tests.usage.test_billing import KEY, ask, assert_billed
+from tests.usage.bills import KEY, ask, assert_billed
 
 BTRFS = 'truncate -s 128M "$0.img" && mkfs.btrfs -q "$0.img" && mount -o loop "$0.img" "$0"'
 OLD_SPARES = (

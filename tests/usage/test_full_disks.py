@@ -9,7 +9,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from tests.hosts import conftest
 from tests.hosts.conftest import machines  # noqa: F401
-from tests.usage.test_billing import KEY, ask, assert_billed, recover, serves
+from tests.usage.bills import KEY, ask, assert_billed, recover, serves
 
 TWICE_ON_A_SMALL_DISK = 'mount -t tmpfs -o size=64m tmpfs "$0" && "$@"; exec "$@"'
 

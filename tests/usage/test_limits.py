@@ -11,9 +11,9 @@ from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.simulator.books import InMemory
 from ringserve.usage import log, witness
 from ringserve.usage.record import HEADER_BYTES
+from tests.usage.bills import RING
 from tests.usage.books import NOW, Books
 from tests.usage.model import part
-from tests.usage.test_billing import RING
 from tests.usage.world import run_stage
 
 

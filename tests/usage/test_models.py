@@ -6,9 +6,9 @@ import io
 from msgspec.structs import replace
 
 from ringserve.proof.plans import ring
+from tests.usage.bills import ask
 from tests.usage.books import NOW, ended
 from tests.usage.model import RINGS, part, ring_id
-from tests.usage.test_billing import ask
 from tests.usage.world import run_stage
 
 

@@ -12,7 +12,7 @@ from ringserve.protocol.control import Current
 from ringserve.protocol.usage import Delivery
 from ringserve.system.sql import Database, StoreError
 from tests.gateway.rig import SERVING, Rig, load
-from tests.loader.test_store import set_on
+from tests.loader.stores import set_on
 from tests.postgres import Postgres
 from tests.usage.books import NOW
 
