@@ -258,3 +258,17 @@ def test_a_stream_can_do_without_ids_and_is_then_not_held():
     plain = Gateway().send(stream_options={"include_event_ids": False}).run([b" a", b" b"])
     assert all(event.startswith(b"data: ") for event in plain.data.split(b"\n\n")[:-1])
     assert plain.opens[0].transcript is None
+
+
+@pytest.mark.parametrize(("lost_s", "is_owed"), [(None, False), (10, True), (70, False)])
+def test_a_stream_that_lost_its_ring_with_its_gateway_is_not_refused_for_load(
+    broken, lost_s, is_owed
+):
+    ring, other = broken.opens[0].ring, Gateway()
+    if lost_s:
+        other.silence(1, ring.ring)
+        other.wait(lost_s)
+    other.core.heard_horizon(0)
+    for asked in other.send(broken.events[1][0]).sent[Resume]:
+        other.hear(Ended(ring, asked.session, "not_held"))
+    assert [opened.resumed for opened in other.opens] == [is_owed]

@@ -38,7 +38,7 @@ from ringserve.gateway.instructions import (
 from ringserve.gateway.pacing import Pacing
 from ringserve.gateway.questions import Questions
 from ringserve.gateway.requests import Arrival, Awaits, Draft, KeyState, Origin, Request, opening
-from ringserve.gateway.resuming import catches_up, holder, mark_of
+from ringserve.gateway.resuming import catches_up, follows_loss, holder, mark_of
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.tally import Tally
@@ -90,6 +90,8 @@ class Answers:
         request, refusal = make_request(now, arrival, self._random)
         self.requests[arrival.client] = request
         arrival.account.enter(request.arrived_at, "recovery" if arrival.position else "waiting")
+        if follows_loss(now, self._rings, request):
+            request.spare_refusal()
         if refusal:
             self.fail(request, refusal)
         else:
@@ -437,9 +439,7 @@ class Answers:
         request.held = True
         if request.must_bind:  # Another gateway may bind its key while it waits.
             request.key_state = KeyState.UNKNOWN
-        # Only a head can apply a tenant's own limits, and it applies none to a resumed request.
-        share = request.arrival.share
-        request.resumed |= not (share.sessions or share.cache_rows)
+        request.spare_refusal()
 
     def _prompt(self, now: float, request: Request, generation: Generation) -> Prompt | None:
         arrival = request.arrival

@@ -402,7 +402,7 @@ class Gateway:
 
     def _break(self, now: float, view: RingView, *, lost: bool) -> None:
         if view.healthy:
-            view.broken_at = now
+            view.broken_at = view.generation.broken_at = now
         view.healthy = False
         self.router.reset()
         self.answers.strand(view, lost=lost)

@@ -209,6 +209,14 @@ class Request:
         """Its birth as a Unix time."""
         return self.born / 1000 if self.born else load.saved_at
 
+    def spare_refusal(self) -> None:
+        """Keep rings from refusing it for load, unless its tenant has limits of its own.
+
+        Only a head can apply those, and it applies none to a resumed request.
+        """
+        share = self.arrival.share
+        self.resumed |= not (share.sessions or share.cache_rows)
+
     def avoids(self, now: float, ring: RingView) -> bool:
         return self.avoid.get(ring.id, now) > now
 

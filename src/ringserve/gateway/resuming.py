@@ -11,6 +11,7 @@ from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.sessions import HOLD_S
 
 
 def mark_of(ring: RingId) -> int:
@@ -27,6 +28,16 @@ def holder(rings: Rings, request: Request) -> RingView | None:
         return None
     named = (view for view in generation.rings if mark_of(view.id) == position.ring)
     return next(filter(_can_resume, named), None)
+
+
+def follows_loss(now: float, rings: Rings, request: Request) -> bool:
+    """Whether this resumes a stream that may have lost its ring along with its gateway.
+
+    A client can make up an id, so this holds only while real streams could still be coming back.
+    """
+    position = request.arrival.position
+    generation = position and rings.generations.get(position.completion.generation)
+    return bool(generation and now < generation.broken_at + 2 * HOLD_S)
 
 
 def catches_up(request: Request, draft: Draft) -> bool:

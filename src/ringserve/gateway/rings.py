@@ -50,6 +50,8 @@ class Generation:
     """Why the tokenizer failed to load."""
     recovering_at: float = float("-inf")
     """When a head or the loader last said that one of its rings is on its way back."""
+    broken_at: float = -math.inf
+    """When one of its rings last broke."""
     rolled_back: bool = False
     """A later load of its model is a rollback, and has served."""
     ring_names: tuple[str, ...] = ()
