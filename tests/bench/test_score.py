@@ -67,6 +67,13 @@ def test_a_whole_reload_judges_an_answer_that_still_runs_by_what_it_has_delivere
     assert (figures["first_120_s"]["requests"], figures["first_120_s"]["good_share"]) == (2, 0.5)
 
 
+def test_an_overloads_goodput_counts_the_answers_that_are_still_on_target_at_its_end():
+    requests = [request(200, error=UNFINISHED), request(200, error=UNFINISHED, end=240)]
+    figures = score(record(requests, workload="overload"))
+    assert figures["good_tokens_per_s"] == pytest.approx(11 / 120)
+    assert "good_tokens_per_s=" in summary(figures).splitlines()[-1]
+
+
 FAULT = {"at_s": 110, "kind": "kill-host", "victims": ["h"]}
 
 

@@ -38,7 +38,10 @@ _HEADLINES = {
     ),
     "weights": (*_WEIGHTS, *_CHAT),
     "weights-fleet": ("hosts", *_WEIGHTS),
-    "overload": ("rows_per_s", "possible_share", "refusal_ms.p99", "memory_mib.total"),
+    "overload": (
+        *("offered_tokens_per_s", "good_tokens_per_s", "tokens_per_s", "rows_per_s"),
+        *("possible_share", "refusal_ms.p99", "memory_mib.total"),
+    ),
     "tenant": ("small_tenant.good_share", "small_tenant.misses.refused", "rows_per_s"),
     "fleet": (
         *("stages", "start_s", "idle.memory_mib.total", "idle.cores.total", "status_s", "unload_s"),

@@ -75,7 +75,8 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
     ),
     "overload": (
         "chat at three times the capacity, also with --slow 5",
-        _CHAT | {"rate": None, "warm": 45, "window": 60, "tail": 15},
+        # The head lifts an overload every 240 s, so this window pays for one lift.
+        _CHAT | {"rate": None, "warm": 45, "window": 240, "tail": 15},
     ),
     "tenant": (
         "one small request a second, beside another tenant's 2,500 long streams",
