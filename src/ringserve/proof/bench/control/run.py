@@ -55,7 +55,7 @@ class ControlRun:
         ]
         self._seats = [
             [Seat("agent", host, turn, len(self._rings)) for host in ring.hosts]
-            + [Seat("agent", host) for host in ring.standby]
+            + [Seat("agent", host) for host in ring.standby if not turn % 10]
             for turn, ring in enumerate(self._rings)
         ] + [[Seat("gateway", f"gw{n}", n, settings.gateways)] for n in range(settings.gateways)]
         self._crowds: list[Any] = []
