@@ -121,7 +121,7 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
         # Safeguard: a host has time to dial the loader again
         if review.now - fleet.hung_up_at.get(host, review.started_at) >= RESTART_S
         # Safeguard: a host that may not have heard of its ring has longer
-        and (ring.served or ("agent", host) in fleet.heard or _has_led_long(review))
+        and (ring.served or _is_more_than_late(review, host))
         # A misspelt name fails the load instead.
         and (host in review.state.agents or ring.state >= RingState.SERVING)
     ]
@@ -131,8 +131,10 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
     return Evidence(ring.ring, gone, words, stages, unseen)
 
 
-def _has_led_long(review: Review) -> bool:
-    return review.now - review.started_at >= LATE_S
+def _is_more_than_late(review: Review, host: str) -> bool:
+    """An older ring has been judged first, and may know."""
+    is_suspected = any(host in each.hosts for found in review.suspicions.values() for each in found)
+    return review.waited("late", host) >= LATE_S or is_suspected or host in review.state.given_up
 
 
 def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:

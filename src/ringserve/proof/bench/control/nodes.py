@@ -74,15 +74,18 @@ class Tally:
 class Crowd:
     """What the nodes of one process share. It has all hosts of its rings."""
 
-    def __init__(self, load_s: float) -> None:
+    def __init__(self, load_s: float, seats: list[Seat]) -> None:
         self.load_s = load_s
+        self._names = {seat.name for seat in seats}
         self.traffic = Traffic()
         self.tally = Tally(clock.now(), {})
         self.loaded_at: dict[tuple[RingId, str], float] = {}
 
     def is_loaded(self, ring: RingId, *hosts: str) -> bool:
-        last = max(self.loaded_at.get((ring.unplaced, host), math.inf) for host in hosts)
-        return last <= clock.now() and self.traffic.lost.isdisjoint(hosts)
+        """A standby of another process has loaded its stages, or the ring would not have moved."""
+        own = self._names.intersection(hosts)
+        times = (self.loaded_at.get((ring.unplaced, host), math.inf) for host in own)
+        return max(times, default=0) <= clock.now() and self.traffic.lost.isdisjoint(hosts)
 
 
 class LightNode:
@@ -306,7 +309,7 @@ def main(folder: Path, seats: list[Seat], load_s: float, orders: Connection) -> 
     """Each order is answered with the `Tally`. One that is a `Traffic` also starts a new one."""
 
     async def run() -> None:
-        crowd, cluster = Crowd(load_s), Cluster(folder)
+        crowd, cluster = Crowd(load_s, seats), Cluster(folder)
         cluster.follow("agent")
         cluster.follow("gateway")
 
