@@ -4,6 +4,7 @@ SIGTERM stops it and all its processes. SIGUSR1 stops it alone, and leaves its s
 """
 
 import argparse
+import gc
 import sys
 
 from ringserve.cli import options
@@ -47,6 +48,8 @@ def run(args: argparse.Namespace) -> None:
     address = advertised(listener, args.advertise)
     courier = Courier(identity, state_dir, args.model_root, args.old_weights_gb)
     sys.setswitchinterval(SWITCH_INTERVAL_S)
+    gc.freeze()
+    gc.set_threshold(20_000)  # A collection holds up every step of this host.
     run_node(
         identity,
         lambda stop: shell.run(

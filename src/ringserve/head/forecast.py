@@ -32,6 +32,8 @@ _NEAR = STEPS[:-1] < 256
 ahead, fewer prompts can be started to make up for them."""
 _KEPT = 0.999
 """Of the past, whenever an answer ends."""
+SESSIONS_PER_S = 500
+"""A forecast lasts for a second for so many sessions, since no step leaves while it is made."""
 
 
 class CacheForecast:
@@ -51,6 +53,11 @@ class CacheForecast:
         could keep it silent for too long."""
         self.stale = True
         """Answers have grown since `refresh`. While it is set, the curves are not kept up."""
+        self._fresh_s = 0.0
+
+    def tick(self, passed_s: float) -> None:
+        self._fresh_s -= passed_s
+        self.stale |= self._fresh_s <= 0
 
     def learn(self, session: Session, *, cut_short: bool) -> None:
         """Take an answer's end. If `cut_short`, it would have been longer by an unknown amount."""
@@ -76,7 +83,7 @@ class CacheForecast:
                 session.expected_rows = curve
         own_rows = sum(len(each.blocks) * BLOCK_ROWS - each.borrowed_rows for each in started)
         self._unowned_rows = max(0, held_rows - own_rows)
-        self.stale = False
+        self.stale, self._fresh_s = False, len(sessions) / SESSIONS_PER_S
 
     def add(self, session: Session) -> None:
         if not self.stale:
@@ -125,13 +132,17 @@ class CacheForecast:
             [_facts(session, self.most_risked_rows) for session in sessions], float
         ).reshape(-1, 4)
         rows, made, least, most = (column[:, None] for column in facts.T)
-        length = made + STEPS[:-1]
+        count = int(np.searchsorted(STEPS[:-1], (most - made).max(initial=0)))
+        length = made + STEPS[:count]
         # An answer is sure to reach `least`, and ends like the others from there on.
         sure = np.interp(np.maximum(made, least), STEPS, self._survival)
         running = np.minimum(np.interp(length, STEPS, self._survival) / sure, 1) * (length < most)
-        last_rows = rows + np.minimum(STEPS[1:], most - made - 1)
+        last_rows = rows + np.minimum(STEPS[1 : count + 1], most - made - 1)
         held = np.ceil(last_rows / BLOCK_ROWS) * BLOCK_ROWS
-        return np.stack((running * held, running * (1 - running) * held**2), axis=1)
+        curves = np.zeros((len(sessions), *self._started.shape))
+        curves[:, 0, :count] = running * held
+        curves[:, 1, :count] = running * (1 - running) * held**2
+        return curves
 
 
 def _facts(session: Session, most_risked_rows: float) -> tuple[int, int, int, int]:

@@ -134,8 +134,11 @@ class Quota:
         if self._forecast.stale:
             self._forecast.refresh(self._sessions, cache.held * BLOCK_ROWS)
         grown = max(cache.held, blocks_for(int(self._forecast.running_peak_rows)))
-        rows = (min(len(each.tokens) + NEXT_ROWS, each.most_rows) for each in self._sessions)
-        longest = blocks_for(max(rows, default=0))
+        rows = 0
+        for each in self._sessions:
+            if each.most_rows > rows:
+                rows = max(rows, min(len(each.tokens) + NEXT_ROWS, each.most_rows))
+        longest = blocks_for(rows)
         most = grown + self._waiting()
         # A tenant's blocks count a shared prefix once for each session.
         shares = max(longest, min(most, self._room.blocks_within_shares()))

@@ -134,6 +134,9 @@ class Session:
         self.ending = Ending(request.options, request.generated, request.text)
         self.tokens = array("I", request.tokens)
         """The prompt, and each token as it is generated."""
+        self.max_tokens = request.options.max_tokens
+        self.most_rows = len(self.tokens) + self.tokens_left + BLOCK_ROWS
+        """What it would hold of the cache if it reached its `max_tokens`."""
         self.state = State.NEW
 
         # Its request's other sessions, if there are any.
@@ -248,14 +251,7 @@ class Session:
     @property
     def tokens_left(self) -> int:
         """The most that it may still make."""
-        return self.request.options.max_tokens - self.ending.count
-
-    @property
-    def most_rows(self) -> int:
-        """What it would hold of the cache if it reached its `max_tokens`."""
-        request = self.request
-        to_make = request.options.max_tokens - request.generated
-        return len(request.tokens) // self.tokens.itemsize + to_make + BLOCK_ROWS
+        return self.max_tokens - self.ending.count
 
     def digest(self, index: int) -> bytes:
         if index + 1 >= len(self._digests):

@@ -169,7 +169,7 @@ class Work:
 
     def tick(self, limits: Limits, passed_s: float, served_s: float, now: float) -> None:
         """`served_s` is the clock of time served, which has moved on by `passed_s`."""
-        self.room.forecast.stale = True
+        self.room.forecast.tick(passed_s)
         self.room.forecast.most_risked_rows = most_risked_rows(
             self.cache.whole_size * BLOCK_ROWS, self.capacity.most_rows_per_s * limits.silence_s
         )
