@@ -77,7 +77,8 @@ def patch(folder):
     def _(_, self, session, index, finish, now):
         times_s = self.served_s - session.opened_at, now - session.first_sent_at
         rows = len(session.tokens), session.cached
-        note("first", now, self._ring.generation, session.first_token_late, *times_s, *rows)
+        is_late = session.first_token_late and session.request.purpose == "client"
+        note("first", now, self._ring.generation, is_late, *times_s, *rows)
 
     return files
 

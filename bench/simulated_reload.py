@@ -12,6 +12,7 @@ words below, and its loads: output tokens a second for `chat`, and how many for 
     knee       an H200's floor: a step costs the same up to 180 rows
     quick      hops of 0.1 ms in place of 0.4
     slow       hops of 0.8 ms, with more jitter
+    measured   hops, and a head that takes time to think, as timed on shaped hosts with 8 cores
 
 With `TRACE=FILE` in the environment, `chat` replays that trace. For `STEPS`, see `reload_trace`.
 Requests are scored from the load command until 30 s after the old generation has been retired.
@@ -64,6 +65,7 @@ HOPS = {
     "usual": {"hop_ms": 0.4, "jitter_ms": 0.15},
     "quick": {"hop_ms": 0.1, "jitter_ms": 0.03, "handover_ms": 0.05, "flag_ms": 0.02},
     "slow": {"hop_ms": 0.8, "jitter_ms": 0.4, "handover_ms": 0.5, "flag_ms": 0.2},
+    "measured": {"hop_ms": 0.4, "jitter_ms": 0.3, "tick_ms": 6, "token_us": 30},
 }
 KNEE = {"batch_ms": 0.675, "row_us": 3.75, "knee_rows": 180}
 ANSWER_WORD = " 000000"

@@ -27,7 +27,7 @@ from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.health import Pulse
 from ringserve.protocol.plan.schema import Limits, Plan, Ring, Stage
-from ringserve.protocol.ring import LEAD_S, Lane
+from ringserve.protocol.ring import LEAD_S, Lane, Returned
 from ringserve.protocol.sessions import Ended, Open, Tokens
 from ringserve.protocol.tier import MOVE, Direction
 from ringserve.rows import ENTRY, PROBE, SAMPLE, SCORE
@@ -63,6 +63,10 @@ class Shape:
     flag_ms: float = 0.1
     pause_ms: float = 0
     """Each host is stopped for this long, twice a second on average."""
+    tick_ms: float = 0
+    """After each tick, the head's agent hears nothing for this long."""
+    token_us: float = 0
+    """What the head takes to judge a token and to make its next row."""
     jitter_ms: float = 0.1
     limits: Limits = field(default_factory=Limits)
     check_order: bool = True
@@ -196,6 +200,8 @@ class ModelRing:
             byte_s = self._row_s(peer) / (ROW_BYTES + ENTRY.itemsize)
             self.cores[host].links.measured(peer, 0, byte_s * self._spread(1 / 3))
         self._call(host, "tick")
+        if host == "h0" and self.shape.tick_ms:
+            self.pause(host, self.shape.tick_ms / 1000)
         self.after(TICK_S, self._tick, host)
 
     def _awake(self, host, time):
@@ -297,6 +303,8 @@ class ModelRing:
                     self._call_at(self.now + max(wait_s, 1e-5), None, host, "wake")
                 case do.ToPeer(to, message):
                     at = self.now + self.shape.hop_ms / 1000 + self._jitter_s()
+                    for *_, tokens in message.batches if isinstance(message, Returned) else ():
+                        at += len(tokens) * self.shape.token_us / 1e6
                     self._call_at(at, (host, to), to, "from_peer", host, message)
                 case do.StartStage():
                     ring = order.load.ring_id("ring").unplaced

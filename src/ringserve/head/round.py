@@ -153,9 +153,11 @@ class Round:
         most = self.plan.layout.microbatch_rows
         sent = [each.rows for each in _of(epoch, self.sent)]
         to_come = math.ceil(self._streams(epoch) / most) - len(sent)
-        if not sent or to_come <= 1 or self.plan.layout.mixed or self.plan.crowded:
+        if not self.sent or to_come <= 1 or self.plan.layout.mixed or self.plan.crowded:
             return most
         streams = self._streams(epoch) - sum(sent)
+        if not sent:  # A full one could never catch up with the generation in front.
+            return math.ceil(streams / to_come)
         # If each is smaller by this much, those to come hold exactly the streams that are left.
         shrink = (to_come * sent[-1] - streams) / (to_come * (to_come + 1) / 2)
         shrink = min(shrink, TAPER * most)

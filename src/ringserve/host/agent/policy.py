@@ -4,7 +4,8 @@
 - A step cannot be interrupted, so a prefill step starts only if it will end before the next round's
   first decode step is due. It joins as many prefill batches as have arrived and fit.
 - Hosts share no clock. A round's last decode batch says how long the round is, and the slot counts
-  that from when it saw the first.
+  that from when it saw the first. Generations that share a round share that forecast. With one
+  each, prefill would fill any gap between them, and so keep it open.
 - When a round is long overdue, prefill runs in short steps. Long ones would hold that round up at
   every stage, and so make the next one overdue too.
 - Prefill that has waited too long runs whatever is due. So a wrong forecast starves nothing.
@@ -41,7 +42,7 @@ class Policy:
                 queue.forecast.overdue_at = -math.inf  # The ring's last stream has ended.
         if decodes := [queue for queue in ready if queue.has_step(Lane.DECODE)]:
             queue = min(decodes, key=lambda queue: queue.lanes[Lane.DECODE][0].queued_at)
-            return queue, _take_decode(queue)
+            return queue, _take_decode(queue, ready)
         if not prefills:
             return None
         expected = [queue.forecast for queue in ready if now < queue.forecast.overdue_at]
@@ -87,7 +88,7 @@ def _short_step_rows(queue: StageQueue) -> float:
     return cost.rows_within(step_s) if cost.row_s else 0
 
 
-def _take_decode(queue: StageQueue) -> list[Buffer]:
+def _take_decode(queue: StageQueue, ready: list[StageQueue]) -> list[Buffer]:
     buffers = queue.take_step(Lane.DECODE)
     hint = buffers[-1].batch.hint
     arrived_at = buffers[-1].queued_at
@@ -95,7 +96,9 @@ def _take_decode(queue: StageQueue) -> list[Buffer]:
     if hint.round != forecast.round:
         forecast.round = hint.round
         forecast.began_at = arrived_at
-    forecast.due_at = forecast.began_at + hint.next_round_s
+    sharers = [each.forecast for each in ready if each.forecast.round == hint.round]
+    for each in sharers if hint.next_round_s else [forecast]:
+        each.due_at = min(other.began_at for other in sharers) + hint.next_round_s
     forecast.overdue_at = max(forecast.due_at, arrived_at) + hint.target_s
     return buffers
 

@@ -1,0 +1,24 @@
+"""Two generations' microbatches go round together, and leave one long gap for prefill."""
+
+import statistics
+
+from tests.schedule.model_ring import ModelRing, Shape, offer
+
+
+def test_generations_close_up_again_after_each_stall_of_their_head():
+    """If stages forecast each generation by itself, every round loses twice as much."""
+    ring = ModelRing(Shape(wire_us=13.7, hop_ms=0.4, jitter_ms=0.3, tick_ms=20, check_order=False))
+    ring.load(2)
+    ring.run(2)
+    for number in range(660):
+        ring.ask(1, 500, generation=1 + (number >= 200))
+    ring.run(2)
+    old, new = offer(ring, 4, 16, 400, 1), offer(ring, 22, 16, 400, 1, generation=2)
+    ring.run(6)
+    lost_s = []
+    for _ in range(10):
+        ring.run(1)
+        lost_s.append(ring.plan.conditions.jitter_s)
+    ring.run(3)
+    assert statistics.mean(lost_s) < 0.0055
+    assert statistics.mean(each.good for each in old + new) > 0.95
