@@ -54,6 +54,24 @@ def test_a_whole_cache_is_replayed_at_full_speed_and_no_prompt_is_refused_for_it
     assert sum(request.good for request in later) > 0.95 * len(later)
 
 
+def test_prompts_are_on_time_as_soon_as_the_last_replay_is_back():
+    ring = ring_of_shaped_hosts()
+    for _ in range(50):
+        ring.ask(10, 150, generated=5)
+    offer(ring, 15, 2, 400, 1)
+    ring.run(1.8)
+    ring.stalls[1] = 0.5  # So the replays overtake some prefill, which then waits behind them all.
+    ring.run(0.2)
+    replays = [ring.ask(ring.rng.randint(40, 1300), 150, generated=5) for _ in range(300)]
+    while not all(replay.count for replay in replays):
+        ring.run(0.1)
+    new = offer(ring, 15, 4, 400, 1)
+    for _ in range(100):
+        ring.ask(600, 60, resumed=True, waited_s=6)
+    ring.run(7)
+    assert not any(request.late for request in new)
+
+
 def test_streams_that_lack_less_than_a_block_are_back_in_half_a_second():
     ring = ring_of_shaped_hosts()
     replays = [ring.ask(1 + number % 16, 3, generated=5) for number in range(400)]

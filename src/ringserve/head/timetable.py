@@ -134,6 +134,10 @@ class Timetable:
             self._planner.observe(hops_s, overhead_s)
 
     def _time_prefill(self, epochs: Sequence[Epoch]) -> None:
+        bypass = self._bypass
+        if bypass and bypass.epoch in epochs and bypass.returned_at is None:
+            # These wait behind replays. Their delay would have later prompts all taken for late.
+            self._prefills.clear()
         while self._prefills:
             step, expected_at = self._prefills[0]
             if step.returned_at is not None:
