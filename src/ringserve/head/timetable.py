@@ -291,10 +291,9 @@ def _order(epochs: Sequence[Epoch], last: Round | None, plan: RoundPlan) -> list
     """The generations keep their order, since a change delays the streams that move back."""
     order = [epoch for epoch in (last.order if last else ()) if epoch in epochs]
     order += [epoch for epoch in epochs if epoch not in order]
-    # But a small microbatch in front would run away from the others, and cut the gap in two.
-    if 2 * order[0].work.queues.streams < min(
-        max(plan.conditions.streams), plan.layout.microbatch_rows
-    ):
+    # But a first microbatch that is not full would run away from the rest, and cut the gap in two.
+    least = min(plan.layout.microbatch_rows, max(plan.conditions.streams) / 2)
+    if order[0].work.queues.streams < least:
         busiest = _busiest(epochs)
         order.sort(key=lambda epoch: epoch is not busiest)
     return order
