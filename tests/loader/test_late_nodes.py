@@ -31,6 +31,21 @@ def moves_after_late_joins(seed, latest_s):
     return [event.detail for event in world.core.state.events if event.action == "move"]
 
 
+def test_a_stall_repeats_no_question_since_asking_them_all_may_be_what_stalled_the_loader():
+    world = World("h1 h2 h3 h4 h5 s1")
+    world.load(plan("a", RINGS, "s1"))
+
+    def questions():
+        return {
+            each.number for node in world.core.fleet.joined() for each in node.questions.values()
+        }
+
+    before = questions()
+    world.now += 2
+    world.run(MAX_LISTEN_S)
+    assert before and questions() >= before
+
+
 @pytest.mark.parametrize("seed", [*range(6), 43, 55])
 def test_nodes_that_reach_a_new_leader_late_lose_no_stage_and_fail_no_load(seed):
     assert not moves_after_late_joins(seed, 2 * MAX_LISTEN_S)

@@ -408,7 +408,7 @@ class Loader:
             present = all(self._has_reported(*node) for node in self._expected)
             over = now >= min(self._listen_until, self._listen_limit)
             self.listening = not (over or (present and self._expected))
-        self._review.begin(now, keep_timers=not stalled)
+        self._review.begin(now, keep_timers=not stalled, keep_questions=self.listening)
         self._news = False
         # Safeguard: a new leader listens first
         if self.listening:

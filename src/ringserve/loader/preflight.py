@@ -135,4 +135,6 @@ def _question(
     review: Review, plan: Plan, pin: Pin, hosts: Sequence[str], timed: Collection[str] = ()
 ) -> Verify:
     addresses = {host: review.state.agents[host] for host in hosts if host in review.fleet.agents}
+    if not plan.rings:  # Every gateway is asked about every standby, and digests are large.
+        pin = replace(pin.bare, digests={})
     return Verify(0, plan, pin, addresses, tuple(host for host in addresses if host in timed))

@@ -91,14 +91,14 @@ class Review:
     def timers(self) -> int:
         return len(self._since)
 
-    def begin(self, now: float, *, keep_timers: bool) -> None:
+    def begin(self, now: float, *, keep_timers: bool, keep_questions: bool = False) -> None:
         self._now, self.timed = now, False
         self._before = self._since if keep_timers else {}
         self._since = {}
         for node in self.fleet.joined():
             for purpose in set(node.questions) - self._asked if node.questions else ():
                 del node.questions[purpose]
-        self._asked = set()
+        self._asked = self._asked if keep_questions else set()
         self.move_progress = {}
         self.suspicions = {}
         self.standby_checks = {}

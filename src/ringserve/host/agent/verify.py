@@ -49,6 +49,8 @@ async def verify(
 
 
 async def _inspect(job: Inspect, children: Children) -> StageMessage:
+    if not job.slices:
+        return Ready()  # The question is only about links, and each standby brings one.
     said: list[StageMessage] = [Failed("the process that checked the weights died")]
     exited = asyncio.Event()
     try:

@@ -19,6 +19,7 @@ from ringserve.proof.bench.control.traffic import REQUEST_S, ROWS, Traffic
 from ringserve.proof.bench.meter import MachineMeter, Meter
 from ringserve.proof.bench.progress import say
 from ringserve.proof.local import LocalCluster, Node, wait_for
+from ringserve.protocol.redial import FOLLOW_S
 from ringserve.system.errors import RingserveError
 
 STAGES, LAYERS = 12, 96
@@ -189,7 +190,8 @@ class ControlRun:
     def _check_usage(self) -> None:
         self._traffic = replace(self._traffic, until=time.time() + 1)
         self._ask(self._traffic)
-        time.sleep(1)
+        # No report awaits a replaced host. A light one logs rows on, and is slow to find a ledger.
+        time.sleep(3 * FOLLOW_S if self._traffic.lost else 1)
         lines = self._usage()
         sent = self._traffic.ended(self._traffic.until)
         booked = [sum(each[name] for each in lines) for name in ("completed", "rows")]
