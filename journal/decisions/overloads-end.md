@@ -48,3 +48,40 @@ sooner, but would turn late answers into refusals, so it was left.
 
 To bound every pause, a ring would have to add up all `max_tokens`. The default ring could then run about 84 requests that give none.
 So it adds up four, which leaves the default cache alone. Four answers no longer pass the longest silence. Sixteen still paused for 377 s.
+
+Two cures were tried later on `tests/head/ring.py`, and neither was kept. In the first, newer answers rest with their blocks while
+older ones finish (`experiments/newer_answers_rest.patch`, with `R=0.125,0.4,1`). Each cell has the longest pause and the mean time to finish.
+
+| Answers | Taking turns | Resting | Resting, with a budget of 0.5 |
+|---|---|---|---|
+| 16 of 1,400 tokens in 6,000 rows | 381; 2,576 s | 97; 1,409 s | 285; 2,783 s |
+| 60 of 1,500 in 30,000 | 282; 4,003 s | 87; 1,086 s | 98; 1,096 s |
+| 80, log-normal about 900 | 82; 892 s | 81; 1,186 s | 82; 1,125 s |
+| 80, log-normal about 1,200 | 211; 5,742 s | 189; 7,420 s | 197; 6,841 s |
+
+Resting would pass the test, whose answers are equally long. With uneven ones it is 30% slower and the pauses remain. A version that
+underrated the paused rows did nothing but compute them again. Adding up 16 answers for four ended every pause, but took only 4 requests in each case.
+
+## A lift when demand falls
+
+Lifts came by the clock alone, and gave clients 2 s to return. So a crowd that stayed past the first one, or clients that were slower, left
+429s for 4 to 13 minutes. An overload is now also lifted once the rate of requests has fallen by a fifth, beyond chance. All lifts but the first timed one give clients 10 s.
+
+| Clients, crowd, its length, retry after | The last 429 after the crowd: before | Now |
+|---|---|---|
+| 30, 100, 10 s, 1 s | 22 s | 4 s |
+| 30, 100, 45 s, 1 s | 227 s | 2 s |
+| 36, 150, 10 s, 3 to 8 s | 264 s to over 300 | 3 to 5 s |
+| 36, 150, 60 s, 8 s | Over 300 s | 11 s |
+| 30, 45, 45 s, 5 s | 228 s | The fall is within chance, so it awaits the timed lift |
+
+We first measured the fall from the peak since the last lift. Every burst of a lasting overload then caused a lift, which gave 4,042 good tokens/s
+for 4,274. It is now measured from the least demand at which a lift has failed, which gives 4,274 again.
+
+## Goodput at three times the capacity
+
+`bench overload` gave 1,065 to 1,499 good tokens/s, and 1,598 to 1,778 at `10161ba`. Both counted every answer that outlasted the tail as a miss.
+Its window of 60 s also held the first lift, which makes about 150 prompts late. The window is now 240 s, with one lift as in the long run.
+In simulation that gives 4,264 (4,270 with the shorter lifts), of which a lift costs about 4%. The target is 4,600. Stages are 98% busy, and
+a token needs about 3 rows of prefill for the usual 2.1, probably since the history of a refused turn is not cached.
+Preferring cached prompts gave 4,281 for 4,201, short ones 4,363, and both 4,361 (`experiments/overload_prefers_cheap_prompts.patch`, one seed). That is too little for a bias against long prompts.

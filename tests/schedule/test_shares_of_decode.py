@@ -38,10 +38,22 @@ def test_a_light_tenants_first_tokens_are_on_time_beside_a_flood_of_streams(per_
     assert all(each.good for each in chat)
 
 
-def test_a_tenant_that_asks_for_a_third_of_the_ring_is_not_refused_beside_long_contexts():
+@pytest.fixture(scope="module")
+def a_third():
     ring, long = ring_of_long_contexts(128_000)
     chat = offer(ring, 8, 30, 1000, 30, tenant="chat")
     ring.run(32)
+    return chat, long
+
+
+@pytest.mark.xfail(strict=True, reason="its prompts alternate between microbatches and prefill")
+def test_a_tenant_that_asks_for_a_third_of_the_ring_is_on_time_beside_long_contexts(a_third):
+    chat, _ = a_third
+    assert not any(each.late for each in chat)
+
+
+def test_a_tenant_that_asks_for_a_third_of_the_ring_is_not_refused_beside_long_contexts(a_third):
+    chat, long = a_third
     assert all(each.refused == math.inf for each in chat)
     assert sum(each.late for each in chat) < 0.2 * len(chat)
     assert all(each.longest_gap < 2 for each in long)
