@@ -20,8 +20,8 @@ HOP_JITTER_S = 0.0006
 HANDOVER_S = 0.0002
 RELOAD_SHARE = 0.93
 """What is left while two generations share the device slots."""
-RUNNING_SHARE = 0.85
-"""Of a cache that two generations share. The rest keeps conversations between their turns."""
+RUNNING_SHARE = 0.9
+"""Of a cache that two generations share. The rest is for bursts, and for prompts being read."""
 _FIRST_GUESS = 1000.0
 
 
