@@ -1,10 +1,11 @@
 """Real gateways over real heads, in simulated time: steady, through a reload, and losing rings.
 
 From the repository's root: python -m journal.experiments.simulated_fleet CASE:RATE[:SEED]
-A case joins words with +: reload, rollback, loss, uneven, full, rings=N and gateways=N.
+A case joins words with +: reload, rollback, loss, uneven, stolen, full, rings=N and gateways=N.
 Unless full, a ring has 4 stages, and so a third of a Tessaly ring's speed. RATE is for each ring.
 """
 
+import dataclasses
 import itertools
 import statistics
 import sys
@@ -54,6 +55,13 @@ class FleetRing(Timed, ModelRing):
 
     def _deliver(self, message):
         pass
+
+    def steal(self, jitter_ms):
+        """Its machine is short of CPU time, by an amount that changes every few seconds."""
+        self.shape = dataclasses.replace(
+            self.shape, jitter_ms=jitter_ms * self.luck.uniform(0.4, 1.6)
+        )
+        self.after(4, self.steal, jitter_ms)
 
 
 def renamed(message, name):
@@ -131,6 +139,9 @@ def run(case, rate, seed=1):
     fleet = Fleet(words, seed)
     rings = list(fleet.rings.values())
     fleet.assign(RingState.SERVING)
+    for ring, jitter_ms in zip(rings, [2.5, 1.5] * ("stolen" in words), strict=False):
+        ring.luck = Random(seed + jitter_ms)
+        ring.steal(jitter_ms)
     fleet.run(1)
     one.chat(fleet, seed, rate * len(rings))
     fleet.run(WARM_S)
@@ -162,6 +173,8 @@ def run(case, rate, seed=1):
         np.bincount([int(each.arrived - began) // 10 for each in missed]),
         "by ring",
         np.bincount([int(each.ring[1:]) for each in missed if each.count]),
+        "of",
+        np.bincount([int(each.ring[1:]) for each in scored if each.count]),
         "by generation",
         np.bincount([each.generation for each in missed]),
         "rows of the late",

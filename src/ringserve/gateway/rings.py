@@ -32,6 +32,10 @@ UNMEASURED_ROWS_PER_S = 10_000
 """Ranks a ring that has not timed its stages yet."""
 GAP_SLACK = 1.3
 """An answer's length of time is judged with gaps between tokens this much longer than they are."""
+GAP_MEMORY_S = 120.0
+MOST_REMEMBERED_GAP = 1.5
+"""A long gap between tokens is forgotten with this time constant, from at most so many times the
+target. A ring that is slow by spells would otherwise fill up in each lull."""
 
 
 def context_tokens(plan: Plan, pin: Pin) -> int:
@@ -147,6 +151,8 @@ class RingView:
     """The earliest time by which, at any report in its drain, all its answers were due to end."""
     healthy: bool = False
     heard_at: float = 0
+    recent_gap_s: float = 0
+    """The longest gap between tokens that it has lately reported."""
     broken_at: float = -math.inf
     expected: bool = False
     """It is broken, but its head says that it is recovering, or only the link to it has closed."""
@@ -207,6 +213,9 @@ class RingView:
         return rows / (self.report.rows_per_s or UNMEASURED_ROWS_PER_S)
 
     def hear(self, now: float, report: RingReport) -> None:
+        earlier_s = min(self.recent_gap_s, MOST_REMEMBERED_GAP * self.generation.limits.token_gap_s)
+        fading = math.exp((self.heard_at - now) / GAP_MEMORY_S)
+        self.recent_gap_s = max(report.lap_s, fading * earlier_s)
         self.report = report
         self.heard_at = now
         self.expected = report.recovering
