@@ -20,8 +20,20 @@ which no assignment says. An agent asks for a loader for a second first, or it w
 A gateway at first did not ask. With the loader up, its first request for a model that had been loaded meanwhile got a 404, which no client retries.
 It also said that it was leaving to a loader that hung, and so gave up its memo just when it needed it.
 
-One case is left to the operator: a gateway that is forgotten, and starts again within 60 s beside a ring that is cut off too. Having the loader
-wait out those 60 s would not help, since the gateway serves on for as long as the cut lasts. It is the same as forgetting one that still runs.
+## A memo is a lease
+
+At first a gateway that was forgotten could start again within 60 s beside a ring that was cut off too, and serve unloaded weights. We called that a limit of
+trust, but the operator had told the truth: the gateway was stopped. The gateway sees the same as when all loaders are down, and the loader the same as when
+the gateway is dead. So either service from a memo ends, or `forget` cannot let a load complete.
+
+| Option | Verdict |
+|---|---|
+| The loader waits 60 s, and no more changes | The gateway serves on for as long as the cut lasts |
+| SIGTERM leaves no memo | A crash still does |
+| The operator must forget the ring's hosts too | That is a word about machines which may only be cut off |
+| **A memo admits requests until 60 s after the last process that a loader knew, and a forgotten gateway counts as fenced after 66 s** | Chosen |
+
+The price: a gateway that restarts in a longer outage of all loaders refuses new requests after that minute. A load waits the 66 s only if no host of the old ring is in contact.
 
 ## How its usage is awaited
 
