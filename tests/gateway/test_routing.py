@@ -103,6 +103,9 @@ def test_a_ring_that_missed_its_gap_gets_no_turn_in_a_short_lull_but_does_after_
     home = route(rig, "topic")
     rig.report(1, home.ring, lap_s=5)
     rig.report(1, home.ring, lap_s=0.18)
+    assert route(rig, "topic", "answer", "again") == home
+    rig.report(1, home.ring, lap_s=5, running=1)
+    rig.report(1, home.ring, lap_s=0.18)
     rig.wait(10)
     assert route(rig, "topic", "answer", "more") != home
     assert home not in spread(rig, 20)

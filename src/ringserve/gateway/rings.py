@@ -151,8 +151,8 @@ class RingView:
     """The earliest time by which, at any report in its drain, all its answers were due to end."""
     healthy: bool = False
     heard_at: float = 0
-    recent_gap_s: float = 0
-    """The longest gap between tokens that it has lately reported."""
+    remembered_gap_s: float = 0
+    """The longest gap that its streams have lately had. An idle ring's slow probe is not one."""
     broken_at: float = -math.inf
     expected: bool = False
     """It is broken, but its head says that it is recovering, or only the link to it has closed."""
@@ -199,6 +199,10 @@ class RingView:
         return self.wait_s < limits.queue_s and self.population < limits.sessions
 
     @property
+    def recent_gap_s(self) -> float:
+        return max(self.report.lap_s, self.remembered_gap_s)
+
+    @property
     def slow_gap_s(self) -> float:
         return GAP_SLACK * max(self.report.lap_s, self.generation.limits.token_gap_s)
 
@@ -213,9 +217,9 @@ class RingView:
         return rows / (self.report.rows_per_s or UNMEASURED_ROWS_PER_S)
 
     def hear(self, now: float, report: RingReport) -> None:
-        earlier_s = min(self.recent_gap_s, MOST_REMEMBERED_GAP * self.generation.limits.token_gap_s)
-        fading = math.exp((self.heard_at - now) / GAP_MEMORY_S)
-        self.recent_gap_s = max(report.lap_s, fading * earlier_s)
+        most_s = MOST_REMEMBERED_GAP * self.generation.limits.token_gap_s
+        faded_s = self.remembered_gap_s * math.exp((self.heard_at - now) / GAP_MEMORY_S)
+        self.remembered_gap_s = max(faded_s, min(report.lap_s, most_s) if report.running else 0)
         self.report = report
         self.heard_at = now
         self.expected = report.recovering
