@@ -33,6 +33,10 @@ that was slow both ways hid itself. Their least would also find two such hosts o
 A partition that halved a ring made both standbys unfit for a minute, so a host that died 5 s after it had healed was replaced 38 s late. The link
 that failed is now timed every 3 s. Keeping such a standby in line was rejected on paper: the move would never end, and streams wait for a move.
 
+Blaming the fewest hosts left a ring down for good if its standbys were with the smaller side. Where links are cut, the standbys and hosts now dial each other, and the suspects
+are those that no chain of working links joins to any standby. Dialling only from the standbys missed a one-way cut. Asking only the first standby would strand a ring whose standbys are split. If they are too few for that side, the
+old verdict stands, since a host that returns on the larger side can still mend the ring.
+
 ## How long a suspect has
 
 A starved head and a dead one send the same nothing, as [an earlier entry](../bugs/hosts/open-in-health.md) says. But the other hosts differ. If

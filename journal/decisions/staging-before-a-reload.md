@@ -45,7 +45,7 @@ At first a standby that was out of contact was not waited for at all. One that w
 The gap no longer depends on the load time. The last run missed the aim of 30 s of trouble, and had not recovered when its window
 ended. Its ring was already at 93% of capacity and late when the fault came. Its refusals did not come back at full scale, even
 at 3,314 tokens/s. Rows that cost four times as much, with unchanged latency aims, are the likely cause, which was not confirmed.
-No run at full scale has had `load_s = 120`, which takes half an hour. A median gap below `load_s` shows that no takeover read its disk.
+[Three later runs](../measurements/lost-hosts.md) had `load_s = 120` at full scale. A median gap below `load_s` shows that no takeover read its disk.
 
 ## Wrong guesses
 

@@ -198,6 +198,14 @@ def test_a_partitioned_ring_moves_to_a_side_with_enough_standbys(hosts, standbys
     assert in_force(world) == (1, after)
 
 
+def test_the_larger_side_leaves_too_if_only_its_own_dials_fail():
+    world = with_two_standbys("h1 h2 h3")
+    for host in "h2", "h3":
+        world[host].unreachable.update(["h1", "h7", "h8"])
+    world.run(30)
+    assert in_force(world)[1] == "h1 h7 h8"
+
+
 def test_a_host_that_no_standby_can_dial_stays_when_another_is_cut_off():
     world = with_two_standbys(SIX)
     for standby in "h7", "h8":

@@ -67,15 +67,16 @@ def take_sides(review: Review, live: LiveLoad, ring: LiveRing, standbys: list[st
         return
     agents = review.fleet.agents
     hosts = agents.keys() & set(ring.hosts).difference(*(e.hosts for e in others if e.stops))
+    reaches = partial(preflight.can_dial, review, "side", live.load)
     dials = [
-        (host, preflight.can_dial(review, "side", live.load, agents[standby], host))
+        (host, (reaches(agents[standby], host), reaches(agents[host], standby)))
         for standby in standbys
         for host in sorted(hosts)
     ]
-    if review.waited("side", ring.id) < TIMING_S and any(works is None for _, works in dials):
+    if review.waited("side", ring.id) < TIMING_S and any(None in ways for _, ways in dials):
         return
     far = set(hosts)
-    near = {host for host, works in dials if works}
+    near = {host for host, ways in dials if all(ways)}
     while near:
         far -= near
         words = (word for host in near for word in agents[host].neighbours.values())
