@@ -153,7 +153,7 @@ def test_a_late_heartbeat_or_another_epochs_releases_nothing():
         assert not host.take(do.ResizeCache)
 
 
-def test_a_ring_that_stays_down_loses_its_cache_to_new_weights():
+def awaiting_room():
     host = Follower()
     host.stage.memory.ready(Layout((), 4000, 4), lacks=0)
     known = assignment(host.hosts, RING, RingId(8, 1, "east"), sequence=2)
@@ -162,6 +162,20 @@ def test_a_ring_that_stays_down_loses_its_cache_to_new_weights():
     pin = replace(new.load.pin, digests={"weights": "other"}, sizes=sizes)
     new = replace(new, load=replace(new.load, pin=pin))
     host.call("assign", replace(known, loads=(old, new)))
+    return host
+
+
+def test_heartbeats_that_never_get_round_do_not_keep_a_rings_cache_from_new_weights():
+    host = awaiting_room()
+    down_since = host.now
+    while not host.take(do.ResizeCache):
+        assert host.now < down_since + LIMITS.hung_s + 1
+        host.heartbeat(size=CacheSize(EPOCH, 1, (), None))
+        host.tick()
+
+
+def test_a_ring_that_stays_down_loses_its_cache_to_new_weights():
+    host = awaiting_room()
     down_since = host.now
     while not host.take(do.ResizeCache):
         assert host.now < down_since + LIMITS.hung_s + 1

@@ -279,7 +279,10 @@ class HostedRing:
         # Safeguard: a hung stage withholds heartbeats
         if any(stage.overdue_s for stage in stages):
             return None
-        if pipeline.epoch_open and (heartbeat.keeps or (heartbeat.size and heartbeat.size.number)):
+        is_surveyed = heartbeat.keeps or (heartbeat.size and heartbeat.size.number)
+        # A head whose heartbeats never get back to it hears of no quota, so it lends nothing.
+        gets_round, pipeline.returned = heartbeat.after != pipeline.returned, heartbeat.after
+        if pipeline.epoch_open and is_surveyed and gets_round:
             for stage in stages:
                 stage.memory.down_s = 0
         linked = pipeline.member.connections <= self._host.connections_up

@@ -20,7 +20,7 @@ from ringserve.host.agent.slot import DeviceSlot
 from ringserve.host.agent.supervisor import Event, Step, Supervisor
 from ringserve.host.agent.transfers import Transfers
 from ringserve.host.stage.messages import Done, NearlyDone, NotStarted
-from ringserve.protocol.ring import Alarm, Batch, Claim, Lane, Returned
+from ringserve.protocol.ring import Alarm, Batch, Claim, HeartbeatId, Lane, Returned
 from ringserve.protocol.tier import Transfer
 
 
@@ -53,6 +53,8 @@ class Pipeline:
         self.keeps: tuple[int, bytes] | None = None
         self.claims: tuple[Claim, ...] = ()
         """These two are from the last heartbeat to pass this host."""
+        self.returned: HeartbeatId | None = None
+        """The newest heartbeat that is known to have got back to the head."""
         self.may_keep: int | None = None
         """For the next one, from a later placement."""
         self.transfers = Transfers(member, self.slots, out)
