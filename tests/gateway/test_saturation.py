@@ -1,14 +1,18 @@
 """A gateway that has used up its core refuses at once, and says so."""
 
+import asyncio
 import contextlib
+from unittest.mock import Mock
 
 import httpx
 import pytest
 
 from ringserve.gateway.saturation import REPORTED_S, Saturation
+from ringserve.gateway.shell import Shell
 from ringserve.gateway.tenants import Budget
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
+from ringserve.system import clock
 from tests.gateway.slowed import restart_slowed
 from tests.gateway.wire import HELLO, connect, post, receive
 
@@ -27,6 +31,8 @@ def after(ticks):
     ("ticks", "is_full"),
     [
         pytest.param([(0.1, 1)] * 3, True, id="behind"),
+        pytest.param([(1, 0.2)] * 4, True, id="behind on a fifth of a core"),
+        pytest.param([(5, 0), (0.1, 1), (0.1, 1)], False, id="catching up after one pause"),
         pytest.param([(0.01, 0.95)] * 9, False, id="busy but in time"),
         pytest.param([(2, 1), (0.1, 1)], False, id="one burst"),
         pytest.param([(0.5, 0.05)] * 9, False, id="a machine that stutters"),
@@ -77,3 +83,22 @@ def test_a_full_gateway_answers_every_request_and_status_names_it(cluster):
         assert httpx.get(f"{url}/live", timeout=HANG_S).is_success
         wait_for(lambda: "gateway_full" in cluster.problems(), "the problem")
     wait_for(lambda: status(max_tokens=1).is_success, "room again")
+
+
+def test_a_backlog_from_one_head_lets_other_work_run(monkeypatch):
+    read = []
+
+    async def receive(_):
+        read.append(None)
+        assert len(read) < 100, "the backlog was read in one turn"
+
+    async def other_work():
+        shell = Mock(_heads={})
+        reading = asyncio.create_task(Shell._talk_to_head(shell, "h1", Mock(receive=receive)))
+        await asyncio.sleep(0)
+        shell._heads.clear()
+        await reading
+
+    monkeypatch.setattr(clock, "now", lambda: 0.1 * len(read))
+    asyncio.run(other_work())
+    assert len(read) == 3

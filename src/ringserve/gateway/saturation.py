@@ -26,8 +26,10 @@ class Saturation:
         """`cpu_s` is all the processor time that the thread has used."""
         self._ticks.append((now, late_s, cpu_s))
         since, _, cpu_before_s = self._ticks[0]
-        is_late = median(late_s for _, late_s, _ in self._ticks) > LATE_S
-        self.is_full = is_late and cpu_s - cpu_before_s > CPU_SHARE * (now - since)
+        usual_late_s = median(late_s for _, late_s, _ in self._ticks)
+        # A thread that gets little of a core falls further behind, which must not hide its work.
+        due_s = now - since - usual_late_s * (len(self._ticks) - 1)
+        self.is_full = usual_late_s > LATE_S and cpu_s - cpu_before_s > CPU_SHARE * due_s
         if self.is_full:
             self._full_at = now
 

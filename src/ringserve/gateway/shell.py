@@ -396,13 +396,17 @@ class Shell:
         self._heads[host] = link
         if self._memos.since:
             link.send(Unjournaled(self._memos.since))
-        core.head_linked(clock.now(), host)
+        core.head_linked(yielded_at := clock.now(), host)
         try:
             # After a `Dial` this link's messages no longer count, even those already read.
             while self._heads.get(host) is link:
                 message = await link.receive(_FROM_HEAD)
-                core.from_head(clock.now(), host, message)
+                core.from_head(now := clock.now(), host, message)
                 self._act()
+                # Reading a backlog never waits, so it would shut out timers and the other links.
+                if now - yielded_at > TICK_S:
+                    await asyncio.sleep(0)
+                    yielded_at = clock.now()
         finally:
             if self._heads.get(host) is link:
                 del self._heads[host]
