@@ -34,3 +34,9 @@ Four threads in each pool for handshakes, holding usage's handshakes while a lea
 
 - [One send for each link and turn of the loop](../experiments/one-send-a-turn.patch): all were heard after 6.8 s, against 6.6 s.
 - A handshake costs each end 4.3 ms here, because the machine's OpenSSL settings prefer P-384. With X25519 it is 1.1 ms. The choice of group is the administrator's, so the product does not override it.
+
+## 800 streams in a fresh clone: a miss
+
+`scripts/start` at `212dc837` ran under `bench streams --url` (seed 617161164), all on four cores that were 86% busy. A reload took 64 s and the rollback 110 s.
+No stream that had begun failed, and none of 4,053 answers was wrong. But 18,813 requests were refused, counting each immediate retry: 18,373 as `overloaded`
+and 440 as `gateway_full`. It delivered 1,846 tokens/s. This one run does not tell how much of that the few cores caused.
