@@ -8,6 +8,9 @@ through a whole reload, also while a tenth of the rings, a gateway, the leading 
 One machine cannot answer that. A busy ring takes two to three cores, so 32 cores carry about eight, and `bench control` has the fleet's
 nodes but none of its traffic. The only earlier runs, [of 0.5.0](83-rings-again.md), were 94% good when steady and 83% through a reload.
 
+**All three targets for good requests were missed,** on machines that had much CPU time stolen. The better run was 90.5%, 92.5% and 67.7% good,
+and lost no stream. The worse one collapsed. No answer that was checked was wrong.
+
 ## Method
 
 [bench/fleet](../../bench/fleet/README.md) has the scripts. The rings have the Tessaly profile, 12 stages on 6 agents, and `device_gb = 73`.
@@ -19,7 +22,7 @@ cores, and processors differ by up to a factor of 2.
 The clients played one open loop of chat through all scenes, with three tenants. They chose a gateway at random, and resumed broken streams.
 A steady scene is 120 s. The others last from the command until 30 s after it returned. Each scene ran once in a run.
 
-The fault cut 11 machines off in silence at one instant, about 30 s after the new generation's first token, and then cut their power.
+The fault cut 11 machines off in silence at one instant, two minutes into a reload, and then cut their power.
 They had 9 rings, 2 gateways, the leading loader, the primary and an etcd member. Two minutes later we ran `forget` on the gateways.
 
 ## Rehearsals
@@ -93,3 +96,32 @@ Even the best rings missed, while carrying the others' share. So the run does no
 | Two gateways | 48 of 4 | 2.12 | Gateways 1.04; the rest is the kernel and the tunnel |
 | Clients | 24 of 5 | 3.33 | Clients and checks 2.18 |
 | The leader's | 1 of 4 | 1.63 | Loader 0.40, ledger 0.46, PostgreSQL 0.30, etcd 0.05 |
+
+## Run 3: a collapse
+
+`32d6542e`, which has the change of routing, on 164 machines. To fit both reloads into what was left of the budget, we did not choose the machines, and gave
+rings 5 cores and clients 4. **That was a mistake: code and machines changed together, so we cannot say which made it worse.**
+
+| | Reload | Reload with the fault |
+|---|---|---|
+| Offered tokens/s, and delivered | 267,861; 216,300 | 268,634; 144,513 |
+| Sessions | 61,016 | 94,622 |
+| **Good, and in the worst minute** | **38.3%**; 19.3% | **13.7%**; 0% |
+| Refused | 135,017 | 75,106 |
+| **Streams lost,** as `stalled` or `overloaded` | **27** | **113** |
+| The command | Still draining after 488 s | **Failed** after 202 s |
+| Later turns that lost their cache | 28% | 34% |
+| Stolen from the median ring, and the worst | 6.2%; 46% | 6.2%; 55% |
+| Rings, and gateways' machines, with over 5% stolen | 57; 42 | 51; 39 |
+
+None of 1,014,054 checked answers was wrong. Another 33,545 were still unchecked when the machines went back. Our script began the second reload
+before the first had ended, so the scenes overlap, and a stream may be in both counts. We hung up on 151,644 open requests, and gave up on the usage report after 30 s.
+
+- **It was overloaded before the first reload began,** at under 50% good, after a warm-up of only 75 s. Even the seven rings with under 2% stolen were only 68% good.
+- **The change of routing is a suspect.** It moves later turns off rings that miss their gaps, and 28% lost their cache, against 3% in run 2. Where most rings miss,
+  that adds prefill to an overload. But overload alone took that share to 17% in run 2's rollback.
+- **After the fault almost no request was good, and that had not mended after 130 s.** The share was under 5% just before it. Later, `status` had 59 broken rings, counting each
+  generation's, 43 sick hosts and 56 full gateways. We did not find the cause.
+- **One standby's link failed the whole load:** "host r15h1 gets no full-size probes from host s3h3". The old generation stayed.
+
+All runs together took 938 core-hours. [The verdicts](the-fleet-on-many-machines.jsonl) of runs 2 and 3 have the good share of every 10 s.
