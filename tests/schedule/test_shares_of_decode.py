@@ -38,6 +38,18 @@ def test_a_light_tenants_first_tokens_are_on_time_beside_a_flood_of_streams(per_
     assert all(each.good for each in chat)
 
 
+@pytest.mark.parametrize(("flooded", "other"), [(1, 2), (2, 1)])
+def test_a_light_tenant_is_served_beside_a_flood_of_streams_in_another_generation(flooded, other):
+    ring = ModelRing(Shape(layers=(8,) * 6, row_us=160))
+    ring.load(2)
+    ring.run(3)
+    offer(ring, 31, 3, 5, 2000, tenant="flood", generation=flooded)
+    ring.run(6)
+    chat = offer(ring, 0.6, 10, 20, 20, tenant="chat", generation=other)
+    ring.run(15)
+    assert all(each.good for each in chat)
+
+
 @pytest.fixture(scope="module")
 def a_third():
     ring, long = ring_of_long_contexts(128_000)
