@@ -121,7 +121,8 @@ before the first had ended, so the scenes overlap, and a stream may be in both c
 - **The change of routing is a suspect.** It moves later turns off rings that miss their gaps, and 28% lost their cache, against 3% in run 2. Where most rings miss,
   that adds prefill to an overload. But overload alone took that share to 17% in run 2's rollback.
 - **After the fault almost no request was good, and that had not mended after 130 s.** The share was under 5% just before it. Later, `status` had 59 broken rings, counting each
-  generation's, 43 sick hosts and 56 full gateways. We did not find the cause.
+  generation's, 43 sick hosts and 56 full gateways. Surviving machines timed out when dialling each other, while the rings used less and less CPU time, and no node logged a
+  traceback. That suggests congested tunnels, perhaps kept so by redials and replays. We did not find the cause.
 - **One standby's link failed the whole load:** "host r15h1 gets no full-size probes from host s3h3". The old generation stayed.
 
 All runs together took 938 core-hours. [The verdicts](the-fleet-on-many-machines.jsonl) of runs 2 and 3 have the good share of every 10 s.
