@@ -87,3 +87,12 @@ with none refused, in 293 s. They had been 88.0 and 91.8% on another machine, so
 
 Two more designs gained nothing clear (`experiments/reload_agents.patch`). Quicker rounds while memory is short gave 97.6% beside that 97.2%. Admission that counts the room
 which the other generation is about to free gave 99.4% against 99.2% in simulation.
+
+## What the tests then found
+
+The runs above were taken before these two corrections.
+
+- **Resting was taken out again.** With it, one of a light tenant's first tokens beside a flood of choices took 2.09 s, against 1.75 s
+  without. It had saved a few µs a row. The patch is `experiments/reload_learning_rests.patch`.
+- **Only queues on the same hosts share a forecast.** In a live move, the two placements shared one although they pass through different
+  hosts, and 53 of 935 first tokens were late in simulation.

@@ -6,7 +6,7 @@ import resource
 import subprocess
 import sys
 from contextlib import contextmanager
-from unittest.mock import Mock
+from unittest.mock import AsyncMock
 
 import psutil
 import pytest
@@ -84,9 +84,12 @@ def test_a_start_that_runs_out_of_descriptors_keeps_none(files):
 
 
 def test_a_check_of_weights_that_cannot_start_is_answered():
+    host = Mock()
+    host.name = "h1"
+
     async def ask():
         with room_for(0):
-            return await verify(Verify(7, plan(), PIN), Mock(name="h1"), Children(None, None), None)
+            return await verify(Verify(7, plan(), PIN), host, Children(None, None), AsyncMock())
 
     answer = asyncio.run(ask())
     assert (answer.question, "Too many open files" in answer.error) == (7, True)

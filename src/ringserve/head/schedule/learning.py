@@ -45,9 +45,6 @@ HANDOVER_GAIN = 0.03
 HANDOVER_STEP_S = 0.0005
 LEARN_EVERY_S = 0.025
 """Of running time. Learning from every brief step would slow their agent."""
-EXACT = 0.01
-REST_S = 0.25
-"""After a step that was forecast so exactly, learning rests for this long, or until one is not."""
 TINY = 1e-60
 _DRIFT = SPEED_DRIFT**2 + TERM_DRIFT**2 * np.eye(5)
 _SLACK = 1 + 1e-7 * np.eye(5)
@@ -105,10 +102,7 @@ class LearntCost(Cost):
         self._unlearnt_s += expected_s
         is_usual = 1 / OUTLIER < ratio < OUTLIER
         if is_usual and self._unlearnt_s < LEARN_EVERY_S and not self._outliers:
-            if abs(ratio - 1) > LEAST_NOISE:
-                self._unlearnt_s = max(self._unlearnt_s, 0)
             return
-        self._unlearnt_s = -REST_S if abs(ratio - 1) < EXACT else 0
         if self._learn(size, seconds, is_usual):
             self._outliers = []
         else:
@@ -143,6 +137,7 @@ class LearntCost(Cost):
         np.maximum(terms[:, :2], least, out=terms[:, :2])
         self._doubt += _DRIFT * _outer(terms) - _outer(spread) / variances[:, None, None]
         self._doubt *= _SLACK
+        self._unlearnt_s = 0
         return bool(is_explained)
 
     def _publish(self) -> None:

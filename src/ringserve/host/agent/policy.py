@@ -96,7 +96,9 @@ def _take_decode(queue: StageQueue, ready: list[StageQueue]) -> list[Buffer]:
     if hint.round != forecast.round:
         forecast.round = hint.round
         forecast.began_at = arrived_at
-    sharers = [each.forecast for each in ready if each.forecast.round == hint.round]
+    # Placements that pass through different hosts do not arrive back to back.
+    together = (each.forecast for each in ready if each.route == queue.route)
+    sharers = [each for each in together if each.round == hint.round]
     for each in sharers if hint.next_round_s else [forecast]:
         each.due_at = min(other.began_at for other in sharers) + hint.next_round_s
     forecast.overdue_at = max(forecast.due_at, arrived_at) + hint.target_s

@@ -50,6 +50,7 @@ class StageQueue:
         self.handed_back: list[Buffer] = []
         """A step that the stage could not start. It runs next."""
         self.forecast = RoundClock()
+        self.route = pipeline.member.ring.stage_hosts
 
     @property
     def waiting(self) -> list[Buffer]:
