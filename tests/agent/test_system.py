@@ -6,7 +6,7 @@ import resource
 import subprocess
 import sys
 from contextlib import contextmanager
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
