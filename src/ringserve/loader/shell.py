@@ -201,8 +201,9 @@ class LoaderNode:
         await _until_one_ends(*jobs, self._ledger.run(), stop.wait())
 
     def _supply(self, caller: socket.socket) -> None:
-        if self._leadership:
-            self._courier.assign(self._leadership.core.sharing.own)
+        # A node keeps its link, so one that was taken too early would hear "no" until it gave up.
+        if self._leadership and (offered := self._leadership.core.sharing.own).shares:
+            self._courier.assign(offered)
             self._courier.take(caller)
         else:
             caller.close()
