@@ -55,3 +55,9 @@ These were on ten rings of a third of the speed, through a reload.
   gateway's unreported rows by the number of gateways gave 89.3% and 83.1%, against 89.2% and 83.0%. We did not try it at full size.
 - **That first turns should mind shorter queues, or more rivals.** A margin of 0.1 s gave 97.0% and three rivals 97.1%, against 96.7%.
 - **That small rings would rank the rules.** The spare share gave only 96.8% there, while the count of sessions still broke its ties.
+
+## The memory of long gaps was taken out again
+
+Its only run on real machines [collapsed](../measurements/the-fleet-on-many-machines.md#run-3-a-collapse), with 28% of later turns losing their
+cache. The machines were worse in that run too, so the rule is only a suspect. But its gain is only simulated, so the release has the routing of run 2.
+`experiments/routing_remembers_gaps.patch` has the rule. It needs a pair of runs on the same machines.

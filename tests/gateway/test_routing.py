@@ -98,21 +98,6 @@ def test_a_faster_ring_is_not_crowded_by_more_sessions_than_a_slower_has():
     assert spread(rig, 50)[ring_id(1, "b")] >= 25
 
 
-def test_a_ring_that_missed_its_gap_gets_no_turn_in_a_short_lull_but_does_after_a_minute():
-    rig = Rig(load(1, a=SERVING, b=SERVING))
-    home = route(rig, "topic")
-    rig.report(1, home.ring, lap_s=5)
-    rig.report(1, home.ring, lap_s=0.18)
-    assert route(rig, "topic", "answer", "again") == home
-    rig.report(1, home.ring, lap_s=5, running=1)
-    rig.report(1, home.ring, lap_s=0.18)
-    rig.wait(10)
-    assert route(rig, "topic", "answer", "more") != home
-    assert home not in spread(rig, 20)
-    rig.wait(50)
-    assert home in {route(rig, f"later {number}") for number in range(20)}
-
-
 def test_first_turns_avoid_a_ring_whose_devices_are_busy_with_the_old_generation():
     rig = Rig(load(1, a=DRAINING, b=DRAINING), load(2, a=SERVING, b=SERVING))
     rig.report(2, "a", running=20, capacity_used=0.05, spare_rows_per_s=1000)

@@ -38,8 +38,8 @@ UNREPORTED_LEAD = 1
 agree on a popular prompt's home, and each sees only its own requests until the next report."""
 SLOWER = 1.25
 FAR_SLOWER = 2
-"""Past its target for the gap between tokens, a ring loses turns to a rival whose gaps are
-shorter by the first factor, or by the second if the history is dear to read again."""
+"""Past its target for the gap between tokens, a ring loses first turns to a rival whose gaps are
+shorter by the first factor, and later turns by the second."""
 
 
 class Home(NamedTuple):
@@ -141,9 +141,8 @@ def _why_worse(home: RingView, rival: RingView, cached_rows: int) -> str:
         return "queue" if longer_wait_s > 0 else ""
 
     target_gap_s = limits.token_gap_s
-    home_gap_s, rival_gap_s = home.recent_gap_s, rival.recent_gap_s
-    is_dear = rival.seconds_for(cached_rows) > WAIT_SHARE * limits.first_token_s
-    if home_gap_s > max(target_gap_s, (FAR_SLOWER if is_dear else SLOWER) * rival_gap_s):
+    home_gap_s, rival_gap_s = home.report.lap_s, rival.report.lap_s
+    if home_gap_s > max(target_gap_s, (FAR_SLOWER if cached_rows else SLOWER) * rival_gap_s):
         return "token_gap"
     if cached_rows or rival_gap_s > max(target_gap_s, home_gap_s):
         return ""

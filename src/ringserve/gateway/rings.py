@@ -32,10 +32,6 @@ UNMEASURED_ROWS_PER_S = 10_000
 """Ranks a ring that has not timed its stages yet."""
 GAP_SLACK = 1.3
 """An answer's length of time is judged with gaps between tokens this much longer than they are."""
-GAP_MEMORY_S = 120.0
-MOST_REMEMBERED_GAP = 1.5
-"""A long gap between tokens is forgotten with this time constant, from at most so many times the
-target. A ring that is slow by spells would otherwise fill up in each lull."""
 
 
 def context_tokens(plan: Plan, pin: Pin) -> int:
@@ -151,8 +147,6 @@ class RingView:
     """The earliest time by which, at any report in its drain, all its answers were due to end."""
     healthy: bool = False
     heard_at: float = 0
-    remembered_gap_s: float = 0
-    """The longest gap that its streams have lately had. An idle ring's slow probe is not one."""
     broken_at: float = -math.inf
     expected: bool = False
     """It is broken, but its head says that it is recovering, or only the link to it has closed."""
@@ -199,10 +193,6 @@ class RingView:
         return self.wait_s < limits.queue_s and self.population < limits.sessions
 
     @property
-    def recent_gap_s(self) -> float:
-        return max(self.report.lap_s, self.remembered_gap_s)
-
-    @property
     def slow_gap_s(self) -> float:
         return GAP_SLACK * max(self.report.lap_s, self.generation.limits.token_gap_s)
 
@@ -217,9 +207,6 @@ class RingView:
         return rows / (self.report.rows_per_s or UNMEASURED_ROWS_PER_S)
 
     def hear(self, now: float, report: RingReport) -> None:
-        most_s = MOST_REMEMBERED_GAP * self.generation.limits.token_gap_s
-        faded_s = self.remembered_gap_s * math.exp((self.heard_at - now) / GAP_MEMORY_S)
-        self.remembered_gap_s = max(faded_s, min(report.lap_s, most_s) if report.running else 0)
         self.report = report
         self.heard_at = now
         self.expected = report.recovering
