@@ -35,6 +35,8 @@ class Node:
     held: bool = False
     """While it is held, nothing restarts it."""
     monitor: str = ""
+    namespace: str = ""
+    """An agent's machine, where stages may run that an earlier agent started."""
 
     def alive(self):
         with suppress(psutil.Error):
@@ -42,7 +44,15 @@ class Node:
         return False
 
     def family(self):
-        return [self.pid, *descendants(self.pid)] if self.alive() else []
+        rest = descendants(self.pid)
+        if self.namespace:
+            rest = {pid for pid in descendants(os.getpid()) if namespace(pid) == self.namespace}
+        return [self.pid, *rest - {self.pid}] if self.alive() else []
+
+
+def namespace(pid):
+    with suppress(OSError):
+        return os.readlink(f"/proc/{pid}/ns/net")
 
 
 def until(holds, seconds):
@@ -130,7 +140,7 @@ class Cluster:
         self.parent.send_signal(signal.SIGINT if how == "stop" else signal.SIGKILL)
         self.parent.wait()
 
-    def deploy(self, replicated):
+    def deploy(self, replicated, agents=HOSTS, fetching=False):
         """A machine for each node, as in the guide. A loader shares one with a store's member."""
 
         def add(role, name, machine, port, *words):
@@ -138,8 +148,12 @@ class Cluster:
             state_dir = str(self.folder / name)
             if role not in ("etcd", "postgres"):
                 words = [role, "--name", name, "--listen", address, *words]
+            if fetching and role in ("agent", "gateway"):
+                (root := self.folder / f"{name}-models").mkdir()
+                words += ["--model-root", root]
             argv = [self.program, *words, "--state-dir", state_dir]
             self.start(node := Node(role, name, address, state_dir, argv, machine))
+            node.namespace = namespace(node.pid) if role == "agent" else ""
             self.nodes[name] = node
 
         machines = ["m1", "m2", "m3"] if replicated else ["m1"]
@@ -157,7 +171,7 @@ class Cluster:
         assert "error" not in made, made
         for n, machine in enumerate(machines, start=1):
             add("loader", f"loader{n}", machine, 7400, *store)
-        for name in HOSTS:
+        for name in agents:
             add("agent", name, name, 7401)
         for name in ("gw1", "gw2"):
             add("gateway", name, name, 8000, "--api-keys", "keys.toml")

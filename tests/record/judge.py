@@ -25,10 +25,14 @@ def tokens(counts):
 
 
 class Judge:
+    expected_problem = "no_standby"
+    """The models share their hosts, so one's standby may be running the other's stages."""
+
     def __init__(self, folder, program):
         self.folder, self.program = folder, program
         self.broken, self.counts = defaultdict(list), Counter()
-        self.record = sorted(read(folder / "clients.jsonl"), key=lambda seen: seen["sent"])
+        record = [seen for path in folder.glob("clients.jsonl") for seen in read(path)]
+        self.record = sorted(record, key=lambda seen: seen["sent"])
         self.answered = [seen for seen in self.record if seen.get("status") == 200]
         self.events = read(folder / "events.jsonl")
         self.commands = [each for each in self.events if each["what"] == "command"]
@@ -128,8 +132,9 @@ class Judge:
             if kind == "last":
                 self.require(not command["status"], "3: no convergence", command)
         self.require(len(set(numbers)) == len(numbers), "3: a generation was reused", numbers)
-        # The models share their hosts, so one's standby may be running the other's stages.
-        problems = [p for p in self.last("status")["problems"] if p["kind"] != "no_standby"]
+        problems = [
+            p for p in self.last("status")["problems"] if p["kind"] != self.expected_problem
+        ]
         self.require(problems == [], "a problem stays", problems)
         for event in self.events:
             if event["what"] == "fault":
@@ -175,6 +180,9 @@ class Judge:
         nameless = [s for s in self.record if s["how"] != "ended" and "status" not in s]
         self.counts["bills for answers that a broken connection lost"] = len(strangers)
         self.require(len(strangers) <= len(nameless), "5: billed, never answered", *strangers[:3])
+        self.totals(lines)
+
+    def totals(self, lines):
         for total in self.last("usage", "--by", "tenant,model")["lines"]:
             own = [v for v in lines.values() if all(v[k] == total[k] for k in ("tenant", "model"))]
             for column in ("prompt_tokens", "cached_tokens", "completion_tokens", "rows"):
@@ -196,13 +204,16 @@ class Judge:
         print("longest times with no key:", *(f"{s:.1f} s at {at:.0f};" for s, at in waits[:4]))
         print(f"latest wake: {max(each['late'] for each in ticks):.2f} s")
 
+    def report(self):
+        print(len(self.record), "requests", json.dumps(dict(sorted(self.counts.items()))))
+        for rule, cases in self.broken.items():
+            print("BROKEN", rule, len(cases), *(str(case)[:900] for case in cases[:3]), sep="\n  ")
+        sys.exit(bool(self.broken))
+
 
 if __name__ == "__main__":
     program = sys.argv[2] if sys.argv[2:] else Path(sys.executable).with_name("ringserve")
     judge = Judge(Path(sys.argv[1]), program)
     for check in (judge.answers, judge.changes, judge.usage, judge.times):
         check()
-    print(len(judge.record), "requests", json.dumps(dict(sorted(judge.counts.items()))))
-    for rule, cases in judge.broken.items():
-        print("BROKEN", rule, len(cases), *(str(case)[:900] for case in cases[:3]), sep="\n  ")
-    sys.exit(bool(judge.broken))
+    judge.report()

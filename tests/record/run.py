@@ -17,7 +17,8 @@ from pathlib import Path
 from tests.outside.clients import Clients
 from tests.record.cluster import HOSTS, Cluster, until
 
-WEIGHTS = {"a": (1, 2, 3), "b": (4, 5, 6)}
+WEIGHTS = {"a": (1, 2, 3), "b": (4, 5, 6), "large": (1, 2, 3), "experts": (4, 5, 6)}
+MODELS = ["a", "b"]
 
 
 class Traffic(Clients):
@@ -115,8 +116,8 @@ class Operator:
             self.done.append((result["generation"], weights))
             self.weights = weights
 
-    def work(self, stop, kinds):
-        while not stop.wait(self.rng.uniform(1, 8)):
+    def work(self, stop, kinds, gap_s=8):
+        while not stop.wait(self.rng.uniform(1, gap_s)):
             self.change(self.rng.choice(kinds))
 
 
@@ -228,7 +229,7 @@ def main(cluster, args):
         words = f"stand-in v{seed} --layers 12 --seed {seed}".split()
         subprocess.run([cluster.program, *words], check=True, capture_output=True, **cluster.user)
     hosts = HOSTS[:2] if args.cases else HOSTS
-    operators = [Operator(cluster, model, args.seed, hosts) for model in WEIGHTS]
+    operators = [Operator(cluster, model, args.seed, hosts) for model in MODELS]
     if args.cases:
         for operator in operators:
             operator.plan = lambda w, _=0, *more, o=operator: Operator.plan(o, w, ["east"], *more)
@@ -240,7 +241,7 @@ def main(cluster, args):
     for operator in operators:
         until(lambda o=operator: o.change("load") or o.done, 100)
     args.gateways = ",".join(node.address for node in cluster.role("gateway"))
-    args.models, args.mix, args.stock = list(WEIGHTS), "mixed", False
+    args.models, args.mix, args.stock = MODELS, "mixed", False
     traffic, stop = Traffic(args, (cluster.folder / "clients.jsonl").open("w")), threading.Event()
     traffic.until = float("inf")
     kinds = ["load", "load", "canary", "rollback", "rollback to"]

@@ -1,0 +1,117 @@
+"""Plants one lie for each rule of verdict.py: python -m tests.record.doctor FOLDER...
+
+A lie that a record has no place for is skipped, so give records of all the scenes between them.
+"""
+
+import pickle
+import re
+import sys
+from pathlib import Path
+
+from tests.record import verdict
+
+
+def call(v, **wanted):
+    """A whole answer that was sent once and ran once, with these fields in it or in its body."""
+    once = {line["id"] for line in lines(v) if line["attempts"] == 1 and line["completion_tokens"]}
+    for each in v.answered:
+        fields = each | each["body"]
+        plain = each["done"] and not {"stop", "stop_sequences"} & set(fields)
+        if plain and each["id"] in once and all(fields.get(k) == w for k, w in wanted.items()):
+            return each
+    raise IndexError
+
+
+def lines(v):
+    return v.last("usage", "--by", "request")["requests"]
+
+
+def bill(v, **wanted):
+    name = call(v, **wanted)["id"]
+    return next(line for line in lines(v) if line["id"] == name)
+
+
+def add(line, column, amount):
+    line[column] += amount
+
+
+def stages(v):
+    return next(event["stages"] for event in v.noted("stages") if event["stages"])
+
+
+def send_after(v, kind, older):
+    change = v.did(kind)[-1]
+    own = call(v, model=change["model"], key=None, pin=None)
+    own.update(sent=change["at"] + 1, generation=change["result"]["generation"] - older)
+
+
+def device(v):
+    nodes = v.noted("settled")[0]["status"]["nodes"]
+    return next(each for node in nodes for each in node["devices"] if each["budget_bytes"])
+
+
+def keep_stale(v):
+    old = v.noted("woke")[0]["generation"]
+    for event in v.noted("stages"):
+        event["stages"].append([old, "large", "99", "h1", 1])
+
+
+def grow(v):
+    end = next(fault["at"] for fault in v.faults if fault["how"] == "slow")
+    [event for event in v.noted("memory") if event["at"] < end][-1]["bytes"] *= 2
+
+
+LIES = {
+    "1: mixed": lambda v: call(v)["names"].append([call(v)["id"], 999]),
+    "1: other model": lambda v: call(v)["body"].update(model="third"),
+    "1: wrong texts": lambda v: add(call(v)["texts"], "0", "x"),
+    "1: wrong scores": lambda v: add(call(v, logprobs=True)["scores"]["0"], -1, 1e-7),
+    "1: wrong finishes": lambda v: call(v)["finishes"]["0"].append("stop"),
+    "1: not as transformers": lambda v: add(call(v, echo=True, logprobs=1)["theirs"][0], 0, 0.01),
+    "1: not the named generation": lambda v: call(v).update(pin=999),
+    "1: a hidden canary": lambda v: send_after(v, "hidden", 0),
+    "1: older generation": lambda v: send_after(v, "load", 1),
+    "1: an ended generation": lambda v: send_after(v, "abort", 0),
+    "2: a stale stage lives": keep_stale,
+    "3: a doubled stage": lambda v: stages(v).append(stages(v)[0]),
+    "3: a host not named": lambda v: stages(v).append(["1", "large", "0", "h9", 1]),
+    "3: not converged": lambda v: v.noted("settled")[0]["stages"].pop(),
+    "4: an event repeated or skipped": lambda v: call(v, api="responses")["marks"].append(1),
+    "4: a cut answer looks whole": lambda v: call(v, model="large")["texts"].update({"0": ""}),
+    "4: another's stream": lambda v: call(v).update(kind="stolen"),
+    "4: two answers": lambda v: call(v).update(key="chatcmpl-1-0"),
+    "4: no answer or refusal": lambda v: call(v)["legs"][-1].update(done=False),
+    "4: no retry": lambda v: call(v)["legs"][0].update(status=429),
+    "4: a lost stream": lambda v: call(v, stream=True).update(done=False, code="stalled"),
+    "4: a refusal with no cause": lambda v: call(v).update(status=500, id=None),
+    "4: memory grows": grow,
+    "5: an answer's usage": lambda v: add(call(v)["usage"][0], 1, 1),
+    "5: a gap with no loss": lambda v: v.last("usage", "--by", "request").update(complete=False),
+    "5: bill": lambda v: add(bill(v), "completion_tokens", 1),
+    "5: a wrong bill": lambda v: add(bill(v), "prompt_tokens", 1),
+    "5: another's bill": lambda v: bill(v).update(tenant="other"),
+    "5: too many rows": lambda v: add(bill(v), "rows", bill(v)["cached_tokens"] + 1),
+    "5: too few rows": lambda v: add(bill(v), "rows", -1),
+    "5: one attempt, not exact": lambda v: add(bill(v), "repeated_rows", 1),
+    "5: billed, never answered": lambda v: lines(v).append(bill(v) | {"id": "other"}),
+    "5: a stage's rows": lambda v: add(v.last("usage", "--by", "stage")["stages"][0], "rows", 1),
+    "5: periods do not add up": lambda v: v.did("rest")[0]["result"]["lines"].append(bill(v)),
+    "another tenant's cache": lambda v: bill(v, kind="copied").update(cached_tokens=16),
+    "a device overfull": lambda v: add(device(v), "cache_bytes", 4e10),
+}
+
+if __name__ == "__main__":
+    rules = re.findall(r'(?<!f)"(\d: [^"]+)"', Path(verdict.__file__).read_text())
+    missed = {*LIES, *rules}
+    for folder in sys.argv[1:]:
+        honest = verdict.Verdict(Path(folder), Path(sys.executable).with_name("ringserve"))
+        before, saved = honest.judge(), pickle.dumps(honest)
+        for rule in sorted(missed):
+            try:
+                LIES[rule](doctored := pickle.loads(saved))
+            except (IndexError, StopIteration):
+                continue
+            if len(doctored.judge()[rule]) > len(before[rule]):
+                missed.remove(rule)
+    print(len(LIES) - len(missed), "lies were caught. Missed:", sorted(missed))
+    sys.exit(bool(missed))
