@@ -136,7 +136,7 @@ async def exchange(call, leg, leave_after):
 class Callers:
     def __init__(self, folder, seed, mix, gateways):
         self.folder, self.rng, self.mix = Path(folder), random.Random(seed), json.loads(mix)
-        self.gateways, self.past, self.newest = gateways.split(","), [], {}
+        self.gateways, self.past = gateways.split(","), []
         self.record = (self.folder / f"calls-{seed}.jsonl").open("w")
 
     async def carry(self, rng, call):
@@ -178,12 +178,11 @@ class Callers:
         model = asked["body"]["model"]
         if rng.random() < 0.2:
             asked["key"] = f"key-{rng.getrandbits(90)}"
-        if rng.random() < 0.08 and model in self.newest:
-            asked["pin"] = self.newest[model] + rng.randrange(3)
+        if rng.random() < 0.1 and (canary := self.folder / f"canary-{model}").exists():
+            asked["pin"] = int(canary.read_text() or 1)
         raced = 1 + ("key" in asked and rng.random() < 0.2)
         call, *_ = await asyncio.gather(*(self.call(rng, "new", asked) for _ in range(raced)))
-        for name, generation in call["legs"][0]["names"]:
-            self.newest[model] = max(generation, self.newest.get(model, 0))
+        for name, _ in call["legs"][0]["names"]:
             if len(str(call["body"])) < 10_000:
                 self.past.append(call | {"key": call["key"] or name})
         if self.past and rng.random() < 0.25:

@@ -232,6 +232,13 @@ class Cluster:
             strike(pids, signal.SIGSTOP)
             yield
             strike(pids, signal.SIGCONT)
+        elif how.startswith("SIG"):
+            [node] = nodes
+            node.held = True
+            strike([node.pid], signal.Signals[how])
+            yield
+            assert until(lambda: not node.alive(), 600)
+            self.start(node)
         elif how == "cut":
             with self.network.cut(nodes[0].machine):
                 yield

@@ -142,7 +142,10 @@ class Judge:
                 self.counts[f"fault: {event['how']} {roles}"] += 1
             if event["what"] == "ended by itself":
                 self.counts[f"{event['role']} ended by itself"] += 1
-                self.require(event["role"] in ("etcd", "postgres"), "a node crashed", event)
+                # A loader ends with its ledger's process, and leaves the restart to its service.
+                may_end = ["etcd", "postgres"]
+                may_end += ["loader"] * self.met(event["at"], event["at"], "ledger")
+                self.require(event["role"] in may_end, "a node crashed", event)
             if event["what"] == "case":
                 self.require(event["whole"], "the store did not come back", event)
         for log in [*self.folder.glob("[hgl]*.txt"), *self.folder.glob("c/[agl]*/node.log")]:

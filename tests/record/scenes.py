@@ -18,6 +18,7 @@ from pathlib import Path
 import psutil
 
 from tests.outside.node import descendants, strike
+from tests.record import source
 from tests.record.cluster import Cluster, namespace, until
 from tests.record.run import Operator
 
@@ -36,7 +37,7 @@ spare_after_s = 5
 """
 EXPERTS = "[llama]\nthreads = 1\n[limits]\ncache_rows = 6144\nspare_after_s = 5\n"
 TESSALY = "[stand_in]\nbatch_ms = 1.0\nrow_us = 5.0\nload_s = 10\ndevice_gb = 73\n"
-CHANGES = ["load", "load", "canary", "canary", "hidden", "rollback", "rollback to", "regret"]
+CHANGES = ["load", "load", "replace", "canary", "hidden", "rollback", "rollback to", "regret"]
 
 
 def hosts(*numbers):
@@ -44,18 +45,20 @@ def hosts(*numbers):
 
 
 class Owner(Operator):
-    """Keeps a model on one ring, with a stage for each entry of `placed`."""
+    """Keeps a model on a ring, with a stage for each entry of `placed`."""
 
     def __init__(self, cluster, model, seed, placed, standby, layers, tables):
         super().__init__(cluster, model, seed, placed)
-        self.standby, self.layers, self.tables = standby, layers, tables
+        self.standby, self.layers, self.tables, self.more_rings = standby, layers, tables, {}
 
     def plan(self, weights, *_):
-        text = f'name = "{self.model}"\nmodel = "{self.cluster.folder}/v{weights}"\n{self.tables}'
-        text += f'[[rings]]\nname = "{self.model}"\nstandby = {json.dumps(self.standby)}\n'
-        for index, host in enumerate(self.hosts):
-            layers = f"{index * self.layers}-{(index + 1) * self.layers - 1}"
-            text += f'[[rings.stages]]\nhost = "{host}"\nlayers = "{layers}"\n'
+        root = source.URL if weights == 3 else self.cluster.folder
+        text = f'name = "{self.model}"\nmodel = "{root}/v{weights}"\n{self.tables}'
+        for name, placed in {self.model: self.hosts, **self.more_rings}.items():
+            text += f'[[rings]]\nname = "{name}"\nstandby = {json.dumps(self.standby)}\n'
+            for index, host in enumerate(placed):
+                layers = f"{index * self.layers}-{(index + 1) * self.layers - 1}"
+                text += f'[[rings.stages]]\nhost = "{host}"\nlayers = "{layers}"\n'
         self.plans += 1
         (path := self.cluster.folder / f"{self.model}{self.plans}.toml").write_text(text)
         return path
@@ -69,9 +72,17 @@ class Owner(Operator):
 
     def change(self, kind):
         if kind == "hidden":
-            self.load(kind, "--force", "--hold")
-            time.sleep(self.rng.uniform(4, 10))
+            held = self.load(kind, "--force", "--hold")
+            (self.cluster.folder / f"canary-{self.model}").write_text(
+                str(held.get("generation", 1))
+            )
+            time.sleep(self.rng.uniform(8, 20))
             self.run("abort", "--model", self.model, kind="abort")
+        elif kind == "replace":
+            used = {each[3] for each in titled(self.cluster, "stage") if each[1] == self.model}
+            if used and (free := sorted({*self.hosts, *self.standby} - used)):
+                old, new = self.rng.choice(sorted(used)), self.rng.choice(free)
+                self.run("replace", old, "--with", new, kind=kind)
         elif kind == "regret":
             self.load("save", "--force", "--no-wait")
             time.sleep(self.rng.uniform(2, 15))
@@ -140,7 +151,7 @@ class Faults:
             self.wait()
 
     def agent(self):
-        with self.cluster.failing("kill alone", *self.working()):
+        with self.cluster.failing(self.rng.choice(["kill alone", "SIGUSR1"]), *self.working()):
             self.wait(0.2, 1, 6)
 
     def rack(self, apart_s=0):
@@ -162,6 +173,10 @@ class Faults:
             strike([pid], signal.SIGKILL if how == "kill" else signal.SIGCONT)
             self.cluster.note("fault", how=f"{how} {word}", nodes=[host or word], began=began)
 
+    def helpers(self):
+        for word in self.rng.sample(["keeper", "mirror", "sender", "weights", "reader"], 3):
+            self.process(word)
+
     def ledger(self):
         self.process("ledger")
 
@@ -179,7 +194,8 @@ class Faults:
         self.cluster.note("fault", how=f"{how} weights", nodes=[node.name], began=time.time())
 
     def gateway(self):
-        with self.cluster.failing(self.how(), self.rng.choice(self.cluster.role("gateway"))):
+        how = self.rng.choice(["kill", "kill", "pause", "cut", "SIGTERM"])
+        with self.cluster.failing(how, self.rng.choice(self.cluster.role("gateway"))):
             self.wait()
 
     def control(self):
@@ -209,7 +225,7 @@ class Faults:
         time.sleep(end - time.time())
 
 
-OF_HOSTS = ["host", "agent", "rack", "second_host", "process", "weights", "no_loader"]
+OF_HOSTS = ["host", "agent", "rack", "second_host", "process", "helpers", "weights", "no_loader"]
 FAULTS = {
     "calm": [[]],
     "gateways": [["gateway"], ["ledger"]],
@@ -259,20 +275,20 @@ def slow(cluster, owner, rng):
 
 
 def crash(cluster, owner, rng):
-    """The loader dies once the load is saved, at its first stage, and with most stages started."""
+    """The loader dies once the load is saved, at its first stage, and then with a host."""
     new = str(owner.load("save", "--no-wait")["generation"])
 
     def placed():
         return sum(each[0] == new for each in titled(cluster, "stage"))
 
-    for count in (0, 1, rng.randint(7, 12)):
+    for count, others in [(0, []), (1, []), (7, [cluster.nodes[rng.choice(owner.hosts)]])]:
         end = time.time() + 120
         while placed() < count and time.time() < end:
             time.sleep(0.005)
-        with cluster.failing("kill", *cluster.role("loader")):
+        with cluster.failing("kill", *cluster.role("loader"), *others):
             cluster.note("crash", placed=placed())
             time.sleep(rng.uniform(0.5, 3))
-        time.sleep(3 * bool(count))
+        time.sleep(2 * bool(count))
     owner.run("load", owner.plan(owner.weights), kind="load")
 
 
@@ -305,13 +321,17 @@ def main(cluster, args):
             Owner(cluster, "large", args.seed, hosts(1, 2, 3), hosts(4, 5), 12, TIGHT),
             Owner(cluster, "experts", args.seed, hosts(6, 7), hosts(8), 2, EXPERTS),
         ]
+        if args.two_rings:
+            owners[0].standby, owners[0].more_rings = [], {"west": hosts(4, 5, 5)}
         mix = {"chats": args.rate, "experts": args.rate / 2, "agents": args.agents}
         mixes = [("callers", mix), ("stock", {"chats": args.rate / 2, "experts": args.rate / 6})]
     else:
         placed = sorted(hosts(*range(1, 7)) * 2)
         owners = [Owner(cluster, "large", args.seed, placed, [], 8, TESSALY)]
         mixes = [("callers", {"sessions": args.sessions // 2, "flood": args.sessions / 60})] * 2
+    os.environ["SSL_CERT_FILE"] = str(cluster.folder / "source.pem")
     cluster.deploy(args.replicated, hosts(*range(1, 8 + mixed)), fetching=True)
+    source.serve(cluster.folder, args.seed)
     for owner in owners:
         assert until(lambda o=owner: o.change("load") or o.done, 100)
     gateways = ",".join(node.address for node in cluster.role("gateway"))
@@ -367,6 +387,7 @@ if __name__ == "__main__":
     parser.add_argument("seed", type=int)
     parser.add_argument("scenes", nargs="+", choices=[*FAULTS, "paused", "stale", "slow", "crash"])
     parser.add_argument("--replicated", action="store_true")
+    parser.add_argument("--two-rings", action="store_true")
     parser.add_argument("--seconds", type=float, default=240)
     parser.add_argument("--rate", type=float, default=1)
     parser.add_argument("--agents", type=int, default=20)

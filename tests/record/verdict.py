@@ -177,8 +177,8 @@ class Verdict(Judge):
     def processes(self):
         named = defaultdict(set)
         for path in self.folder.glob("*[0-9].toml"):
-            [ring] = tomllib.loads(path.read_text())["rings"]
-            named[ring["name"]] |= {*ring["standby"], *(each["host"] for each in ring["stages"])}
+            for ring in tomllib.loads(path.read_text())["rings"]:
+                named[ring["name"]] |= {*ring["standby"], *(s["host"] for s in ring["stages"])}
         for event in self.noted("stages"):
             places = [tuple(stage[:4]) for stage in event["stages"]]
             self.require(len(set(places)) == len(places), "3: a doubled stage", event)
@@ -197,7 +197,9 @@ class Verdict(Judge):
             self.counts[f"stale stages gone after {seconds:.1f} s"] += 1
             self.require(seconds < STALE_S, "2: a stale stage lives", woke)
         for fault in [each for each in self.faults if each["how"] == "slow"]:
-            sizes = [e["bytes"] for e in self.noted("memory") if e["at"] < fault["at"]]
+            sizes = [
+                e["bytes"] for e in self.noted("memory") if fault["began"] < e["at"] < fault["at"]
+            ]
             before, after = max(sizes[:-10]), max(sizes[-10:])
             self.counts[f"MB in a slow stage's two minutes: {before >> 20}, {after >> 20}"] += 1
             self.require(after < 1.1 * before, "4: memory grows", before, after)
@@ -287,7 +289,15 @@ class Verdict(Judge):
 
     def judge(self):
         self.broken, self.counts = defaultdict(list), Counter()
-        for name in "answers generations endings changes processes usage coverage".split():
+        for name in [
+            "answers",
+            "generations",
+            "endings",
+            "changes",
+            "processes",
+            "usage",
+            "coverage",
+        ]:
             getattr(self, name)()
         return self.broken
 
