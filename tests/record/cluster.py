@@ -100,7 +100,9 @@ class Cluster:
 
     def start(self, node):
         with self.lock, self.network.on(node.machine) if node.machine else nullcontext():
-            node.pid, node.held = self._spawn(list(map(str, node.argv)), node.name).pid, False
+            if not node.alive():  # Two faults that overlap may both start it.
+                node.pid = self._spawn(list(map(str, node.argv)), node.name).pid
+            node.held = False
         self.note("start", node=node.name)
 
     def _reap(self):

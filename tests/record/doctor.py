@@ -46,8 +46,12 @@ def send_after(v, kind, older):
 
 
 def device(v):
-    nodes = v.noted("settled")[0]["status"]["nodes"]
+    nodes = [node for each in v.commands for node in each["result"].get("nodes", [])]
     return next(each for node in nodes for each in node["devices"] if each["budget_bytes"])
+
+
+def scores(v):
+    return next(each["theirs"][0] for each in v.answered if each["done"] and "theirs" in each)
 
 
 def keep_stale(v):
@@ -67,7 +71,7 @@ LIES = {
     "1: wrong texts": lambda v: add(call(v)["texts"], "0", "x"),
     "1: wrong scores": lambda v: add(call(v, logprobs=True)["scores"]["0"], -1, 1e-7),
     "1: wrong finishes": lambda v: call(v)["finishes"]["0"].append("stop"),
-    "1: not as transformers": lambda v: add(call(v, echo=True, logprobs=1)["theirs"][0], 0, 0.01),
+    "1: not as transformers": lambda v: add(scores(v), 0, 0.01),
     "1: not the named generation": lambda v: call(v).update(pin=999),
     "1: a hidden canary": lambda v: send_after(v, "hidden", 0),
     "1: older generation": lambda v: send_after(v, "load", 1),
