@@ -98,7 +98,7 @@ def titled(cluster, word):
         with suppress(OSError):
             title = Path(f"/proc/{pid}/cmdline").read_text().replace("\0", " ")
             if f"ringserve {word} " in title and (machine := namespace(pid)):
-                found.append([*title.partition(word)[2].split(), names.get(machine), pid])
+                found.append([*title.partition(word)[2].split(), names.get(machine, ""), pid])
     return sorted(found)
 
 
