@@ -41,6 +41,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Evicting by what will be used](decisions/eviction.md) | 2027-01-08 | `head` | Stands |
 | [Reloading under agents on a full device](decisions/reloading-agents.md) | 2027-01-08 | `gateway` | Stands |
 | [An overload is lifted now and then](decisions/overloads-end.md) | 2027-01-08 | `head` | Stands |
+| [Two generations in one round, and the speed targets that are still missed](decisions/two-generations-in-a-round.md) | 2027-01-08 | `head` | Stands |
+| [A light tenant has its share of each microbatch](decisions/shares-of-a-microbatch.md) | 2027-01-08 | `head` | Stands |
 
 ### The data path
 
@@ -67,6 +69,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A host that is sick but not dead](decisions/sick-hosts.md) | 2027-01-07 | `host` | Stands |
 | [Several hosts at once](decisions/several-hosts.md) | 2027-01-08 | `loader` | Stands |
 | [A restart on the same boot is a pause](decisions/restarts-with-no-loader.md) | 2027-01-08 | `host` | Stands |
+| [Two recoveries that miss their aims](decisions/slow-recoveries.md) | 2027-01-08 | `head` | Stands |
 
 ### Loads and moves
 
@@ -86,6 +89,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Rotating credentials](decisions/credentials.md) | 2027-01-05 | `protocol` | Stands |
 | [Running a cluster on one machine](decisions/local-cluster.md) | 2027-01-05 | `cli` | In part: Stages outlive their agent: see [keeper](decisions/keeper.md) |
 | [A loader for thousands of nodes](decisions/a-loader-for-thousands.md) | 2027-01-08 | `loader` | Stands |
+| [One command for each machine](decisions/one-command-a-machine.md) | 2027-01-08 | `deploy` | Stands |
 
 ### The gateway
 
@@ -110,6 +114,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A turn tokenizes only what it adds](decisions/long-prompts-at-the-gateway.md) | 2027-01-08 | `gateway` | Stands |
 | [Later turns and slow rings](decisions/later-turns-and-slow-rings.md) | 2027-01-08 | `gateway` | Stands |
 | [The gateway keeps its own HTTP server](decisions/our-http-server-against-uvicorn.md) | 2027-01-08 | `gateway` | Stands |
+| [Routing among rings that differ](decisions/routing-in-a-real-fleet.md) | 2027-01-08 | `gateway` | In part: the memory of long gaps was taken out |
 
 ### Usage and monitoring
 
@@ -169,6 +174,9 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The figures of 0.8.0](measurements/figures-of-0.8.0.md) | 2027-01-08 |  |
 | [What the control plane costs](measurements/cost-of-the-control-plane.md) | 2027-01-08 |  |
 | [How long the tests take](measurements/test-times.md) | 2027-01-08 |  |
+| [Hosts lost in a slow reload, and other losses again](measurements/lost-hosts.md) | 2027-01-08 |  |
+| [The fleet on many machines](measurements/the-fleet-on-many-machines.md) | 2027-01-08 |  |
+| [The loader under a fleet's standbys, keys and losses](measurements/the-loader-under-a-fleet.md) | 2027-01-08 |  |
 
 ## Reviews
 
@@ -183,3 +191,5 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A review of tests that were made less strict](reviews/review-of-tests.md) | 2027-01-07 |  |
 | [The record of clients' requests, after the fixes](reviews/record-after-the-fixes.md) | 2027-01-08 |  |
 | [A record of the control plane under faults](reviews/record-of-the-control-plane.md) | 2027-01-08 |  |
+| [An operator's week](reviews/an-operators-week.md) | 2027-01-08 |  |
+| [The independent check of 0.8.0](reviews/check-of-0.8.0.md) | 2027-01-08 |  |

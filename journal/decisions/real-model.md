@@ -119,3 +119,18 @@ layers at 64 rows, so it is the next thing to speed up. Skipping the filter for 
   tests had passed because `transformers` holds it below 1. The extra now does too.
 - conda-forge's llama.cpp has no AVX instruction in its CPU library, and no RPC server. We nearly
   reported a ninefold lead over it. The comparison now includes a build for this processor.
+
+## Beside llama.cpp and `transformers`, with 0.5.0 or earlier
+
+SmolLM2-135M's shape on 8 cores, with prompts of 128 tokens and answers of 64, in tokens/s. One stream is the median of three.
+The 64 streams are single runs on a busy machine.
+
+| System | One stream | 64 streams |
+|---|---|---|
+| ringserve's kernel, 1 stage | 85 | 606 |
+| llama.cpp, float32 | 53 | 323 |
+| llama.cpp, BF16 | 87 | 425 |
+| `transformers`, float32 | 16 | 214 |
+| `transformers`, BF16 | 26 | 347 |
+
+Float32 is the like-for-like precision: in BF16, many of the peers' answers differed from the reference.

@@ -169,3 +169,87 @@ Three runs each of `8e48c4c6`, beside other clusters. Up to 5% was stolen in the
 - **B may be worse than A near the knee.** At 4,080 it was 90% good against 93 to 96%, and with `device_gb = 73` it fell to 85% at 3,680
   against about 3,900. They ran on different machines and seeds, so the cause is not known. B was not run at 3,500.
 - **Faults were struck below their nominal 3,000 tokens/s,** and followed for only about a minute.
+
+## The other faults, Mooncake, and weights for 84 rings
+
+At ff51312e, 32-core quiet machine, `bench fault --rate 3250 --tail 5`, 8 cores each, seeds 9110/9120/9130, offered 2,845-3,001, steal <=0.9%, none lost, none wrong. The second round took 25% more CPU a row.
+
+| Fault | p99 gap, s | Median gap, s | Trouble, s | Refused |
+|---|---|---|---|---|
+| `reset` | 0.69 / 0.83 / 0.79 | 0.59 / 0.72 / 0.71 | 0 / 5 / 0 | 0 |
+| `kill-stage` | 1.01 / 0.97 / 0.93 | 0.94 / 0.92 / 0.87 | 0 / 5 / 0 | 0 |
+| `kill-agent`, the head's | 2.5 / 2.8 / 2.5 | 2.4 / 2.6 / 2.3 | 5 / 5 / 5 | 0 |
+| `lose-host` | 12.7 / 12.7 / 11.5 | 5.5 / 5.2 / 4.8 | 15 / 50 / 15 | 0 |
+| `lose-host`, the head's | 12.7 / 12.4 / 11.2 | 5.4 / 5.2 / 4.6 | 15 / 50 / 15 | 0 |
+| `cut-from-ring` | 10.7 / 12.8 / 11.4 | 4.4 / 5.1 / 4.8 | 10 / 50 / 15 | 0 |
+| `drop-large` | 10.9 / 12.8 / 11.2 | 4.7 / 5.3 / 4.7 | 15 / 15 / 15 | 0 |
+| `unkillable-stage` | 11.7 / 13.4 / 12.2 | 5.5 / 6.0 / 5.8 | 15 / 15 / 15 | 0 |
+| `lose-bursts` | 18.1 / 12.6 / 13.6 | 12.1 / 8.2 / 8.3 | 20 / 50 / 20 | 0 / 4 / 1 |
+| `slow-link` | 0.43 / 0.60 / 0.55 | 0.42 / 0.48 / 0.55 | 35 / 55 / 45 | 0 |
+| `slow-stage` | 0.63 / 0.58 / 0.67 | 0.60 / 0.52 / 0.62 | 15 / 90 / 15 | 0 / 0 / 7 |
+| `replace` (two more runs were cut off by the time limit) | 0.38 | 0.37 | 15 | 0 |
+
+Mooncake, `--warm 240 --window 240 --tail 160`, side by side on 4 cores each, one run a load:
+
+| Offered | This release: good, % | Good tokens/s | `10161ba`: good, % | Good tokens/s |
+|---|---|---|---|---|
+| 444 | 85.5 | 387 | 45.6 | 191 |
+| 531 | 45.3 | 248 | 11.3 | 58 |
+| 606 | 64.3 | 419 | 22.7 | 147 |
+
+Neither reached 95%, so the ratio of their goodputs is not known. Both are far below the simulation's 486 and 635.
+
+`weights-fleet --load-s 0` at `f071877a`, seed 51562068, took 172.6 s against a floor of 92.2, and the source sent 1.06 copies. Its 28 cores were
+shared with other work and 70% busy, with 2.1% stolen. The cause of the miss was not measured.
+
+## After two generations were kept together
+
+[That entry](../decisions/two-generations-in-a-round.md) has the first pairs, and [lost hosts](lost-hosts.md) more faults. These are at `4bf2ad80`, with `--tail 5`.
+OLD is `10161ba`, side by side. The number after a name is the seed. The head and the stages' policy had three small corrections afterwards, which were not timed.
+
+The first round had 28 to 44% stolen, so the comparison with gloo was lost.
+
+```
+10:4000:reload:73 9210 rate=4000 offered=4046 good=0.28% worst=0%@120 misses=refused:8221,first token:4386,mean gap:254,longest gap:44 good/s=6 first120=1.9%@4135 reload_s=534 cpu_us=687 failed=8365 steal=39.3% wrong=0/6575
+10:3800:reload:73 9211 CUT at the round's deadline (rc 124)
+10:4100:reload 9210, new and OLD: CUT, neither had ended after 872 s (rc 124)
+2.5:3600:reload 9210, new and OLD: CUT after 1 s, no time was left (rc 124)
+10:1850:reload gloo:130:14:24:reno 9210 rate=1998 offered=1760 good=0.00% worst=0%@90 misses=mean gap:38,unfinished:509,first token:680 steal=33.1% wrong=0/1866
+10:2300:reload gloo:130:14:24:reno 9210 rate=2415 offered=1992 good=0.00% worst=0%@90 misses=first token:482,unfinished:895 steal=44.0% wrong=0/1682
+fault 9210 lose-second-host offered=2555 trouble_s=90 p50_ms=26239 p99_ms=51213 refused=710 lost=0 cpu_us=3408 failed=710 steal=28.2% wrong=0/2309
+```
+
+The second had 8 to 9% stolen in its first half. In the steady runs, the short tail counts running answers as misses. `chat` is Mooncake's trace, after a
+warm-up of 300 s that met the theft. Why both versions collapsed on it was not found.
+
+```
+10:4000:reload:73 9220 rate=4000 offered=3964 good=48.94% worst=0%@230 misses=refused:2288,mean gap:256,first token:813 good/s=2005 first120=51.7%@3911 reload_s=262 cpu_us=576 failed=2969 steal=8.8% wrong=0/5959
+10:3800:reload:73 9221 rate=3724 offered=3749 good=97.13% worst=83%@243 misses=mean gap:10,first token:116 good/s=3644 first120=98.2%@3563 reload_s=175 cpu_us=379 failed=0 steal=0.0% wrong=0/6501
+10:4500:reload OLD 9220 rate=4455 offered=4575 good=47.07% worst=22%@147 misses=refused:3755,mean gap:60,first token:363 good/s=2176 first120=44.3%@4563 reload_s=278 cpu_us=649 failed=4977 steal=7.8% wrong=0/5668
+10:4500:reload 9220 rate=4455 offered=4542 good=49.03% worst=0%@159 misses=refused:3257,mean gap:220,first token:797 good/s=2266 first120=44.5%@4489 reload_s=298 cpu_us=543 failed=4303 steal=8.7% wrong=0/6777
+10:4600 9220 rate=4646 offered=4539 good=66.13% worst=11%@200 misses=first token:119,mean gap:40,unfinished:879 good/s=2179 cpu_us=436 failed=0 steal=0.1% wrong=0/4848
+10:4600 OLD 9220 rate=4646 offered=4637 good=46.10% worst=2%@121 misses=mean gap:20,first token:485,refused:399,unfinished:789 good/s=1420 cpu_us=537 failed=399 steal=0.1% wrong=0/4608
+chat OLD 9220 rate=305 offered=289 good=3.73% worst=0%@300 misses=refused:71,first token:112,mean gap:46,unfinished:3 good/s=2 cpu_us=629 failed=135 steal=1.0% wrong=0/439
+chat 9220 rate=400 offered=355 good=3.77% worst=0%@300 misses=refused:62,mean gap:90,first token:148,unfinished:6 good/s=5 cpu_us=469 failed=140 steal=1.2% wrong=0/606
+```
+
+The third was clean.
+
+```
+10:4000:reload:73 9230 rate=4080 offered=3924 good=96.93% worst=89%@263 misses=first token:110,mean gap:26 good/s=3814 first120=98.7%@3776 reload_s=169 cpu_us=395 failed=0 steal=0.0% wrong=0/6726
+10:3800:reload:73 9231 rate=3952 offered=3653 good=97.74% worst=85%@262 misses=first token:77,mean gap:19 good/s=3580 first120=99.1%@3601 reload_s=171 cpu_us=406 failed=0 steal=0.0% wrong=0/6515
+10:5400:reload OLD 9230 rate=5454 offered=5485 good=58.16% worst=9%@144 misses=mean gap:31,first token:778,refused:3187 good/s=3218 first120=47.3%@5562 reload_s=276 cpu_us=408 failed=3247 steal=0.0% wrong=0/9309
+10:5400:reload 9230 rate=5454 offered=5448 good=65.38% worst=0%@161 misses=mean gap:92,refused:2561,first token:807 good/s=3621 first120=58.7%@5519 reload_s=292 cpu_us=356 failed=2561 steal=0.0% wrong=0/10430
+fault 9230 lose-host offered=2889 trouble_s=10 p50_ms=4420 p99_ms=11115 refused=0 lost=0 cpu_us=539 failed=0 steal=0.0% wrong=0/2622
+fault OLD 9230 lose-host offered=2880 trouble_s=15 p50_ms=4773 p99_ms=11821 refused=0 lost=0 cpu_us=650 failed=0 steal=0.0% wrong=0/2614
+fault 9230 lose-second-host offered=2815 trouble_s=30 p50_ms=16757 p99_ms=30175 refused=0 lost=0 cpu_us=540 failed=0 steal=0.0% wrong=0/3372
+RESULT overload offered_tokens_per_s=13270.2 good_tokens_per_s=3573.4 tokens_per_s=3838.6 rows_per_s=14762.0 possible_share=0.5905 refusal_ms.p99=44.5 memory_mib.total=1607.0 failed=14932 checked=6801 wrong=0 machine.steal=0.0005 seed=9230
+RESULT tenant small_tenant.good_share=1.0 rows_per_s=7383.8 failed=76300 checked=1905 wrong=0 machine.steal=0.0002 seed=9230
+```
+
+The first working version, `62013a6`, ran only on an overloaded machine, so these say little.
+
+```
+10:1850:reload 9210 rate=1998 offered=1721 good=0.00% worst=0%@90 misses=mean gap:1117,first token:48,error:4,unfinished:43 good/s=0 reload_s=191 gap_ms=293.0 cpu_us=416 failed=4 steal=1.1% wrong=0/2997
+10:3000:reload 9210 rate=3090 offered=2834 good=0.00% worst=0%@90 misses=mean gap:896,first token:964,refused:26,error:7,unfinished:84 good/s=0 reload_s=191 gap_ms=284.4 cpu_us=374 failed=826 steal=0.5% wrong=0/3907
+```
