@@ -54,7 +54,8 @@ load. In `slow`, one stage is five times slower for two minutes, under a flood.
 
 ## Runs
 
-The mixed runs had three shared cores, so they say nothing about speed. `f2dad392` has the round's last fixes.
+The mixed runs had three shared cores, so they say nothing about speed. The last runs were on `f2dad392`.
+Four later changes of the source were not checked: `bfd40f50`, `99aa7b4d`, `e98a5d53` and `f22c3f17`.
 
 | Commit | Run | Seed | Requests | Whole answers | Bills checked | Flagged |
 |---|---|---|---|---|---|---|
@@ -78,7 +79,8 @@ the slow stage's first 70 s, and at 4,328 MB after that.
 
 ## Findings
 
-**1. A loader's crash during a fetch can fail a saved load. This breaks the brief's third promise, and was open when the check ended.**
+**1. A loader's crash during a fetch can fail a saved load. This breaks the brief's third promise.**
+`e98a5d53` is meant to mend it, and came after the last run.
 In 82001 the loader was killed 0.1 s after it saved generation 3, whose only source was a folder on its machine. It led again
 3.6 s later. Seven seconds after that, it ended the load: "neither the leading loader nor a host has it, as pinned". The
 folder was intact. The old generation served on, and the same plan then loaded as generation 4. It happened in one of three
