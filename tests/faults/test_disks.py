@@ -398,10 +398,9 @@ def test_a_store_that_goes_back_under_a_running_loader_halts_it_and_no_stream_no
         options = ["--store", primary.url(database, replica)]
     run = start(cluster.plan(EAST, stand_in=BRISK), *options)
     run.load_up(10, KEYLESS)
-    if options:  # As tools do that prefer a lone primary to none.
+    if options:  # Another replica confirms the reload, and is lost with the primary.
+        request.addfinalizer((other := Postgres(replica_of=primary)).close)
         replica.stop()
-        primary.execute("ALTER SYSTEM SET synchronous_standby_names = ''")
-        primary.execute("SELECT pg_reload_conf()")
     else:
         old_disk = cluster.copy_disk("loader")
     reload(cluster, 2)
@@ -409,9 +408,10 @@ def test_a_store_that_goes_back_under_a_running_loader_halts_it_and_no_stream_no
     stages = cluster.stages()
     if options:
         primary.crash()
+        other.crash()
         replica.start()
-        replica.execute("ALTER SYSTEM SET synchronous_standby_names = ''")
-        replica.execute("SELECT pg_reload_conf(), pg_promote()")
+        replica.execute("SELECT pg_promote()")
+        request.addfinalizer(Postgres(replica_of=replica).close)
     else:
         with cluster.paused("loader"):
             for path in cluster.node("loader").state_dir.glob("*.sqlite*"):

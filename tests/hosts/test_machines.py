@@ -64,7 +64,7 @@ class Server(Postgres):
         wait_for(self._answers, "PostgreSQL to start")
 
 
-def test_a_saved_load_outlives_a_primary_and_a_loader_that_vanish_in_silence(machines):
+def test_a_saved_load_outlives_a_primary_and_a_loader_that_vanish_in_silence(machines, request):
     network = machines.network
     with closing(Server(network, "db1")) as primary:
         primary.execute("CREATE DATABASE journal")
@@ -83,6 +83,7 @@ def test_a_saved_load_outlives_a_primary_and_a_loader_that_vanish_in_silence(mac
                     machines.kill(leader)
                     run.answers()
                     replica.execute("SELECT pg_promote()")
+                    request.addfinalizer(Server(network, "db3", replica).close)
                     machines.history.append(Fault(lost_at, now(), "cut", "store", "db1"))
                     assert reload(machines).generation == saved.generation
                     run.answers(generation=saved.generation)

@@ -46,7 +46,7 @@ def test_each_leader_in_turn_is_paused_killed_and_stopped(cluster, request):
     assert not verdict.violations, str(verdict)
 
 
-def test_a_saved_load_survives_the_loss_of_the_database_server(cluster):
+def test_a_saved_load_survives_the_loss_of_the_database_server(cluster, request):
     with closing(Postgres()) as primary:
         primary.execute("CREATE DATABASE journal")
         with closing(Postgres(replica_of=primary)) as replica:
@@ -63,6 +63,7 @@ def test_a_saved_load_survives_the_loss_of_the_database_server(cluster):
                 unloading = cluster.spawn(cluster.argv("unload", 77))
                 assert any("store" in line for line in unloading.stderr), "it says what it awaits"
                 replica.execute("SELECT pg_promote()")
+                request.addfinalizer(Postgres(replica_of=replica).close)
                 assert unloading.wait() == 0
                 assert cluster.load(slow).generation == saved.generation
                 verdict = trial.conclude()

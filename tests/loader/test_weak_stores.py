@@ -93,11 +93,11 @@ def test_a_role_that_cannot_see_the_replicas_says_so(cluster):
             wait_for(lambda: primary.execute("SELECT 1 FROM pg_stat_replication"), "the replica")
             both = primary.url("postgres", replica).replace("ringserve@", "plain@")
             assert "pg_read_all_stats" in cluster.run("init", "--store", both, check=False).stderr
-            cluster.up(cluster.plan(ring("east", "h1", 12)), "--store", url)
-            assert "pg_read_all_stats" in (cluster.root / "up.log").read_text()
-            assert "pg_read_all_stats" in cluster.run("status", check=False).stdout
+            assert "pg_read_all_stats" in cluster.run("init", "--store", url, check=False).stderr
+            assert store.is_missing(url)
             set_on(primary, "synchronous_standby_names", "*")
             primary.execute("GRANT pg_read_all_stats TO plain")
+            cluster.up(cluster.plan(ring("east", "h1", 12)), "--store", url)
             wait_for(lambda: not cluster.problems(), "the grant to take effect")
 
 

@@ -2,8 +2,8 @@
 
 Write `?` for parameters, and use the types BIGINT, DOUBLE PRECISION, TEXT and BYTEA. Every call
 blocks, so keep a `Database` on one thread, off the event loop. A commit that has returned survives
-a power loss. After a `StoreError` the next transaction connects afresh, and the failed one may or
-may not have been committed.
+a power loss, and where there are replicas, two servers have it. After a `StoreError` the next
+transaction connects afresh, and the failed one may or may not have been committed.
 """
 
 import fcntl
@@ -11,6 +11,7 @@ import os
 import shutil
 import socket
 import sqlite3
+import time
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from itertools import islice
@@ -29,6 +30,8 @@ PATIENT_MS = 120_000
 LOCK_MS = 3000
 """A wait for a lock ends after this long, or each call that is given up would keep a session."""
 DEAD_SERVER_MS = 5000
+COPY_S = 10.0
+"""How long a commit waits for a replica that is connected, but behind."""
 MAX_NAME = 50
 """PostgreSQL keeps 63 bytes of an application's name, and the store's own must fit."""
 VALUES_AT_ONCE = 500
@@ -58,15 +61,20 @@ UNSEEN = (
     "something is streaming the log, and this role cannot see whether a failover could lose "
     "commits; grant it pg_read_all_stats"
 )
+ONE_COPY = "no replica is following the primary, so a failover would lose a commit; start one"
 LOSES_COMMITS = (LAGGING, ARCHIVER)
-"""With these, no load or key is confirmed."""
-STREAMS = (
-    "SELECT sync_state IN ('sync', 'quorum'), replay_lsn IS NOT NULL AND NOT EXISTS"
+"""With these no load or key is confirmed, since a failover may choose a replica that lacks it."""
+REPLAYS = (
+    "replay_lsn IS NOT NULL AND NOT EXISTS"
     " (SELECT 1 FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')"
-    " FROM pg_stat_replication"
+)
+COPIES = f"SELECT flush_lsn >= ?::pg_lsn FROM pg_stat_replication WHERE {REPLAYS}"
+STREAMS = (
+    f"SELECT sync_state IN ('sync', 'quorum'), {REPLAYS} FROM pg_stat_replication"
+    " WHERE sync_state IS NOT NULL OR application_name != 'pg_basebackup'"
 )
 """Whether each confirms commits, and whether it could be promoted. Without pg_read_all_stats a role
-gets NULL for the first."""
+gets NULL for the first, and can tell only a base backup from a replica."""
 OUR_SESSIONS = "FROM pg_stat_activity WHERE datname = current_database() AND usename = session_user"
 
 DEFAULTS = {
@@ -133,11 +141,15 @@ class Database:
                 self._connection = self._open_file(self.path) if self.path else self._dial()
             self.execute("BEGIN")
             yield
+            needs_copy = self._needs_copy()
             self._warnings.clear()
             self.execute("COMMIT")
             self._check_files()
             if self._warnings:  # The only sign that its wait for the replica was cancelled.
                 raise StoreError(f"PostgreSQL: {self._warnings[0]}")
+            # Safeguard: two servers have each commit
+            if needs_copy:
+                self._await_copy()
         except BaseException as error:
             cause = self._why_locked(error) or " ".join(str(error).split())
             self.close()
@@ -289,6 +301,29 @@ class Database:
         finally:
             self.waiting_since = None
 
+    def _needs_copy(self) -> bool:
+        """Whether this transaction must reach a replica. Raise if it could not be seen to."""
+        if self.path or self.execute("SELECT 1 WHERE txid_current_if_assigned() IS NULL"):
+            return False
+        streams = self.execute(STREAMS)
+        if None in (confirms for confirms, _ in streams):
+            raise StoreError(f"PostgreSQL: {UNSEEN}")
+        has_replica = any(replays for _, replays in streams)
+        if self.fails_over and not has_replica:
+            is_confirmed = any(confirms for confirms, _ in streams)
+            raise StoreError(f"PostgreSQL: {ARCHIVER if is_confirmed else ONE_COPY}")
+        return has_replica
+
+    def _await_copy(self) -> None:
+        """The server's own wait is no proof: it rests on a setting that a failover may empty."""
+        [(end,)] = self.execute("SELECT pg_current_wal_flush_lsn()::text")
+        began = clock.now()
+        while (True,) not in (copies := self.execute(COPIES, (end,))):
+            waited_s = clock.now() - began
+            if not copies or waited_s > COPY_S:
+                raise StoreError(f"PostgreSQL: {ONE_COPY}")
+            time.sleep(waited_s / 10)
+
     def _why_locked(self, error: BaseException) -> str:
         if getattr(error, "sqlstate", None) == "55P03":
             with suppress(*self._errors):
@@ -366,6 +401,7 @@ class Database:
         self._socket = socket.socket(fileno=os.dup(connection.fileno()))
         connection.add_notice_handler(self._noticed)
         connection.execute("SET client_min_messages = warning")
+        connection.execute("SET array_nulls = on")  # Or a NULL among many rows is read as text.
         connection.execute("SET extra_float_digits = 3")  # Or times may come back rounded.
         connection.execute(f"SET idle_in_transaction_session_timeout = {self._idle_ms}")
         connection.execute(f"SET lock_timeout = {LOCK_MS}")
