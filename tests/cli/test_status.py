@@ -1,12 +1,11 @@
 """`status` stays readable for a fleet, and still names the one thing that is wrong."""
 
-import shutil
-
 from ringserve.cli.status import render
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.operator import LoadRow, NodeRow, Problem, RingRow, StageRow, Status
 from ringserve.protocol.traffic import RecentTraffic
+from tests.weights.sources import rot
 
 
 def fleet(problems):
@@ -54,7 +53,7 @@ def test_a_rejected_checkpoint_is_a_note_and_no_problem(cluster):
     plan = cluster.plan(east, model=cluster.model(2))
     manifest = cluster.root / "manifest.json"
     manifest.write_text(cluster.run("plan", "manifest", plan).stdout)
-    shutil.copy(cluster.model(3) / "model.safetensors", plan.model)
+    rot(plan.model / "model.safetensors")
     assert cluster.load(plan, "--manifest", manifest, check=False).error
     wait_for(lambda: not cluster.run("status", "--check", check=False).returncode, "no problem", 30)
     assert "Note: generation 2 failed" in cluster.run("status").stdout

@@ -21,6 +21,7 @@ from tests.faults.scenario import (
     in_background,
     never_whole,
 )
+from tests.weights.sources import rot
 
 RETIRED = ("generation_retired",)
 NOTHING_LOADED = (*RETIRED, "no_ring", "model_not_found")
@@ -189,7 +190,7 @@ def test_a_host_with_missing_cut_or_different_weights_fails_the_load_by_name(
         # The other hosts have their own layers, but nobody can give h2 all of its.
         whole = model / "model.safetensors"
         layer = read_tensors(model, ["layers.7"]).tobytes()
-        whole.write_bytes(whole.read_bytes().replace(layer, layer[::-1]))
+        rot(whole, whole.read_bytes().index(layer) + len(layer))
         error = cluster.load(plan, "--manifest", manifest, check=False).error
         assert "h2" in error and model.name in error, damage
         run.answers(generation=1)

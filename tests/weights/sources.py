@@ -1,5 +1,7 @@
 """Sources of weights on loopback: a web server that can misbehave, and a real S3 server."""
 
+import asyncio
+import hashlib
 import os
 import re
 import socket
@@ -15,10 +17,32 @@ from urllib.parse import unquote, urlsplit
 
 import pytest
 
+from ringserve.backends.remote import Source
 from ringserve.proof.local import wait_for
 from tests.faults.scenario import http_status
 
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-0123456789"
+
+
+def streamed(url, name, offset, size):
+    async def read():
+        return b"".join([data async for data in Source(url).stream(name, offset, size, 1000)])
+
+    return asyncio.run(read())
+
+
+def rot(path, end=None):
+    """Damage that leaves the file's time alone, so that only a host which fetches can find it."""
+    before = path.stat()
+    with path.open("r+b") as file:
+        file.seek((end or before.st_size) - 8)
+        file.write(b"damaged!")
+    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def by_content(path):
+    """An ETag as a bucket makes it."""
+    return hashlib.md5(path.read_bytes()).hexdigest()
 
 
 class Web(ThreadingHTTPServer):
@@ -33,6 +57,8 @@ class Web(ThreadingHTTPServer):
         self.url = f"http{'s' * bool(certificate)}://{address[0]}:{self.server_port}"
         self.folder = folder
         self.admits = lambda request: True
+        self.refusal = 401
+        self.etag = lambda path: path.stat().st_mtime_ns
         self.sent = 0
         self.allowance = float("inf")
         """Answers that would take `sent` past this wait until it is raised."""
@@ -60,7 +86,9 @@ class _Handler(BaseHTTPRequestHandler):
         web = self.server
         path = web.folder / unquote(urlsplit(self.path).path).lstrip("/")
         if not web.admits(self):
-            return self.send_error(401, explain=f"{self.path} {self.headers['Authorization']}")
+            return self.send_error(
+                web.refusal, explain=f"{self.path} {self.headers['Authorization']}"
+            )
         if not path.is_file():
             return self.send_error(404)
         size = path.stat().st_size
@@ -75,7 +103,7 @@ class _Handler(BaseHTTPRequestHandler):
         self.send_response(206 if ranged else 200)
         self.send_header("Content-Length", end - start)
         self.send_header("Content-Range", f"bytes {start}-{end - 1}/{size}")
-        self.send_header("ETag", f'"{path.stat().st_mtime_ns}"')
+        self.send_header("ETag", f'"{web.etag(path)}"')
         self.send_header("Last-Modified", self.date_time_string(path.stat().st_mtime))
         self.end_headers()
         with path.open("rb") as file:

@@ -1,6 +1,5 @@
 """Pinning a model that is behind a URL, and what a manifest may say."""
 
-import asyncio
 import base64
 import json
 from dataclasses import replace
@@ -18,7 +17,7 @@ from ringserve.protocol.plan.file import make_manifest, private_url, read_plan
 from ringserve.protocol.plan.values import PlanError
 from tests.certificates import certificate
 from tests.faults.scenario import completion
-from tests.weights.sources import SECRET_KEY, Web, s3_server
+from tests.weights.sources import SECRET_KEY, Web, by_content, s3_server, streamed
 
 SIZE = 8_000_000
 SECRET = "hunter2hunter2"
@@ -41,13 +40,6 @@ def plan(tmp_path):
     return lambda model: write_plan(tmp_path / "p.toml", "m", model, [ring("r", "a b", 4)], {}).path
 
 
-def streamed(url, name, offset, size):
-    async def read():
-        return b"".join([data async for data in Source(url).stream(name, offset, size, 1000)])
-
-    return asyncio.run(read())
-
-
 def test_padding_is_pinned_and_goes_to_its_layer_alone(model, plan, tmp_path):
     _, pin = read_plan(plan(model))
     write_model(tmp_path / "plain", 4, 7)
@@ -58,6 +50,7 @@ def test_padding_is_pinned_and_goes_to_its_layer_alone(model, plan, tmp_path):
 
 
 def test_a_url_is_read_once_until_it_changes(model, web, plan):
+    web.etag = by_content
     _, local = read_plan(plan(model))
     for _ in range(2):
         written, pin = read_plan(plan(f"{web.url}/v7/"))
@@ -73,7 +66,7 @@ def test_a_published_manifest_saves_the_download_unless_it_is_stale(model, web, 
     assert read_plan(plan(f"{web.url}/v7"))[1] == read_plan(plan(model))[1]
     assert web.sent < SIZE / 100
     write_model(model, 4, 8, layer_mb=2)
-    with pytest.raises(PlanError, match=r"layers\.3 of model\.safetensors has changed since"):
+    with pytest.raises(PlanError, match=r"model\.safetensors has changed since"):
         read_plan(plan(f"{web.url}/v7"))
 
 

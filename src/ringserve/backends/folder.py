@@ -18,12 +18,25 @@ from ringserve.backends.interface import ModelError, Pin
 CONFIG = "config.json"
 WEIGHTS = "model.safetensors"
 INDEX = "model.safetensors.index.json"
+USUAL_FILES = (
+    *(CONFIG, INDEX, WEIGHTS, "adapter_config.json", "generation_config.json", "tokenizer.json"),
+    *("tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"),
+    *("chat_template.jinja", "additional_chat_templates/tool_use.jinja"),
+)
+"""All that the built-in back ends read, besides the shards that an index names."""
 
 _LENGTH_BYTES = 8
 _LFS_POINTER = b"version https://git-lfs"
 _OTHER_WEIGHTS = (".bin", ".gguf", ".pt", ".pth", ".onnx", ".safetensors")
 
 T = TypeVar("T")
+
+
+class ChangedError(ModelError):
+    def __init__(self, file: Path | str) -> None:
+        super().__init__(
+            f"{file} changed while the model was being read; try again once all of it is in place"
+        )
 
 
 class _Index(msgspec.Struct):

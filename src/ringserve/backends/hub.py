@@ -1,18 +1,26 @@
 """Fetches a model by its Hugging Face name.
 
 The hub's client falls back on its cache whenever the hub fails. So the hub is first asked what the
-name means now, and only that commit, with all its files, is accepted.
+name means now, and only that commit, with all its files, is accepted. Nor does the client check
+what it has cached, so each file is compared with the hub's hash of it.
 """
 
 import glob
+import hashlib
 import os
 import re
 from collections.abc import Collection
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from fnmatch import fnmatchcase
+from functools import partial
+from itertools import compress
 from pathlib import Path
 
 from ringserve.backends.folder import CONFIG, INDEX, WEIGHTS, lack_of_weights, read_index
 from ringserve.backends.interface import ModelError
+from ringserve.backends.pieces import HASHING_THREADS
+from ringserve.backends.remote import SILENT_S
 
 NEEDS_EXTRA = 'install the llama or the torch extra: pip install ".[llama]"'
 _NAME = re.compile(r"(\w[\w.-]*)/\w[\w.-]*(@\S+)?", re.ASCII)
@@ -45,9 +53,38 @@ def download(text: str, base: Path, *, config_only: bool = False) -> Path:
         raise ModelError(f"{problem}: {cause}; {advice}") from error
 
 
-def commit_url(text: str, snapshot: Path) -> str:
-    """Where hosts can get the files that `download` has put in that folder."""
-    return f"hf://{text.partition('@')[0]}/resolve/{snapshot.name}"
+def commit_url(text: str, commit: str) -> str:
+    """Where hosts can get the files of that commit."""
+    return f"hf://{text.partition('@')[0]}/resolve/{commit}"
+
+
+def has_moved(text: str, url: str) -> bool:
+    """Whether the hub can be asked, and says that the name now means another commit."""
+    os.environ.setdefault("HF_HUB_DISABLE_TELEMETRY", "1")
+    name, _, revision = text.partition("@")
+    with suppress(Exception):
+        from huggingface_hub import model_info
+
+        found = model_info(name, revision=revision or None, timeout=SILENT_S)
+        return commit_url(text, str(found.sha)) != url
+    return False
+
+
+def _is_damaged(path: Path, published: str | None) -> bool:
+    """The hub knows a large file by its SHA-256, and a small one as Git does. So does its cache."""
+    known = published or (path.readlink().name if path.is_symlink() else "")
+    if not re.fullmatch("[0-9a-f]{40}|[0-9a-f]{64}", known):
+        return False
+    state = hashlib.sha256() if known[40:] else hashlib.sha1(b"blob %d\0" % path.stat().st_size)
+    with path.open("rb") as file:
+        # Safeguard: the hub's cache is checked
+        return hashlib.file_digest(file, lambda: state).hexdigest() != known
+
+
+def _damaged(folder: Path, hashes: dict[str, str | None]) -> list[str]:
+    with ThreadPoolExecutor(HASHING_THREADS) as threads:
+        verdicts = threads.map(_is_damaged, map(folder.joinpath, hashes), hashes.values())
+        return list(compress(hashes, verdicts))
 
 
 def _matches(file: str, patterns: list[str]) -> bool:
@@ -58,22 +95,32 @@ def _snapshot(name: str, revision: str | None, config_only: bool) -> Path:
     from huggingface_hub import constants, model_info, snapshot_download
 
     if constants.HF_HUB_OFFLINE:
-        return Path(
+        folder = Path(
             snapshot_download(
                 name, revision=revision, allow_patterns=_SMALL_FILES, ignore_patterns=_NESTED
             )
         )
-    found = model_info(name, revision=revision)
-    listed = {each.rfilename for each in found.siblings or ()}
+        kept = (str(path.relative_to(folder)) for path in folder.rglob("*") if path.is_file())
+        if damaged := _damaged(folder, dict.fromkeys(kept)):
+            raise ModelError(f"{folder / damaged[0]} is damaged; unset HF_HUB_OFFLINE to mend it")
+        return folder
+    found = model_info(name, revision=revision, files_metadata=True)
+    hashes = {e.rfilename: e.lfs.sha256 if e.lfs else e.blob_id for e in found.siblings or ()}
+    listed = set(hashes)
 
-    def fetch(files: Collection[str]) -> Path:
+    def fetch(files: Collection[str], *, anew: bool = False) -> Path:
         patterns = list(map(glob.escape, files))
+        get = partial(snapshot_download, name, allow_patterns=patterns, force_download=anew)
         # Safeguard: only the commit that the hub names
-        folder = Path(snapshot_download(name, revision=found.sha, allow_patterns=patterns))
+        folder = Path(get(revision=found.sha))
         if not all((folder / each).exists() for each in files):
             raise ModelError(
                 f"the hub named the commit {found.sha}, but did not give it; try again"
             )
+        if damaged := _damaged(folder, {each: hashes.get(each) for each in files}):
+            if anew:
+                raise ModelError(f"{folder / damaged[0]} does not have the hash that the hub gives")
+            fetch(damaged, anew=True)
         return folder
 
     if config_only:

@@ -4,11 +4,13 @@ import hashlib
 import os
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from ringserve.backends.folder import read_header
+from ringserve.backends.folder import USUAL_FILES, ChangedError, read_header, read_index
 from ringserve.backends.interface import Backend, ModelError, Pin
 from ringserve.backends.inventory import MAX_PIECE_BYTES, Inventory, Piece
+from ringserve.system.files import stamp
 
 MANIFEST = "ringserve-manifest.json"
 """The output of `plan manifest`, if that is published beside the model."""
@@ -52,6 +54,28 @@ def lacks(folder: Path, pin: Pin, layers: Collection[int]) -> bool:
         )
     except OSError:
         return True
+
+
+@contextmanager
+def unchanging(folder: Path) -> Iterator[set[str]]:
+    """Refuse a model that changes meanwhile. Add the files that were read to the set."""
+
+    def stamp_of(name: str) -> object:
+        with suppress(OSError, ValueError):
+            return stamp(folder / name)
+        return None
+
+    names = set(USUAL_FILES)
+    with suppress(OSError):  # The back end says what is wrong with the folder.
+        names.update(_walk(folder))
+    with suppress(ModelError):
+        names.update(map(os.path.normpath, read_index(folder).values()))
+    before, read = {name: stamp_of(name) for name in names}, set(USUAL_FILES)
+    yield read
+    for name in sorted(read):
+        # Safeguard: a folder is pinned at one moment
+        if stamp_of(name) != before.get(name):
+            raise ChangedError(folder / name)
 
 
 def take_inventory(backend: Backend, folder: Path, pin: Pin) -> Inventory:

@@ -9,10 +9,11 @@ from typing import Any, TypeVar, cast
 from msgspec import UNSET
 from msgspec.structs import replace
 
+from ringserve.backends import hub
+from ringserve.backends.download import download
 from ringserve.backends.features import RULES, Features
 from ringserve.backends.folder import CONFIG, check_rules, read_config
 from ringserve.backends.footprint import Footprint
-from ringserve.backends.hub import NEEDS_EXTRA, download, is_name
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Slice, Tokenizer
 from ringserve.backends.llama import families
 from ringserve.backends.remote import Source, is_url
@@ -41,7 +42,7 @@ def backend_named(name: str) -> Backend:
         found = getattr(importlib.import_module(module), attribute)
         backend: Backend = found() if name in _BUILT_IN else adapted(found)
     except ImportError as error:
-        advice = f"; {NEEDS_EXTRA}" if name in _BUILT_IN else ""
+        advice = f"; {hub.NEEDS_EXTRA}" if name in _BUILT_IN else ""
         raise ModelError(f"the back end for {name!r} is missing: {error}{advice}") from error
     return backend
 
@@ -76,16 +77,20 @@ def renewed(pin: Pin) -> Pin:
     return replace(pin, rules=max(pin.rules, RULES))
 
 
-def resolve_model(text: str, base: Path) -> Path:
+def resolve_model(text: str, base: Path, patience_s: float = 0) -> Path:
     """Return the absolute folder that a plan's `model` value means. It need not exist here.
 
     A Hugging Face name or a URL is downloaded first.
     """
     if is_url(text):
-        return Source(text).download()
-    if is_name(text, base):
-        return download(text, base)
+        return download(Source(text, patience_s), _needs_plug_in)
+    if hub.is_name(text, base):
+        return hub.download(text, base)
     return (base / Path(text).expanduser()).resolve()
+
+
+def _needs_plug_in(folder: Path) -> bool:
+    return str(read_config(folder).get("model_type")) not in _BUILT_IN
 
 
 class _OwnMemory:

@@ -5,35 +5,30 @@ journaled or shown, and the library's errors are cleared of them.
 """
 
 import base64
-import fcntl
-import hashlib
+import logging
 import netrc
 import os
 import re
-import shutil
-from collections.abc import AsyncIterator, Iterator
-from concurrent.futures import ThreadPoolExecutor
+import threading
+from collections.abc import AsyncIterator, Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import contextmanager, suppress
 from datetime import timedelta
-from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import SplitResult, unquote, urlsplit
 
-from ringserve.backends.folder import CONFIG, INDEX, WEIGHTS, read_index
+from msgspec import Struct
+
+from ringserve.backends.folder import ChangedError
 from ringserve.backends.interface import ModelError
-from ringserve.backends.inventory import Inventory
+from ringserve.system import clock
 
 MACHINE_ROLE = "RINGSERVE_MACHINE_ROLE"
 SILENT_S = 20
+RETRY_S = 1.0
 DOWNLOADS = 8
 CHUNK_BYTES = 1 << 20
-_USUAL_FILES = (
-    *(CONFIG, INDEX, WEIGHTS, "adapter_config.json", "generation_config.json", "tokenizer.json"),
-    *("tokenizer_config.json", "special_tokens_map.json", "added_tokens.json"),
-    *("chat_template.jinja", "additional_chat_templates/tool_use.jinja"),
-)
-"""What to ask a web server for, since it lists no folder."""
-_OTHER_FORMATS = ".bin", ".gguf", ".pt", ".pth", ".onnx"
+_AWS_CREDENTIALS = "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"
 _KEYS = {
     "s3": (
         *("AWS_ACCESS_KEY_ID", "AWS_SKIP_SIGNATURE", "AWS_WEB_IDENTITY_TOKEN_FILE"),
@@ -45,9 +40,41 @@ _KEYS = {
     ),
 }
 
+K = TypeVar("K")
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
 
 class MissingError(ModelError):
     """The source has answered that it has no such file, or no such part of it."""
+
+
+class RefusedError(ModelError):
+    """Asking again in the same way would fail in the same way."""
+
+
+class OutageError(ModelError):
+    """The source could not be reached, broke off, or cannot answer just now."""
+
+
+class Version(Struct, frozen=True):
+    """What a source says of a file."""
+
+    size: int
+    modified: int
+    """In seconds since 1970, or 0 if it does not say."""
+    etag: str = ""
+    in_bucket: bool = False
+
+    @property
+    def may_be_hash(self) -> bool:
+        """A web server may make its ETags from time and size alone, even those that look so."""
+        return bool(re.fullmatch(r"(?!0{32})[0-9a-f]{32,}(-\d+)?", self.etag))
+
+    @property
+    def names_content(self) -> bool:
+        """Other bytes would have another ETag, however that is computed."""
+        return self.in_bucket and self.may_be_hash
 
 
 def is_url(text: str) -> bool:
@@ -76,11 +103,14 @@ def _split(text: str) -> SplitResult:
 
 
 class Source:
-    """The files under one URL."""
+    """The files under one URL. All but `stream` wait out an outage of up to `patience_s`."""
 
-    def __init__(self, text: str) -> None:
+    def __init__(self, text: str, patience_s: float = 0) -> None:
         self.url = public(text)
         url = _split(text)
+        self.is_bucket = url.scheme in _KEYS
+        self._patience_s = patience_s
+        self._abandoned = threading.Event()
         self._secrets = [url.query, url.password or url.username or ""]
         with self._naming(""):
             self._store = _open(url, self.url)
@@ -89,93 +119,110 @@ class Source:
     def _naming(self, name: str) -> Iterator[None]:
         try:
             yield
-        except FileNotFoundError:
-            raise MissingError(f"there is no {self.url}/{name}") from None
+        except ChangedError:
+            raise
         except Exception as error:  # The library raises built-in classes as well as its own.
-            cause = _cause(str(error))
-            if cause.startswith("the server answered 416"):
-                raise MissingError(f"{self.url}/{name} is cut short") from None
-            for secret in filter(None, self._secrets):
-                cause = cause.replace(secret, "***").replace(unquote(secret), "***")
-            raise ModelError(f"cannot read {self.url}/{name}: {cause[:400]}") from None
+            raise self._explained(f"{self.url}/{name}", error) from None
+        except BaseException as error:
+            if type(error).__name__ != "PanicException":  # Rust's, which no module exports.
+                raise
+            cause = "this machine's endpoint, region or credentials for it are malformed"
+            raise RefusedError(f"cannot read {self.url}/{name}: {cause}") from None
 
-    def read(self, name: str, offset: int = 0, size: int = 0) -> bytes:
-        """With no size, the whole file."""
-        with self._naming(name):
-            options = {"range": (offset, offset + size)} if size else {}
-            return bytes(self._store.get(name, options=options).bytes())
+    def _explained(self, file: str, error: Exception) -> ModelError:
+        cause = _cause(str(error))
+        status = int(found[1]) if (found := re.match(r"the server answered (\d+)", cause)) else 0
+        if isinstance(error, FileNotFoundError) and status != 405:  # The library confuses them.
+            return MissingError(f"there is no {file}")
+        if status == 416:
+            return MissingError(f"{file} is cut short")
+        is_broken = "HTTP error" in cause and "InvalidCertificate" not in cause
+        may_pass = status in (408, 429) or status >= 500 or is_broken
+        for secret in filter(None, self._secrets):
+            cause = cause.replace(secret, "***").replace(unquote(secret), "***")
+        return (OutageError if may_pass else RefusedError)(f"cannot read {file}: {cause[:400]}")
+
+    def _patiently(self, name: str, attempt: Callable[[], Iterable[T]]) -> Iterator[T]:
+        """Repeat `attempt` until it gets to its end. Each thing that it yields renews the time."""
+        progress_at, has_warned = clock.now(), False
+        while True:
+            try:
+                with self._naming(name):
+                    for each in attempt():
+                        if self._abandoned.is_set():
+                            raise ModelError("it is no longer needed")
+                        yield each
+                        progress_at = clock.now()
+                return
+            except OutageError as error:
+                if clock.now() - progress_at >= self._patience_s or self._abandoned.wait(RETRY_S):
+                    raise
+                if not has_warned:
+                    log.warning("%s; trying again for up to %g s", error, self._patience_s)
+                has_warned = True
+
+    def each(self, work: Callable[[K], T], keys: Iterable[K]) -> dict[K, T]:
+        """Do several reads at once. The first failure, or Ctrl-C, ends all use of this source."""
+        threads = ThreadPoolExecutor(DOWNLOADS)
+        try:
+            results = {key: threads.submit(work, key) for key in keys}
+            for result in as_completed(results.values()):
+                result.result()
+        except BaseException:
+            self._abandoned.set()
+            raise
+        finally:
+            threads.shutdown(cancel_futures=True)
+        return {key: result.result() for key, result in results.items()}
+
+    def _version(self, said: Any) -> Version:
+        etag = (said["e_tag"] or "").strip('"')
+        modified = int(said["last_modified"].timestamp())
+        return Version(said["size"], modified, etag, self.is_bucket)
+
+    def head(self, name: str) -> Version:
+        [said] = self._patiently(name, lambda: [self._store.head(name)])
+        return self._version(said)
+
+    def peek(self, name: str) -> Version:
+        """As `head`, for a file that is not empty. It asks only as hosts do, for a range."""
+        options = {"range": (0, 1)}
+        [said] = self._patiently(name, lambda: [self._store.get(name, options=options).meta])
+        return self._version(said)
+
+    def names(self) -> set[str]:
+        listed = self._patiently("", lambda: self._store.list().collect())
+        return {each["path"] for each in listed if each["size"]}
+
+    def read(self, name: str) -> bytes:
+        [data] = self._patiently(name, lambda: [self._store.get(name).bytes()])
+        return bytes(data)
+
+    def chunks(
+        self, name: str, offset: int, size: int, version: Version | None = None
+    ) -> Iterator[bytes]:
+        """Part of a file, which must be of that version if one is given."""
+        end = offset + size
+
+        def rest() -> Iterator[bytes]:
+            nonlocal offset
+            if offset == end:
+                return
+            is_whole = version and end - offset == version.size
+            found = self._store.get(name, options={} if is_whole else {"range": (offset, end)})
+            if version and self._version(found.meta) != version:
+                raise ChangedError(f"{self.url}/{name}")
+            for data in found.stream(CHUNK_BYTES):
+                offset += len(data)
+                yield data
+
+        return self._patiently(name, rest)
 
     async def stream(self, name: str, offset: int, size: int, chunk: int) -> AsyncIterator[bytes]:
         with self._naming(name):
             found = await self._store.get_async(name, options={"range": (offset, offset + size)})
             async for data in found.stream(chunk):
                 yield bytes(data)
-
-    def download(self) -> Path:
-        """Copy the model into this user's cache, which holds only the one that was last read."""
-        home = Path(os.environ.get("RINGSERVE_CACHE") or "~/.cache/ringserve").expanduser()
-        cache = home.absolute() / "pinned"
-        folder = cache / hashlib.sha256(self.url.encode()).hexdigest()[:32]
-        try:
-            cache.mkdir(parents=True, exist_ok=True)
-            with (home / "pinned.lock").open("w") as lock:
-                fcntl.flock(lock, fcntl.LOCK_EX)
-                for other in set(cache.iterdir()) - {folder}:
-                    shutil.rmtree(other)
-                self._download_to(folder)
-        except OSError as error:
-            raise ModelError(
-                f"cannot copy {self.url} to {cache} in order to pin it: {error.strerror}; "
-                "set RINGSERVE_CACHE to a folder with room, or publish a manifest beside the model"
-            ) from error
-        return folder / "files"
-
-    def _download_to(self, folder: Path) -> None:
-        names = set(_USUAL_FILES)
-        if self.url.startswith(("s3:", "gs:")):
-            with self._naming(""):
-                names = {each["path"] for each in self._store.list().collect() if each["size"]}
-            if names & {WEIGHTS, INDEX}:
-                names = {name for name in names if not name.endswith(_OTHER_FORMATS)}
-        files = folder / "files"
-        if not self._copy(CONFIG, folder):
-            raise ModelError(f"there is no {self.url}/{CONFIG}")
-        if self._copy(INDEX, folder):
-            names |= set(read_index(files).values())
-        with ThreadPoolExecutor(DOWNLOADS) as threads:
-            list(threads.map(lambda name: self._copy(name, folder), names - {CONFIG, INDEX}))
-        for path in files.rglob("*"):
-            if path.is_file() and str(path.relative_to(files)) not in names:
-                path.unlink()
-
-    def _copy(self, name: str, folder: Path) -> bool:
-        """Return whether the source has the file. One whose ETag is as it was is not read again."""
-        try:
-            Inventory(((name, 0),), (), ())
-        except ValueError as error:
-            raise ModelError(f"{self.url}: {error}") from error
-        path = folder / "files" / name
-        mark = folder / hashlib.sha256(name.encode()).hexdigest()
-        try:
-            with self._naming(name):
-                found = self._store.head(name)
-        except MissingError:
-            path.unlink(missing_ok=True)
-            return False
-        version = f"{found['e_tag']} {found['size']} {found['last_modified']}"
-        if not (found["e_tag"] and path.exists() and mark.exists() and mark.read_text() == version):
-            mark.unlink(missing_ok=True)
-            path.parent.mkdir(parents=True, exist_ok=True)
-            with path.open("wb") as file:
-                file.writelines(self._whole(name))
-                file.flush()
-                os.fsync(file)  # Or a power loss could leave the mark on a file with holes.
-            mark.write_text(version)
-        return True
-
-    def _whole(self, name: str) -> Iterator[bytes]:
-        with self._naming(name):
-            yield from self._store.get(name).stream(CHUNK_BYTES)
 
 
 def _cause(error: str) -> str:
@@ -196,8 +243,17 @@ def _open(url: SplitResult, plain: str) -> Any:
     client: Any = {"timeout": timedelta(days=1), "read_timeout": timedelta(seconds=SILENT_S)}
     how: Any = {"client_options": client, "retry_config": {"max_retries": 3}}
     user, password = unquote(url.username or ""), unquote(url.password or "")
+    if url.scheme == "s3":
+        _check_aws_settings(has_own_keys=bool(user))
     if url.scheme == "s3" and user:
-        how |= {"access_key_id": user, "secret_access_key": password}
+        # Given as settings, the keys would be mixed with the environment's token.
+        own = {
+            "access_key_id": user,
+            "secret_access_key": password,
+            "token": None,
+            "expires_at": None,
+        }
+        how |= {"credential_provider": lambda: own, "skip_signature": False}
     # With no keys the library would ask the cloud's metadata address, which few machines have.
     elif (keys := _KEYS.get(url.scheme)) and not any(map(_is_set, (*keys, MACHINE_ROLE))):
         raise ModelError(
@@ -209,7 +265,7 @@ def _open(url: SplitResult, plain: str) -> Any:
         return (S3Store if url.scheme == "s3" else GCSStore).from_url(plain, **how)
     if url.scheme == "hf":
         plain = os.environ.get("HF_ENDPOINT", "https://huggingface.co") + plain.removeprefix("hf:/")
-        if token := os.environ.get("HF_TOKEN"):
+        if token := os.environ.get("HF_TOKEN", "").strip():
             client["default_headers"] = {"Authorization": f"Bearer {token}"}
     elif not user:
         with suppress(OSError, netrc.NetrcParseError):
@@ -222,6 +278,15 @@ def _open(url: SplitResult, plain: str) -> Any:
     if not (client["allow_http"] or plain.startswith("https://")):
         raise ModelError("a model's URL starts with https://, s3:// or gs://")
     return HTTPStore(f"{plain}?{url.query}" if url.query else plain, **how)
+
+
+def _check_aws_settings(*, has_own_keys: bool) -> None:
+    """The library would panic at these, and name no variable."""
+    for name, value in os.environ.items():
+        if re.fullmatch("AWS_ENDPOINT(_URL(_S3)?)?", name) and not re.match("(?i)https?://", value):
+            raise ModelError(f"{name} must start with https:// or http://")
+        if name in _AWS_CREDENTIALS and value != value.strip() and not has_own_keys:
+            raise ModelError(f"{name} starts or ends with a space or a newline")
 
 
 def _is_set(name: str) -> bool:

@@ -1,7 +1,7 @@
 """Reads a plan file, and pins the model that it names."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
@@ -11,10 +11,11 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from ringserve.backends import hub
-from ringserve.backends.folder import CONFIG, digest
+from ringserve.backends.folder import CONFIG
 from ringserve.backends.footprint import Footprint
-from ringserve.backends.interface import Pin
-from ringserve.backends.pieces import MANIFEST, take_inventory
+from ringserve.backends.freshness import Folder, first_change, take_traits
+from ringserve.backends.interface import ModelError, Pin
+from ringserve.backends.pieces import MANIFEST, take_inventory, unchanging
 from ringserve.backends.registry import (
     backend_for,
     backend_named,
@@ -32,7 +33,6 @@ from ringserve.protocol.plan.values import PlanError
 from ringserve.system.errors import RingserveError
 
 MAX_FILE_CHARACTERS = 4_000_000
-MAX_SAMPLE_BYTES = 1 << 20
 
 
 @contextmanager
@@ -59,30 +59,33 @@ def read_file(path: Path) -> str:
 
 def make_manifest(path: Path) -> Manifest:
     with naming(path):
-        return _pin_model(path, parse_plan(parse_toml(read_file(path))))
+        return _pin_model(path, parse_plan(parse_toml(read_file(path))), with_traits=True)
 
 
-def _pin_model(path: Path, written: Plan) -> Manifest:
+def _pin_model(path: Path, written: Plan, *, with_traits: bool = False) -> Manifest:
     base, model = path.absolute().parent, public(written.model)
-    folder = resolve_model(written.model, base)
+    folder = resolve_model(written.model, base, written.reload.place_s)
     backend = backend_for(folder)
     settings = own_settings(written.settings, backend.settings_table)
-    pin = backend.pin(folder, settings)
-    inventory = take_inventory(backend, folder, pin)
-    if is_url(model):
-        inventory = replace(inventory, copy=str(folder))
-    elif hub.is_name(model, base):
-        inventory = replace(inventory, hub=hub.commit_url(model, folder))
+    with unchanging(folder) as read:
+        pin = backend.pin(folder, settings)
+        inventory = take_inventory(backend, folder, pin)
+        read.update(dict(inventory.files))
+        if is_url(model):
+            inventory = replace(inventory, copy=str(folder))
+        elif hub.is_name(model, base):
+            inventory = replace(inventory, hub=hub.commit_url(model, folder.name))
+        traits = take_traits(folder, inventory) if with_traits else {}
     where = model if is_url(model) else str(folder)
     pin = replace(pin, inventory=inventory)
-    return Manifest(model=model, folder=where, settings=settings, pin=pin)
+    return Manifest(model=model, folder=where, settings=settings, pin=pin, traits=traits)
 
 
 def _published_manifest(written: Plan) -> Manifest | None:
     """The one beside a model that is behind a URL. It saves reading the whole model to pin it."""
     if not is_url(written.model):
         return None
-    source = Source(written.model)
+    source = Source(written.model, written.reload.place_s)
     name = f"{source.url}/{MANIFEST}"
     try:
         text = source.read(MANIFEST).decode("utf-8-sig", "replace")
@@ -93,13 +96,7 @@ def _published_manifest(written: Plan) -> Manifest | None:
     found = _for_plan(found, name, written)
     inventory = found.pin.inventory
     assert inventory
-    # Or new weights under an old manifest would go unnoticed where hosts still have the old ones.
-    samples = {piece.file: piece for piece in inventory.pieces if piece.size <= MAX_SAMPLE_BYTES}
-    for piece in samples.values():
-        # Safeguard: a published manifest is compared with its files
-        if digest(source.read(inventory.path(piece), piece.offset, piece.size)) != piece.digest:
-            what = inventory.described(piece)
-            raise PlanError(f"{what} has changed since {name} was made; make that again")
+    _refuse_stale(name, first_change(source, inventory, found.traits))
     # Whoever publishes a model names its bytes, but no folder or other URL for nodes to read.
     return replace(found, pin=replace(found.pin, inventory=replace(inventory, copy="", hub="")))
 
@@ -107,7 +104,27 @@ def _published_manifest(written: Plan) -> Manifest | None:
 def _read_manifest(path: Path, written: Plan) -> Manifest:
     with naming(path):
         found = manifest.decode(read_file(path))
-    return _for_plan(found, path, written)
+    found = _for_plan(found, path, written)
+    _refuse_stale(path, _visible_change(found, written.model))
+    return found
+
+
+def _visible_change(given: Manifest, model: str) -> str:
+    """The machine that is given a manifest need have no access to the model."""
+    if not (inventory := given.pin.inventory):
+        return ""
+    with suppress(ModelError, OSError):
+        if is_url(model):
+            return first_change(Source(model), inventory, given.traits)
+        if inventory.hub:
+            return model if hub.has_moved(model, inventory.hub) else ""
+        return first_change(Folder(Path(given.folder)), inventory, given.traits)
+    return ""
+
+
+def _refuse_stale(name: Path | str, change: str) -> None:
+    if change:
+        raise PlanError(f"{change} has changed since {name} was made; make that again")
 
 
 def _for_plan(found: Manifest, path: Path | str, written: Plan) -> Manifest:

@@ -7,6 +7,7 @@ from typing import Any, Literal
 
 import msgspec
 
+from ringserve.backends.freshness import Traits
 from ringserve.backends.interface import Pin
 from ringserve.protocol.plan.values import PlanError
 
@@ -20,6 +21,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     settings: dict[str, Any]
     """The back end's table, on which the pin may depend."""
     pin: Pin
+    traits: dict[str, Traits | None] = {}
+    """By file. A manifest from before 0.9.0 has none, so its files are compared in full."""
 
     def encode(self) -> str:
         return msgspec.json.format(msgspec.json.encode(self)).decode()

@@ -1,0 +1,277 @@
+"""A pin is of one version of its source, as the source has it now."""
+
+import json
+import os
+import shutil
+import subprocess
+import threading
+from itertools import count
+
+import pytest
+from huggingface_hub import constants
+from obstore.store import S3Store
+
+from ringserve.backends.folder import WEIGHTS
+from ringserve.backends.llama import checkpoint
+from ringserve.backends.pieces import MANIFEST
+from ringserve.backends.stand_in import write_model
+from ringserve.proof.local import RINGSERVE
+from ringserve.proof.plans import ring, write_plan
+from ringserve.protocol.plan import manifest
+from ringserve.protocol.plan.file import make_manifest, read_plan
+from ringserve.protocol.plan.values import PlanError
+from tests.backends import mock_hub
+from tests.backends.models import tiny_model
+from tests.weights.sources import ACCESS_KEY, SECRET_KEY, Web, by_content, s3_server, streamed
+
+LONG_AGO = 1_000_000_000
+ETAGS = pytest.mark.parametrize(
+    "etag",
+    [by_content, lambda path: "1-2", lambda path: "ab" * 16],
+    ids=["hash", "time", "hash of time"],
+)
+hub = mock_hub.hub
+
+
+@pytest.fixture
+def web(tmp_path):
+    with Web(tmp_path) as web:
+        yield web
+
+
+@pytest.fixture
+def plan(tmp_path):
+    def write(model, tables=""):
+        path = write_plan(tmp_path / "p.toml", "m", model, [ring("r", "a", 3)], {}).path
+        path.write_text(f"{path.read_text()}\n{tables}")
+        return path
+
+    return write
+
+
+def release(folder, seed=0):
+    """With fixed times, as a reproducible build leaves them."""
+    for path in tiny_model(folder, seed=seed, shards=3).iterdir():
+        os.utime(path, (LONG_AGO, LONG_AGO))
+    return folder
+
+
+def command(*args):
+    return subprocess.run([*RINGSERVE, *args], capture_output=True, text=True, check=False)
+
+
+def pinned_by_command(path):
+    done = command("plan", "manifest", path)
+    assert done.returncode == 0, done.stderr
+    return manifest.decode(done.stdout).pin.bare
+
+
+def tune(folder, pin, *, whole, at):
+    """Zero one projection, or only its last number, and give its file that time."""
+    piece = next(each for each in pin.inventory.pieces if "1.self_attn.q_proj.w" in each.tensor)
+    size = piece.size if whole else 4
+    with (path := folder / pin.inventory.path(piece)).open("r+b") as file:
+        file.seek(piece.offset + piece.size - size)
+        file.write(bytes(size))
+    os.utime(path, (at, at))
+
+
+@ETAGS
+def test_a_url_that_is_republished_meanwhile_is_refused(tmp_path, web, plan, etag):
+    old, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+    web.folder, web.etag, first_is_sent = old, etag, threading.Event()
+
+    def publish(request):
+        """After the first shard, and before the last."""
+        if (request.command, request.path) == ("GET", "/model-0.safetensors"):
+            web.folder = new
+            first_is_sent.set()
+        if request.path == "/model-2.safetensors" and not next(asked):
+            return not first_is_sent.wait()
+        return True
+
+    asked, web.refusal = count(), 503
+    web.admits = publish
+    done = command("plan", "manifest", plan(web.url))
+    assert done.returncode == 1 and "changed while the model was being read" in done.stderr
+    assert pinned_by_command(plan(web.url)) == read_plan(plan(new))[1].bare
+
+
+@ETAGS
+def test_two_releases_with_equal_times_and_sizes_do_not_pass_for_one(tmp_path, web, plan, etag):
+    web.etag = etag
+    for seed in 1, 2:
+        web.folder = release(tmp_path / f"v{seed}", seed)
+        assert pinned_by_command(plan(web.url)) == read_plan(plan(web.folder))[1].bare
+
+
+def test_a_folder_that_is_rewritten_meanwhile_is_refused(tmp_path, plan, monkeypatch):
+    old, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+
+    def copy_midway(path, name, tensor):
+        if "1.self_attn.q_proj.w" in name:
+            shutil.copytree(new, old, dirs_exist_ok=True)
+
+    monkeypatch.setattr(checkpoint, "_check_sound", copy_midway)
+    with pytest.raises(PlanError, match="changed while the model was being read"):
+        read_plan(plan(old))
+
+
+@ETAGS
+def test_damage_in_the_cache_is_not_pinned(tmp_path, web, plan, etag):
+    web.folder, web.etag = release(tmp_path / "v1"), etag
+    _, pin = read_plan(plan(web.url))
+    tune(tmp_path / pin.inventory.copy, pin, whole=False, at=LONG_AGO)
+    assert pinned_by_command(plan(web.url)) == pin.bare
+
+
+def test_damage_in_the_hubs_cache_is_mended_or_named(tmp_path, hub, plan, monkeypatch):
+    hub.folder = release(tmp_path / "v1")
+    written, pin = read_plan(plan("team/tuned"))
+    tune(tmp_path / written.model, pin, whole=False, at=LONG_AGO)
+    with monkeypatch.context() as offline, pytest.raises(PlanError, match="is damaged"):
+        offline.setattr(constants, "HF_HUB_OFFLINE", True)
+        read_plan(plan("team/tuned"))
+    assert read_plan(plan("team/tuned"))[1] == pin
+
+
+def test_a_manifest_of_an_earlier_commit_is_refused(tmp_path, hub, plan):
+    hub.folder, path = release(tmp_path / "v1"), plan("team/tuned")
+    (given := tmp_path / "m.json").write_text(make_manifest(path).encode())
+    read_plan(path, given)
+    hub.folder = release(tmp_path / "v2", 2)
+    with pytest.raises(PlanError, match="team/tuned has changed since"):
+        read_plan(path, given)
+
+
+UNSEEN = pytest.mark.xfail(
+    strict=True, reason="with the same time and size, and no hash from the source, it is sampled"
+)
+
+
+@pytest.mark.parametrize(
+    ("where", "whole", "at"),
+    [
+        *((where, True, LONG_AGO) for where in ("published", "url", "folder")),
+        *((where, False, LONG_AGO + 1) for where in ("published", "url", "folder")),
+        ("published with hashes", False, LONG_AGO),
+        ("published by 0.8.0", False, LONG_AGO),
+        pytest.param("published", False, LONG_AGO, marks=UNSEEN),
+    ],
+)
+def test_a_manifest_is_stale_once_one_tensor_changes(tmp_path, web, plan, where, whole, at):
+    folder = web.folder = release(tmp_path / "v1")
+    made = make_manifest(plan(folder))
+    written = json.loads(made.encode())
+    if "0.8.0" in where:
+        del written["traits"]
+    if "hashes" in where:
+        web.etag = by_content
+    given = None if "published" in where else tmp_path / "m.json"
+    (given or folder / MANIFEST).write_text(json.dumps(written))
+    path = plan(folder if where == "folder" else web.url)
+    assert read_plan(path, given)[1] == made.pin
+    tune(folder, made.pin, whole=whole, at=at)
+    with pytest.raises(PlanError, match=r"q_proj\.weight of .* has changed since"):
+        read_plan(path, given)
+
+
+def test_a_manifest_is_stale_once_a_template_is_added(tmp_path, web, plan):
+    folder = web.folder = release(tmp_path / "v1")
+    (folder / "chat_template.jinja").unlink(missing_ok=True)
+    (folder / MANIFEST).write_text(make_manifest(plan(folder)).encode())
+    (folder / "chat_template.jinja").write_text("{{ messages }}")
+    with pytest.raises(PlanError, match=r"chat_template\.jinja has changed since"):
+        read_plan(plan(web.url))
+
+
+def test_another_command_leaves_a_running_ones_download_alone(tmp_path, web, plan):
+    for seed in 1, 2, 3:
+        write_model(tmp_path / f"v{seed}", 3, seed)
+    copy = tmp_path / read_plan(plan(f"{web.url}/v1"))[1].inventory.copy
+    for seed in 2, 3:
+        pinned_by_command(plan(f"{web.url}/v{seed}"))
+    assert (copy / WEIGHTS).exists() and len(list(copy.parents[1].iterdir())) == 2
+
+
+def break_off(web, refusals):
+    """The weights break off after 5 MB, and so many requests then get 503."""
+    broken, refused = threading.Event(), count()
+
+    def admits(request):
+        if broken.is_set():
+            return next(refused) >= refusals
+        if request.command == "GET" and request.path.endswith(WEIGHTS):
+            write = request.wfile.write
+            request.wfile.write = lambda data: write(data[:5_000_000])
+            request.close_connection = True
+            broken.set()
+        return True
+
+    web.admits = lambda request: not request.path.endswith(WEIGHTS) or admits(request)
+    web.refusal, web.etag = 503, by_content
+
+
+def test_a_download_outlasts_an_outage(tmp_path, web, plan):
+    write_model(tmp_path / "v1", 3, 1, layer_mb=2)
+    break_off(web, refusals=8)
+    assert pinned_by_command(plan(f"{web.url}/v1")) == read_plan(plan(tmp_path / "v1"))[1].bare
+    assert web.sent < 9_000_000
+
+
+def test_a_download_that_was_given_up_goes_on_where_it_was(tmp_path, web, plan):
+    write_model(tmp_path / "v1", 3, 1, layer_mb=2)
+    break_off(web, refusals=float("inf"))
+    assert "503" in command("check", plan(f"{web.url}/v1", "[reload]\nplace_s = 1")).stderr
+    web.admits, web.sent = lambda request: True, 0
+    assert pinned_by_command(plan(f"{web.url}/v1")) == read_plan(plan(tmp_path / "v1"))[1].bare
+    assert web.sent < 3_000_000
+
+
+def test_a_405_is_no_missing_file(web, plan):
+    web.admits, web.refusal = lambda request: False, 405
+    with pytest.raises(PlanError, match="answered 405"):
+        read_plan(plan(web.url))
+
+
+def test_hosts_take_a_hub_token_with_a_final_newline(tmp_path, web, monkeypatch):
+    write_model(tmp_path / "v1", 3, 1)
+    monkeypatch.setenv("HF_ENDPOINT", web.url)
+    monkeypatch.setenv("HF_TOKEN", "token\n")
+    web.admits = lambda request: request.headers["Authorization"] == "Bearer token"
+    assert streamed("hf://v1", "config.json", 0, 1) == b"{"
+
+
+@pytest.mark.parametrize(
+    ("name", "value", "said"),
+    [
+        ("AWS_ENDPOINT_URL", "127.0.0.1:1", "AWS_ENDPOINT_URL must start with"),
+        ("AWS_SESSION_TOKEN", "token\n", "AWS_SESSION_TOKEN starts or ends with"),
+        ("AWS_REGION", "us-east-1\n", "region or credentials for it are malformed"),
+    ],
+)
+def test_a_malformed_setting_is_named(web, plan, monkeypatch, name, value, said):
+    sound = {"AWS_ENDPOINT_URL": web.url, "AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b"}
+    for each in (sound | {name: value}).items():
+        monkeypatch.setenv(*each)
+    assert said in json.loads(command("check", plan("s3://models/v1"), "--json").stdout)["error"]
+
+
+@pytest.mark.slow
+def test_a_bucket_gives_only_the_model_and_vouches_for_a_manifest(tmp_path, plan, monkeypatch):
+    write_model(folder := tmp_path / "v1", 3, 1, layer_mb=4)
+    made = make_manifest(plan(folder))
+    with s3_server(tmp_path / "s3", "models") as environment:
+        for each in environment.items():
+            monkeypatch.setenv(*each)
+        bucket = S3Store("models", prefix="v1", client_options={"allow_http": True})
+        for file in folder.iterdir():
+            bucket.put(file.name, file, chunk_size=8 << 20)
+        assert bucket.head(WEIGHTS)["e_tag"].strip('"') in made.traits[WEIGHTS].etags
+        bucket.put(f"checkpoint-500/{WEIGHTS}", b"unused")
+        monkeypatch.setenv("AWS_SESSION_TOKEN", "of-other-keys")
+        monkeypatch.setenv("AWS_SKIP_SIGNATURE", "true")
+        url = f"s3://{ACCESS_KEY}:{SECRET_KEY}@models/v1"
+        assert pinned_by_command(plan(url)) == made.pin.bare
+        assert streamed(url, "config.json", 0, 1) == b"{"
+    assert not list((tmp_path / "cache").rglob("checkpoint-500"))
