@@ -8,34 +8,19 @@ pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
 from ringserve.gateway.api.errors import ApiError
-from tests.api.turns import HI, THINKS, choice, prompt, scripted, tools
+from tests.api.turns import (
+    HI,
+    STRICT,
+    THINKS,
+    calling,
+    choice,
+    prompt,
+    result,
+    say,
+    scripted,
+    tools,
+)
 from tests.backends.models import CALLING_TEMPLATES
-
-STRICT = (
-    "{% set due = namespace(user=true, results=0) %}{% for m in messages %}"
-    "{% if m.role == 'tool' %}{% set due.results = due.results - 1 %}"
-    "{% elif due.results %}{{ raise_exception('a call has no result') }}"
-    "{% elif m.tool_calls %}{% set due.results = m.tool_calls | length %}"
-    "{% elif not (loop.first and m.role == 'system') %}"
-    "{% if m.role != ('user' if due.user else 'assistant') %}"
-    "{{ raise_exception('turns must alternate') }}{% endif %}"
-    "{% if not m.content and m.role == 'assistant' %}{{ raise_exception('empty') }}{% endif %}"
-    "{% set due.user = not due.user %}{% endif %}{% endfor %}"
-) + CALLING_TEMPLATES["mistral_args"]
-
-
-def say(role, content, **more):
-    return {"role": role, "content": content, **more}
-
-
-def calling(*ids, content=None, arguments="{}"):
-    calls = [{"id": each, "function": {"name": "f", "arguments": arguments}} for each in ids]
-    return say("assistant", content, tool_calls=calls)
-
-
-def result(call_id, content):
-    return say("tool", content, tool_call_id=call_id)
-
 
 OUTCOMES = [
     [],

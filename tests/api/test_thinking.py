@@ -10,34 +10,21 @@ pytest.importorskip("ml_dtypes")
 from llguidance import LLTokenizer
 from msgspec.json import encode
 
-from ringserve.backends.answer import Finish
 from ringserve.backends.sampling.matcher import compiled
 from ringserve.backends.text.vocabulary import THINK_TAGS
 from ringserve.cli.reference import answer
-from ringserve.gateway.api.constraints import Constraint, Function
-from ringserve.gateway.api.events import Call, Content, Reasoning, joined
+from ringserve.gateway.api.constraints import Constraint
+from ringserve.gateway.api.events import Call, Content, Reasoning
 from ringserve.gateway.api.grammar.answers import write
-from ringserve.gateway.api.reading import Reader, Style
+from ringserve.gateway.api.reading import Style
 from ringserve.gateway.api.thinking import Thinking
 from ringserve.gateway.api.tool_calls import Calling
+from tests.api.answers import CALLS, TOOL, read
 from tests.api.turns import OPENING, THINKS, choice, scripted, tools
 
 TAGS = [("<think>", "</think>"), ("[THINK]", "[/THINK]")]
-CALLS = {
-    "hermes": '<tool_call>{"name": "f", "arguments": {"a":1}}</tool_call>',
-    "mistral": '[TOOL_CALLS][{"name": "f", "arguments": {"a":1}}]',
-    "mistral_args": '[TOOL_CALLS]f[ARGS]{"a":1}',
-    "llama3": '{"name": "f", "parameters": {"a":1}}',
-}
-TOOL = Function("f", {"properties": {"a": {"type": "integer"}}}, strict=True)
 DRAFT = f'{OPENING}{{"unit": "K"}}}}</tool_call>'
 """A strict tool forbids this unit."""
-
-
-def read(text, style, step):
-    reader = Reader(style)
-    events = [e for at in range(0, len(text), step) for e in reader.read(text[at : at + step], 0)]
-    return joined(events + reader.read("", Finish.END_TOKEN))[:-1]
 
 
 @pytest.mark.parametrize("step", [1, 3, 1000])

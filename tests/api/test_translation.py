@@ -240,9 +240,9 @@ def test_the_model_is_told_that_a_tool_failed(sign):
 
 def test_results_are_shown_in_the_order_of_their_calls():
     calls = [{"type": "function_call", "call_id": n, "name": "f"} for n in "abc"]
-    results = [{"type": "function_call_output", "call_id": n, "output": n} for n in "cxab"]
+    results = [{"type": "function_call_output", "call_id": n, "output": n} for n in "cab"]
     ask = read("responses", input=[*calls, *results, *calls[::-1], *results])
-    assert "".join(words for _, words in ask.messages) == "abcxcbax"
+    assert "".join(words for _, words in ask.messages) == "abccba"
 
 
 IMAGE = {"type": "image", "source": {"type": "url", "url": "x"}}

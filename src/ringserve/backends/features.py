@@ -10,7 +10,7 @@ from ringserve.rows import TokenIds
 CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 """How a model writes a tool call. `api.tool_calls` describes each."""
 
-RULES = 6
+RULES = 7
 """The version of the rules for prompts, grammars and calls, which a generation pins. Raise it with
 any change to `api` or `backends.llama` that changes an answer: see `registry.renewed`."""
 
@@ -44,9 +44,19 @@ class Chat(Struct, frozen=True, omit_defaults=True):
     """The client keeps thinking in `content`, with no opening tag if the prompt had that."""
     continue_final_message: bool = False
 
+    @property
+    def begun(self) -> str:
+        """The text that the answer continues."""
+        return self.messages[-1]["content"] if self.continue_final_message else ""
+
     @staticmethod
     def of(messages: Sequence[tuple[str, str]]) -> "Chat":
         return Chat([{"role": role, "content": text} for role, text in messages])
+
+
+def no_result(call_id: str) -> dict[str, Any]:
+    """Holds the place of a result that never came. An empty text would say that the tool ran."""
+    return {"role": "tool", "content": "[no result]", "tool_call_id": call_id}
 
 
 class ThinkingBudget(Struct, frozen=True):
@@ -54,7 +64,7 @@ class ThinkingBudget(Struct, frozen=True):
     """How many may come before the closing tag."""
     tags: ThinkTags
     opened: bool
-    """The prompt ends with the opening tag."""
+    """The prompt ends within thinking."""
     closing: tuple[int, ...]
     """The ids of the closing tag."""
 
@@ -90,6 +100,8 @@ class Features(Protocol):
     """The special tokens that have no text unless a request asks for it. None refuses that."""
     can_continue: bool = False
     """Whether `conversation` honours `Chat.continue_final_message`."""
+    pads_text: bool = False
+    """Whether decoding removes a space from a text's start, as SentencePiece does."""
     can_score: bool = False
     """Whether the last slice answers rows that are flagged `SCORE`, as `Sampler` does."""
 

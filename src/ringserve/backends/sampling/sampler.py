@@ -110,8 +110,7 @@ class _Session:
         stop_tokens = list(self.sampling.stop_token_ids)
         if self.masks:
             allowed, complete = self.masks.next(len(logits))
-            allowed[end_tokens] = complete
-            allowed[stop_tokens] |= complete
+            allowed[end_tokens + stop_tokens] = complete
             np.copyto(logits, -np.inf, where=~allowed)
         if self.position - self._prompt_tokens < self._min_tokens:
             logits[stop_tokens] = -np.inf

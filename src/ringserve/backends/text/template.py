@@ -14,7 +14,6 @@
 import datetime
 import json
 import re
-from collections import defaultdict
 from collections.abc import Callable
 from itertools import chain
 from typing import Any, NoReturn
@@ -90,7 +89,15 @@ class ChatTemplate:
         self._plain = environment.from_string(trees["default"])
         self._with_tools = environment.from_string(trees.get("tool_use", trees["default"]))
         self.call_format: CallFormat | None = None
+        self._efforts: dict[str, str] = {}
+        """The `reasoning_effort` for "default" and "none", if that is the only switch."""
         self._one_call_a_turn = self._system_needs_user = self._refuses_silence = False
+        self._takes_first_for_user = False
+        greeted, asked = (
+            self._try(Chat([{"role": role, "content": "2"}, _QUESTION], _CALLING.tools))
+            for role in ("assistant", "user")
+        )
+        self._takes_first_for_user = bool(asked) and greeted == asked
         calling = self._try(_CALLING)
         for name, pattern in _CALL_FORMATS.items():
             if re.search(pattern, calling):
@@ -113,7 +120,21 @@ class ChatTemplate:
         )
         self._opens_thinking = on.rstrip().endswith(think)
         has_think_token = vocabulary.tokenizer.token_to_id(think) is not None
-        self._thinks_unasked = on == off and (has_think_token or thought in self.literals)
+        if on == off and re.search("[\"']none[\"']", sources["default"]):
+            self._efforts = self._probe_efforts(on)
+        can_think = has_think_token or thought in self.literals
+        self._thinks_unasked = on == off and can_think and not self._efforts
+
+    def _probe_efforts(self, usual: str) -> dict[str, str]:
+        prompts = {
+            effort: self._try(Chat([_QUESTION], variables={"reasoning_effort": effort}))
+            for effort in ("none", "medium", "high", "low")
+        }
+        off = prompts["none"]
+        degrees = [effort for effort, prompt in prompts.items() if prompt not in ("", off)]
+        if not (off and degrees):
+            return {}
+        return {"default": degrees[0]} if usual == off else {"none": "none"}
 
     def frames_turns(self) -> Callable[[str], bool]:
         """Return a test for whether the template writes a token around a user's or tool's text."""
@@ -149,6 +170,8 @@ class ChatTemplate:
         *earlier, last = chat.messages
         if "tool_calls" in last:
             raise PromptError("a message with calls cannot be continued", "continue_final_message")
+        if (thinking := self._render_thinking(chat)) is not None:
+            return thinking
         tagged = last | {"content": f"{last['content']}{_CONTINUE} "}
         text, tag, rest = self._render_whole(replace(chat, messages=[*earlier, tagged])).rpartition(
             _CONTINUE
@@ -160,6 +183,22 @@ class ChatTemplate:
             raise PromptError(message, "continue_final_message", unsupported=True)
         # A template that trims the space after the tag would have trimmed the message's end too.
         return text if rest.startswith(" ") else text.rstrip()
+
+    def _render_thinking(self, chat: Chat) -> str | None:
+        """If the last message was cut off in its thinking, put it after the prompt that it had.
+
+        A template would take it for an answer, and write closed thinking before it, or none.
+        """
+        *earlier, last = chat.messages
+        think, thought = self._think_tags
+        has_tag = chat.begun.lstrip().startswith(think)
+        is_open = (has_tag or chat.inline_thinking) and thought not in chat.begun
+        if not (is_open and earlier and last["role"] == "assistant"):
+            return None
+        asked = self._render_whole(replace(chat, messages=earlier, add_generation_prompt=True))
+        if has_tag:
+            return re.sub(rf"{re.escape(think)}\s*\Z", "", asked) + chat.begun
+        return asked + chat.begun if chat.may_think and asked.rstrip().endswith(think) else None
 
     def _render_whole(self, chat: Chat) -> str:
         """A chat that the template takes whole as it is stays so, as `transformers` renders it."""
@@ -214,10 +253,12 @@ class ChatTemplate:
 
     def _render(self, chat: Chat, form: Form) -> str:
         taken = {name: value for name, value in chat.variables.items() if name in self._variables}
-        variables = self._given | _thinking_variables(chat) | taken
+        variables = self._given | _thinking_variables(chat, self._efforts) | taken
         formed = form(list(map(self._with_known_role, chat.messages)))
         chat, tags = self._without_stray_tags(replace(chat, messages=formed))
         messages = list(map(self._adapt, chat.messages))
+        if self._takes_first_for_user and chat.tools:
+            _check_user_begins(messages)
         if self._one_call_a_turn:
             messages = _one_call_a_turn(messages)
         if self._system_needs_user:
@@ -281,11 +322,13 @@ def load_template(checkpoint: TextFiles, vocabulary: Vocabulary) -> ChatTemplate
         ) from error
 
 
-def _thinking_variables(chat: Chat) -> dict[str, Any]:
-    if chat.effort == UNASKED or not chat.may_think:
-        return dict.fromkeys(_THINKING_SWITCHES, False)
-    degree = {} if chat.effort == "default" else {"reasoning_effort": chat.effort}
-    return dict.fromkeys(_THINKING_SWITCHES, True) | degree if chat.effort else {}
+def _thinking_variables(chat: Chat, efforts: dict[str, str]) -> dict[str, Any]:
+    effort = "none" if chat.effort == UNASKED or not chat.may_think else chat.effort
+    if not effort:
+        return {}
+    degree = efforts.get(effort) if effort in ("default", "none") else effort
+    switches: dict[str, Any] = dict.fromkeys(_THINKING_SWITCHES, effort != "none")
+    return switches | {"reasoning_effort": degree} if degree else switches
 
 
 def _literals(tree: nodes.Template) -> list[str]:
@@ -323,6 +366,14 @@ def _mark_parts(chat: Chat) -> tuple[Chat, list[tuple[str, str]]]:
     return replace(chat, messages=messages, tools=tools), parts
 
 
+def _check_user_begins(messages: list[dict[str, Any]]) -> None:
+    first = int(messages[0]["role"] == "system")
+    if any(message["role"] != "user" for message in messages[first : first + 1]):
+        param = f"messages[{first}]"
+        problem = f"the model's chat template would show `{param}` as the user's"
+        raise PromptError(problem, param, unsupported=True)
+
+
 def _one_call_a_turn(messages: list[dict[str, Any]]) -> list[dict[str, Any]]:
     """Give each call a message of its own, which its result follows."""
     turns = []
@@ -333,13 +384,11 @@ def _one_call_a_turn(messages: list[dict[str, Any]]) -> list[dict[str, Any]]:
         if len(calls) < 2:
             turns.append(message)
             continue
-        results = defaultdict(list)
-        while pending and pending[-1]["role"] == "tool":
-            results[pending[-1].get("tool_call_id")].append(pending.pop())
         for call in calls:
-            turns += message | {"tool_calls": [call]}, *results.pop(call["id"], ())
+            turns.append(message | {"tool_calls": [call]})
+            if pending and pending[-1]["role"] == "tool":
+                turns.append(pending.pop())
             message = {"role": "assistant", "content": ""}
-        turns += chain(*results.values())
     return turns
 
 

@@ -54,6 +54,7 @@ class LlamaTokenizer:
         self.vocabulary = vocabulary = Vocabulary(checkpoint)
         self._plain = PartTokenizer(vocabulary.tokenizer, vocabulary.size, {})
         self.silent_tokens: tuple[int, ...] | None = vocabulary.silent_tokens
+        self.pads_text: bool = vocabulary.tokenizer.decoder.decode(["▁a"]) == "a"
         self.template = load_template(checkpoint, vocabulary)
         self.features: Features | None = self
         self.has_chat = self.template is not None

@@ -10,6 +10,8 @@ from functools import partial
 from itertools import takewhile
 from typing import Any
 
+from ringserve.backends.features import no_result
+
 _Message = dict[str, Any]
 Form = Callable[[list[_Message]], list[_Message]]
 _INSTRUCTING = ("system", "developer")
@@ -17,17 +19,13 @@ _INSTRUCTING = ("system", "developer")
 
 def alternating(messages: list[_Message]) -> list[_Message]:
     turns: list[_Message] = []
-    unanswered: list[str] = []
-    for message in messages:
+    for message in _with_every_result(messages):
         if message["role"] == "developer":
             message = message | {"role": "system"}
         role = message["role"]
         if role == "tool":
-            unanswered = [each for each in unanswered if each != message.get("tool_call_id")]
             turns.append(message)
             continue
-        turns += ({"role": "tool", "content": "", "tool_call_id": each} for each in unanswered)
-        unanswered = [call["id"] for call in message.get("tool_calls", ())]
         last = turns[-1] if turns else {"role": ""}
         if role == last["role"]:
             turns[-1] = last | message | {"content": _join(last["content"], message["content"])}
@@ -38,6 +36,27 @@ def alternating(messages: list[_Message]) -> list[_Message]:
             turns.append({"role": "user", "content": ""})
         turns.append(message)
     return turns
+
+
+def _with_every_result(messages: list[_Message]) -> list[_Message]:
+    """Results come in the order of their calls, so it is the last calls that have none."""
+    ids: list[str] = []
+    missing: dict[int, list[str]] = {}
+    """By the message that they would follow."""
+    latest = 0
+    for index, message in enumerate(messages):
+        if calls := message.get("tool_calls"):
+            ids = missing[index] = [call["id"] for call in reversed(calls)]
+            latest = index
+        elif message["role"] == "tool" and ids:
+            ids.pop()
+            missing[index], latest = missing.pop(latest), index
+    missing.pop(len(messages) - 1, None)
+    return [
+        turn
+        for index, message in enumerate(messages)
+        for turn in (message, *map(no_result, reversed(missing.get(index, []))))
+    ]
 
 
 def apart(messages: list[_Message], prompted: bool = False) -> list[_Message]:

@@ -46,9 +46,12 @@ class ChoicesText(AnswerText):
         scored = () if choices.scored is None else several.echoes
         self._scores = [EchoNotes(echo.text, echo.first_token) for echo in scored]
         self._texts = [
-            AnswerText(options.stop, notes(len(echo.text)) if notes else None)
-            for options, echo in zip(choices.options, several.echoes, strict=True)
-            for _ in range(choices.n)
+            AnswerText(
+                choices.options[choice // choices.n].stop,
+                notes(len(several.echoes[choice // choices.n].text)) if notes else None,
+                style.thinking,
+            )
+            for choice, style in enumerate(several.styles)
         ]
         self.made = [Made()] * choices.count
         """What a replay needs to know."""

@@ -2,9 +2,11 @@
 
 A long answer's take seconds to write, which must not all fall due at its end. So a token becomes a
 note of finished JSON, notes that are joined are notes too, and a response only splices them.
+A note spells its token, so it waits for that token's text, and says no more than is sent of it.
 """
 
 from abc import ABC, abstractmethod
+from collections import deque
 from functools import cached_property
 from typing import Any
 
@@ -26,12 +28,37 @@ class Notes(ABC):
         self._offset = offset
         """How many characters of text come before the next token."""
         self._written: list[bytes] = []
+        self._waiting: deque[tuple[int, bytes, list[Logprob]]] = deque()
+        """Where each token's text begins, that text, and its log probabilities."""
+        self._size = self._shown_from = 0
 
     def add(self, packed: bytes) -> bytes:
         """Take a token as the last stage packed it, and return its text."""
-        text, (chosen, *likeliest) = _unpack(packed)
-        self._written.append(self._note(chosen, likeliest))
+        text, logprobs = _unpack(packed)
+        if text or not logprobs[0][0]:  # Otherwise it is one of the `stop_token_ids`.
+            self._waiting.append((self._size, text, logprobs))
+        self._size += len(text)
         return text
+
+    def hide(self, size: int) -> None:
+        """This many bytes at the answer's start are not sent."""
+        self._shown_from = size
+        self.release(size)
+
+    def release(self, size: int, is_cut: bool = False) -> None:
+        """This many bytes of the answer are settled. `is_cut`: no more will be sent."""
+        while self._waiting:
+            at, text, logprobs = self._waiting[0]
+            if at >= size if is_cut else at + len(text) > size:
+                return
+            self._waiting.popleft()
+            # Safeguard: log probabilities spell only what is sent
+            sent = text[max(0, self._shown_from - at) : size - at]
+            if sent != text:
+                part = sent, *logprobs[0][1:]
+                logprobs = [part if each == logprobs[0] else each for each in logprobs]
+            if sent or at >= self._shown_from:
+                self._written.append(self._note(logprobs[0], logprobs[1:]))
 
     def take(self) -> bytes:
         notes = b"".join(self._written)

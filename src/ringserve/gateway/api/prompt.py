@@ -70,7 +70,7 @@ class Prompt(Struct, frozen=True):
         if self.several:
             return ChoicesText(self.several, encoder.NOTES if self.options.logprobs else None)
         notes = encoder.NOTES() if self.options.logprobs else None
-        return AnswerText(self.options.stop, notes)
+        return AnswerText(self.options.stop, notes, self.style.thinking)
 
 
 def check_size(ask: Ask, context_tokens: int) -> None:
@@ -271,7 +271,8 @@ def _plain_prompt(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: 
     thinking = None
     if ask.chat and not ask.extras.constraint.from_first_token:
         with blaming("messages"):
-            thinking = thinking_after(tokens, tokenizer.features, ask.extras.thinking)
+            extras = ask.extras
+            thinking = thinking_after(tokens, tokenizer.features, extras.thinking, extras.begun)
     return Prompt(tokens, options, drawn, Style(thinking), ask.endpoint)
 
 
@@ -285,16 +286,9 @@ def least_length(min_tokens: int, tokenizer: Tokenizer) -> int:
 
 
 def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
-    constraint = ask.extras.constraint
-    calling = None
-    if constraint.functions:
-        if features.call_format is None:
-            raise unsupported("tools", "needs a model that writes its calls in a known format")
-        names = frozenset(function.name for function in constraint.functions)
-        or_json = constraint.schema is not None
-        calling = Calling(features.call_format, names, constraint.one_call, b"", or_json)
-    thinking = prompt.style.thinking
+    constraint, thinking = ask.extras.constraint, prompt.style.thinking
     block = thinking or Thinking()
+    calling = _calling(ask.extras, features, block)
     with blaming("tools" if constraint.schema is None else "response_format"):
         sampling = replace(
             ask.extras.sampling,
@@ -308,6 +302,25 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
     options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
     prompt = replace(prompt, options=options, style=Style(thinking, calling, logprobs))
     return replace(prompt, style=_style(prompt, options.seed))
+
+
+def _calling(extras: Extras, features: Features, thinking: Thinking) -> Calling | None:
+    constraint, begun, (opener, closer) = extras.constraint, extras.begun, thinking.tags
+    if not constraint.functions:
+        return None
+    if features.call_format is None:
+        raise unsupported("tools", "needs a model that writes its calls in a known format")
+    said = "" if thinking.opened else begun.rpartition(closer)[2]
+    if features.call_format == "llama3" and said.strip():
+        return None  # With no marker, only what begins a message is a call.
+    return Calling(
+        features.call_format,
+        frozenset(function.name for function in constraint.functions),
+        constraint.one_call,
+        or_json=constraint.schema is not None,
+        tags=thinking.tags,
+        lead=opener * (opener in said) + said[1 - len(opener) :],
+    )
 
 
 def _budget(

@@ -36,7 +36,7 @@ class Reader:
             if thought and self._shown != "hidden":
                 events.append(Reasoning(thought) if self._shown == "apart" else Content(thought))
         if self._calls:
-            events += self._calls.feed(text, finish != 0)
+            events += self._calls.feed(text, finish)
         elif text:
             events.append(Content(text))
         if finish:
@@ -46,7 +46,7 @@ class Reader:
     def _end(self, finish: int) -> End:
         if finish == Finish.LENGTH:
             return End("length")
-        if self._calls and self._calls.calls:
+        if self._calls and not self._calls.all_whole:
             # Clients run the calls after `stop` too. Only `length` tells them that one is unfit.
-            return End("tool_calls" if self._calls.all_whole else "length")
-        return End("stop")
+            return End("length")
+        return End("tool_calls" if self._calls and self._calls.calls else "stop")

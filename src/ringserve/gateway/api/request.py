@@ -31,6 +31,7 @@ from ringserve.gateway.api.fields import (
 )
 from ringserve.gateway.api.ids import Endpoint, digest
 from ringserve.gateway.api.messages import Message, read_message
+from ringserve.gateway.api.results import in_order_of_calls
 from ringserve.gateway.api.thinking import Shown
 from ringserve.rows import MAX_CHOICES
 
@@ -87,6 +88,10 @@ class Extras(Struct, frozen=True, omit_defaults=True):
     @property
     def choices(self) -> int:
         return self.n * (1 + len(self.more_prompts))
+
+    @property
+    def begun(self) -> str:
+        return self.chat.begun if self.chat else ""
 
 
 PLAIN = Extras()
@@ -281,6 +286,9 @@ def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
     for name in ("min_tokens", "ignore_eos"):
         if getattr(body, name) and constraint.has_grammar:
             raise unsupported(name, "cannot be used where a schema decides the answer's end")
+    if chat and chat.begun.strip() and constraint.from_first_token:
+        problem = "asks to continue a message, but a schema or a required call must begin one"
+        raise unsupported("continue_final_message", problem)
     add_special_tokens = is_chat or body.add_special_tokens is not False
     shown = _shown(body) if is_chat else PLAIN.thinking
     skip = body.skip_special_tokens is not False
@@ -369,6 +377,8 @@ def _chat(body: ChatBody) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
         pairs.append((message.role, text))
         messages.append(read)
         plain = plain and len(read) == 2 and len(text) == len(read["content"])
+    if not plain and (ordered := in_order_of_calls(messages)) != messages:
+        messages, pairs = ordered, [(each["role"], each["content"]) for each in ordered]
     continues = bool(body.continue_final_message)
     chat = Chat(
         messages,

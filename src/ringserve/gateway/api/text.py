@@ -8,13 +8,29 @@ from codecs import utf_8_decode
 
 from ringserve.backends.answer import Finish
 from ringserve.gateway.api.logprobs import Notes
+from ringserve.gateway.api.thinking import Thinking, ThoughtParser
 
 
 class AnswerText:
-    __slots__ = ("_held", "_longest", "_notes", "_stops", "stopped_by", "tail")
+    __slots__ = (
+        "_held",
+        "_hidden",
+        "_longest",
+        "_notes",
+        "_released",
+        "_stops",
+        "stopped_by",
+        "tail",
+    )
 
-    def __init__(self, stops: tuple[bytes, ...], notes: Notes | None = None) -> None:
+    def __init__(
+        self, stops: tuple[bytes, ...], notes: Notes | None = None, thinking: Thinking | None = None
+    ) -> None:
         self._notes = notes
+        self._hidden = None
+        if notes and thinking and thinking.shown == "hidden":
+            self._hidden = ThoughtParser(thinking)
+        self._released = 0
         self._stops = stops
         self._longest = max(map(len, stops), default=0)
         self._held = self.stopped_by = b""
@@ -35,6 +51,15 @@ class AnswerText:
                 safe = pending[: self._possible_stop_at(pending)]
         text, used = utf_8_decode(safe, "replace", finish != 0)
         self._held = pending[used:]
+        if self._notes:
+            settled, self._released = self._released + len(safe), self._released + used
+            if self._hidden:
+                thought, said = self._hidden.feed(text, finish != 0)
+                if thought or said or finish:
+                    self._notes.hide(self._released - len(said.encode()))
+                self._hidden = None if said else self._hidden
+            if not self._hidden:
+                self._notes.release(settled, finish == Finish.STOP_STRING)
         return text
 
     def take_notes(self) -> bytes:

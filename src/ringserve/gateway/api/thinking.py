@@ -1,11 +1,12 @@
 """Divides an answer's text into the model's thinking and the rest, as the text arrives.
 
 Thinking is known by its position alone. A block exists only if the prompt opened it or the answer
-begins with the opening tag, and the first closing tag ends it. Any other tag is text. A grammar
-applies the same rule, so the two always agree about which calls are only drafts.
+begins with the opening tag, and the first closing tag ends it. Any other tag is text, though
+`tool_calls` makes no call between two of them. A continued message counts from its own beginning.
 """
 
 from typing import Literal
+from unicodedata import normalize
 
 from msgspec import Struct
 
@@ -23,23 +24,33 @@ _BREAKS = "\r\n"
 class Thinking(Struct, frozen=True):
     tags: ThinkTags = (THINK, THOUGHT)
     opened: bool = False
-    """The prompt ends with the opening tag."""
+    """The prompt ends within thinking."""
     shown: Shown = "apart"
+    padded: bool = False
+    """The tokenizer puts a space before a text's first word, which is no part of the text."""
 
 
-def thinking_after(prompt: TokenIds, features: Features | None, shown: Shown = "apart") -> Thinking:
-    """How to read the answer to this chat."""
-    tags = getattr(features, "think_tags", (THINK, THOUGHT))  # A plug-in need not name any.
-    ending = features.decode(prompt[-16:].tolist()) if features else ""
+def thinking_after(
+    prompt: TokenIds, features: Features | None, shown: Shown = "apart", begun: str = ""
+) -> Thinking:
+    """How to read the answer to this chat. `begun` is the text that it continues."""
+    # A plug-in need not have these.
+    opener, closer = tags = getattr(features, "think_tags", (THINK, THOUGHT))
+    padded = getattr(features, "pads_text", False) and not begun
+    ending = features.decode(prompt[-16 - len(begun.encode()) :].tolist()) if features else ""
+    # The tokenizer may have normalized the text, and the template may have trimmed it.
+    ending, begun = ("".join(normalize("NFKC", text).split()) for text in (ending, begun))
     # Safeguard: a prompt can open thinking
-    return Thinking(tags, ending.rstrip().endswith(tags[0]), shown)
+    opened = ending.removesuffix(begun).endswith(opener) or begun.startswith(opener)
+    return Thinking(tags, opened and closer not in begun, shown, padded)
 
 
 class ThoughtParser:
-    __slots__ = ("_after_tag", "_breaks", "_held", "_keeps_tags", "_place", "_tags")
+    __slots__ = ("_after_tag", "_breaks", "_held", "_keeps_tags", "_padded", "_place", "_tags")
 
     def __init__(self, thinking: Thinking) -> None:
         self._tags = thinking.tags
+        self._padded = thinking.padded
         self._keeps_tags = thinking.shown == "inline"
         self._breaks = "" if self._keeps_tags else _BREAKS
         self._place: Literal["start", "inside", "past"] = "inside" if thinking.opened else "start"
@@ -56,6 +67,8 @@ class ThoughtParser:
     def feed(self, text: str, last: bool) -> tuple[str, str]:
         """Take more text, and return the thinking and then the other text that it releases."""
         thought = ""
+        if self._padded and text:
+            self._padded, text = False, text.removeprefix(" ")
         if self._place == "start":
             thought, text = self._at_start(self._held + text, last)
         if self._place == "inside":

@@ -9,19 +9,25 @@
 
 - The result depends on the text alone, and not on how it is divided. So a stream adds up to the
   whole answer, also across a failover.
-- The model's thinking never comes here, so a call in it is only a draft.
+- A call is a name and arguments. With no marker before it, JSON that has more or less is content.
 - Under a `response_format`, only what begins as the grammar's calls do is a call. The rest is JSON.
-- Arguments are passed on as the model writes them, so only `all_whole` says that they are JSON.
+- After a marker, arguments are passed on as the model writes them. If more follows within the call,
+  it is added to them, so that they are no JSON. Only `all_whole` says that calls are fit to run.
+- Thinking that begins an answer never comes here. A later opening tag may begin more thinking, or
+  be only a mention. So calls after it wait, and are content if a closing tag follows. With none,
+  they are made only if the model ends its answer with them. A tag in quotes opens nothing.
 - What turns out to be no call is content. No text is lost but the calls' own framing.
 """
 
+import json
 import re
 from collections.abc import Callable
 from typing import Any
 
 import msgspec
 
-from ringserve.backends.features import CallFormat
+from ringserve.backends.answer import Finish
+from ringserve.backends.features import THINK, THOUGHT, CallFormat, ThinkTags
 from ringserve.gateway.api.constraints import NAME
 from ringserve.gateway.api.events import Arguments, Call, Content, Event, joined
 from ringserve.gateway.api.ids import digest
@@ -36,6 +42,8 @@ _SPACE = " \t\r\n"
 _OPENING_LENGTH = 512
 _OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(arguments|parameters)"\s*:\s*')
 _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
+_CALL_ID = re.compile(r"(call|chatcmpl|toolu)[_-].*")
+_QUOTES = "`\"'"
 
 
 def read_arguments(text: str) -> dict[str, Any] | None:
@@ -54,6 +62,18 @@ class Calling(msgspec.Struct, frozen=True):
     """Calls get their ids from it, so that a resend and the reference give the same ones."""
     or_json: bool = False
     """A grammar holds the answer to be calls alone, or JSON alone."""
+    tags: ThinkTags = (THINK, THOUGHT)
+    lead: str = ""
+    """Of a text that the answer continues, as much as decides whether a tag is still open."""
+
+
+class _Doubt(msgspec.Struct):
+    """The answer from its first call after an opening tag, read both as calls and as a draft."""
+
+    text: list[str]
+    calls_before: int
+    was_malformed: bool
+    events: list[Event] = []
 
 
 class CallParser:
@@ -65,18 +85,34 @@ class CallParser:
         self._name_first = calling.format == "mistral_args"
         self._arguments: list[list[str]] = []
         """Of each call so far."""
+        self._malformed = False
         self._read: Callable[[str], None] = self._at_start
         """The state, as the method that takes the next character."""
         if calling.or_json:
             self._read = self._call_or_json
         self._held = ""
         """Text that is content unless it turns out to frame a call."""
+        self._gap = ""
+        """White space before a call, which is content only if it parts two texts."""
+        self._has_said = False
+        self._unclosed: list[str] = []
+        """What is due to close the frames around this call, the innermost last."""
+        self._is_marked = False
+        """A marker says that the object being read is meant as a call."""
         self._object: list[str] = []
-        """The text of a JSON object, until it is known to be a call."""
+        """The text of a call's JSON object, but for arguments that have been passed on."""
+        self._arguments_at = 0
         self._depth = 0
         self._in_string = False
         self._escaped = False
+        self._recent = ""
+        """The end of the text, if it may be a thinking tag."""
+        self._previous = self._before_tag = ""
+        self._after_tag = False
+        self._doubt: _Doubt | None = None
         self._events: list[Event] = []
+        for character in calling.lead:
+            self._watch_tags(character)
 
     @property
     def calls(self) -> int:
@@ -84,31 +120,77 @@ class CallParser:
 
     @property
     def all_whole(self) -> bool:
-        """Whether the arguments of every call that was released are a JSON object."""
-        released = self._arguments[:1] if self._calling.one_call else self._arguments
-        return all(read_arguments("".join(each)) is not None for each in released)
+        """Whether all that was meant as a call is one, with a JSON object for its arguments."""
+        arguments = map(read_arguments, map("".join, self._arguments))
+        return not self._malformed and None not in arguments
 
-    def feed(self, text: str, last: bool) -> list[Event]:
-        """Take more text, and return the events that it settles."""
-        if self._read == self._in_text and not self._held:
-            # Most text is far from any call, and need not be read a character at a time.
-            plain = text.partition(self._opener[0])[0].rstrip(_SPACE) if self._opener else text
+    def feed(self, text: str, finish: int) -> list[Event]:
+        """Take more text, and the `Finish` of its last token. Return the events that it settles."""
+        if self._read == self._in_text and not (self._held or self._recent or self._doubt):
+            # Most text is far from any call or tag, and need not be read a character at a time.
+            plain = text.partition("<")[0].partition("[")[0].rstrip(_SPACE)
             self._say(plain)
-            text = text[len(plain) :]
+            self._previous, text = plain[-1:] or self._previous, text[len(plain) :]
         for character in text:
             self._read(character)
-        if last:
-            self._give_up()
+            self._watch_tags(character)
+        if finish:
+            self._end(finish)
         events, self._events = self._events, []
         return joined(events)
 
+    def _end(self, finish: int) -> None:
+        if self._read == self._after_arguments:
+            self._spoil()
+        elif self._read == self._in_object:
+            self._reject_object()
+        elif self._read == self._in_name:
+            self._reject_name()
+        elif self._read == self._after_call:
+            begun = self._held.lstrip(_SPACE)
+            if not any(closer.startswith(begun) for closer in ("", *self._unclosed)):
+                self._resume_text()
+        if self._read not in (self._in_arguments, self._after_call):
+            self._give_up()
+        if doubt := self._doubt:
+            ends_in_calls = self.all_whole and not any(type(e) is Content for e in doubt.events)
+            # Safeguard: thinking that was cut off makes no call
+            if ends_in_calls and finish == Finish.END_TOKEN:
+                self._events += doubt.events
+            else:
+                self._take_for_draft(doubt)
+
+    def _watch_tags(self, character: str) -> None:
+        if self._doubt:
+            self._doubt.text.append(character)
+        if self._in_string or not self._opener:
+            return
+        opening, closing = self._calling.tags
+        if self._recent == opening:
+            self._after_tag |= not (character == self._before_tag and character in _QUOTES)
+        if character == opening[0]:  # It occurs only once in a tag.
+            self._recent, self._before_tag = "", self._previous
+        recent, self._previous = self._recent + character, character
+        self._recent = recent if opening.startswith(recent) or closing.startswith(recent) else ""
+        # Safeguard: a call between thinking tags is a draft
+        if recent == closing:
+            self._after_tag = False
+            if self._doubt:
+                self._take_for_draft(self._doubt)
+
+    def _take_for_draft(self, doubt: _Doubt) -> None:
+        del self._arguments[doubt.calls_before :]
+        self._doubt, self._malformed = None, doubt.was_malformed
+        self._held, self._object = "".join(doubt.text), []
+        self._give_up()
+
     def _say(self, text: str) -> None:
         if text:
-            self._events.append(Content(text))
+            self._release(Content(text))
+            self._has_said, self._gap = True, ""
 
-    def _release(self, event: Call | Arguments) -> None:
-        if not (self._calling.one_call and event.index):
-            self._events.append(event)
+    def _release(self, event: Event) -> None:
+        (self._doubt.events if self._doubt else self._events).append(event)
 
     def _call_or_json(self, character: str) -> None:
         self._held += character
@@ -136,13 +218,16 @@ class CallParser:
             self._read(character)
 
     def _in_text(self, character: str) -> None:
-        if not self._opener:
+        if not self._opener or self._is_full:
             self._say(character)
             return
         self._held += character
         if character in _SPACE and not self._held[-2:].strip(_SPACE):
             return
         if self._held.endswith(self._opener):
+            if self._after_tag and not self._doubt:
+                self._doubt = _Doubt([self._held[:-1]], self.calls, self._malformed)
+            self._is_marked, self._unclosed = True, [self._closer] if self._closer else []
             self._read = self._in_name if self._name_first else self._before_call
             return
         # The opener's first character occurs only once in it.
@@ -157,11 +242,21 @@ class CallParser:
         if character == "{":
             self._read = self._in_object
             self._read(character)
-        elif character in _SPACE or (character == "[" and self._opener):
+        elif character in _SPACE:
             self._held += character
+        elif character == "[" and self._opener and "]" not in self._unclosed:
+            self._held += character
+            self._unclosed.append("]")
         else:
-            self._give_up()
-            self._read(character)
+            self._held += character
+            self._pass_marker()
+
+    def _pass_marker(self) -> None:
+        """It was only mentioned, and what follows it may hold another."""
+        end = self._held.index(self._opener) + len(self._opener)
+        self._say(self._held[:end])
+        self._held, self._object = self._held[end:] + "".join(self._object), []
+        self._read_again(self._in_text)
 
     def _in_name(self, character: str) -> None:
         match = _NAMED.fullmatch("".join(self._object)) if character == "{" else None
@@ -169,32 +264,56 @@ class CallParser:
             self._begin(match[1])
             self._depth = 1  # As if inside the braces that the other formats have.
             self._read = self._in_arguments
-        elif character == "{" or len(self._object) >= _OPENING_LENGTH:
-            self._give_up()
-        else:
-            self._object.append(character)
+            self._read(character)
             return
-        self._read(character)
+        self._object.append(character)
+        is_next = character == "]" and "".join(self._object).endswith(self._opener)
+        if is_next or character == "{" or len(self._object) >= _OPENING_LENGTH:
+            self._reject_name()
+
+    def _reject_name(self) -> None:
+        text = "".join(self._object).lstrip()
+        name = NAME.match(text)
+        self._malformed |= "[ARGS]" in text or bool(name and name[0] in self._calling.names)
+        self._pass_marker()
 
     def _in_object(self, character: str) -> None:
-        opens = character == "{" and len(self._object) < _OPENING_LENGTH
+        opens = character == "{" and self._is_marked and len(self._object) < _OPENING_LENGTH
         match = _OPENING.fullmatch("".join(self._object)) if opens else None
         if match and self._may_call(match[1]):
             self._begin(match[1])
+            self._arguments_at = len(self._object)
             self._read = self._in_arguments
             self._read(character)
             return
         self._object.append(character)
         self._nest(character)
-        if not self._depth:
-            self._take_whole()
+        if self._depth:
+            return
+        if call := self._call_in("".join(self._object)):
+            self._begin(call[0])
+            self._add_arguments(call[1])
+            self._close_call()
+        else:
+            self._reject_object()
+
+    def _reject_object(self) -> None:
+        text = "".join(self._object)
+        if self._opener not in self._held and not self._depth and '"name"' not in text:
+            self._add_arguments(text)  # Within a call's frame, it is more of that call.
+            self._held = ""
+            self._close_call()
+            return
+        match = _OPENING.match(text)
+        is_broken = match and self._may_call(match[1]) and read_arguments(text) is None
+        self._malformed |= self._is_marked or bool(is_broken)
+        self._give_up()
 
     def _in_arguments(self, character: str) -> None:
         self._add_arguments(character)
         self._nest(character)
         if self._depth == 1 and self._name_first:
-            self._depth = 0
-            self._read = self._after_call
+            self._close_call()
         elif self._depth == 1:
             self._read = self._after_arguments
 
@@ -203,26 +322,61 @@ class CallParser:
         self._arguments[-1].append(text)
 
     def _after_arguments(self, character: str) -> None:
-        if not self._in_string and character == self._closer[:1]:
-            self._depth = 0  # The model has left out the last brace.
-            self._held = character
-        else:
+        lacks_brace = not self._in_string and character == self._opener[0]
+        if not lacks_brace:
+            self._object.append(character)
             self._nest(character)
-        if not self._depth:
-            self._read = self._after_call
+            if self._depth:
+                return
+        text, at = "".join(self._object), self._arguments_at
+        if self._call_in(text[:at] + "{}" + text[at:] + "}" * lacks_brace):
+            self._close_call()
+        else:
+            self._spoil()
+        if lacks_brace:
+            self._read(character)
+
+    def _spoil(self) -> None:
+        """Many clients run any call that they can parse, whatever the finish reason."""
+        self._malformed = True
+        if rest := "".join(self._object[self._arguments_at :]):
+            self._add_arguments(rest)
+        self._close_call()
+
+    def _close_call(self) -> None:
+        self._object, self._depth, self._read = [], 0, self._after_call
 
     def _after_call(self, character: str) -> None:
-        """Pass over the closer, and whatever separates one call from the next."""
-        if not self._held and character in _SPACE + ",;]":
-            return
-        if not self._held and character == "{":
-            self._read = self._in_object
+        """Pass over what closes the frames, and what separates calls within one."""
+        self._held += character
+        begun = self._held.lstrip(_SPACE + ",;}")
+        is_within = self._unclosed or not self._opener
+        if begun in self._unclosed:
+            del self._unclosed[self._unclosed.index(begun) :]
+            self._held = ""
+        elif begun == '"' and "," in self._held and (is_within or self._name_first):
+            self._add_arguments(self._held)  # A brace too many has cut them short.
+            self._held, self._read = "", self._in_text
+        # Safeguard: JSON after a call's frame is text
+        elif begun == "{" and is_within and not self._is_full:
+            self._held, self._read = self._parted(self._held)[:-1], self._in_object
             self._read(character)
-        elif self._closer.startswith(self._held + character):
-            self._held = "" if self._held + character == self._closer else self._held + character
-        else:
-            self._held += character
-            self._read_again(self._in_text)
+        elif len(self._held) >= _OPENING_LENGTH or not any(
+            mark.startswith(begun) for mark in ("", *self._unclosed)
+        ):
+            self._resume_text()
+
+    def _resume_text(self) -> None:
+        self._held = self._parted(self._held)
+        self._read_again(self._in_text)
+
+    def _parted(self, after_call: str) -> str:
+        """Keep the white space around calls where it parts two texts, or indents a line."""
+        text = after_call.lstrip(_SPACE)
+        gap = after_call.removesuffix(text)
+        if self._has_said:
+            return (gap or self._gap) + text
+        return gap.rpartition("\n")[2] + text if "\n" in gap else text
 
     def _nest(self, character: str) -> None:
         if self._escaped:
@@ -234,22 +388,39 @@ class CallParser:
             self._in_string = character == '"'
             self._depth += (character == "{") - (character == "}")
 
-    def _take_whole(self) -> None:
-        """Take an object whose name does not come first, or whose arguments are no object."""
+    def _call_in(self, text: str) -> tuple[str, str] | None:
+        """Return a name and arguments, if this object is a call and says nothing else."""
         try:
-            call = msgspec.json.decode("".join(self._object), type=dict[str, msgspec.Raw])
-            name = msgspec.json.decode(call["name"], type=str)
-            arguments = bytes(call.get("arguments") or call.get("parameters") or b"null").decode()
-            if not arguments.startswith("{"):
-                arguments = msgspec.json.decode(arguments, type=str | None) or "{}"
-        except (msgspec.DecodeError, KeyError, RecursionError):
-            name = ""
-        if name and self._may_call(name):
-            self._begin(name)
-            self._add_arguments(arguments)
-            self._read = self._after_call
-        else:
-            self._give_up()
+            members = json.loads(text, object_pairs_hook=list, parse_int=float)
+            raw = msgspec.json.decode(text, type=dict[str, msgspec.Raw])
+        except (ValueError, RecursionError):
+            return None
+        call = {key: value for key, value in members if not self._is_label(key, value, raw)}
+        name = call.pop("name", None)
+        if len(members) > len(raw) or not (isinstance(name, str) and self._may_call(name)):
+            return None
+        if not call and self._is_marked:
+            return name, "{}"
+        # Safeguard: a call is a name and arguments alone
+        if list(call) not in (["arguments"], ["parameters"]):
+            return None
+        key, value = call.popitem()
+        written = value if isinstance(value, str | None) else bytes(raw[key]).decode()
+        if self._is_marked or read_arguments(written or "") is not None:
+            return name, written or "{}"
+        return None
+
+    def _is_label(self, key: str, value: object, call: dict[str, msgspec.Raw]) -> bool:
+        """Models copy these from the calls that they have seen. An argument may have their keys."""
+        if key == "id" and isinstance(value, str):
+            is_due = self._calling.format == "mistral" and "arguments" in call
+            return is_due or bool(_CALL_ID.fullmatch(value))
+        return (key, value) == ("type", "function")
+
+    @property
+    def _is_full(self) -> bool:
+        """Whether the request allows no further call, so that the rest is content."""
+        return self._calling.one_call and bool(self._arguments)
 
     def _may_call(self, name: str) -> bool:
         """With no marker, only a tool's name tells a call from an answer in JSON."""
@@ -259,11 +430,12 @@ class CallParser:
         token = digest(self._calling.salt + str(self.calls).encode()).hex()[:24]
         self._release(Call(self.calls, f"call_{token}", name))
         self._arguments.append([])
+        self._gap = self._gap or self._held.removesuffix(self._held.lstrip(_SPACE))
         self._held = ""
-        self._object = []
 
     def _give_up(self) -> None:
         self._say(self._held + "".join(self._object))
         self._held = ""
         self._object = []
+        self._depth, self._in_string, self._escaped = 0, False, False
         self._read = self._in_text

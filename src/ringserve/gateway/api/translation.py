@@ -4,10 +4,7 @@ One conversation then has one prompt, one cache and one answer, whichever API it
 A nested option that a chat cannot honour has a type that admits only its neutral values.
 """
 
-import math
 from collections.abc import Iterable, Mapping
-from itertools import groupby
-from operator import attrgetter
 from typing import Any
 
 from msgspec import Raw
@@ -126,20 +123,8 @@ def check_direct(param: str, defer_loading: bool | None, callers: list[str] | No
 
 def chat_of(body: Settings, turns: Turns, tools: list[dict[str, Any]]) -> ChatBody:
     chat = ChatBody(*astuple(body)[:_SETTINGS])
-    chat.messages, chat.tools = _in_order_of_calls(turns.messages), tools
+    chat.messages, chat.tools = turns.messages, tools
     return chat
-
-
-def _in_order_of_calls(messages: list[Message]) -> list[Message]:
-    """These APIs pair a result with its call by id, but many templates show only their order."""
-    ordered: list[Message] = []
-    for role, alike in groupby(messages, attrgetter("role")):
-        run = list(alike)
-        if role == "tool" and ordered and len(run) > 1:
-            places = {call.id: at for at, call in enumerate(ordered[-1].tool_calls or ())}
-            run.sort(key=lambda result: places.get(result.tool_call_id or "", math.inf))
-        ordered += run
-    return ordered
 
 
 def translated(chat: ChatBody, labels: dict[str, Raw], translation: Translation) -> Ask:

@@ -1,11 +1,11 @@
 """Writes the answers and errors of `/v1/messages`."""
 
-from msgspec.json import encode
+from msgspec.json import decode, encode
 
 from ringserve.backends.answer import Finish
 from ringserve.gateway.api.blocks import BlockEncoder, Opener, Summary, event
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.api.events import Call, Content, End, Reasoning
+from ringserve.gateway.api.events import Arguments, Call, Content, End, Reasoning
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.response import Heading
 from ringserve.gateway.api.tool_calls import read_arguments
@@ -39,6 +39,9 @@ class MessagesEncoder(BlockEncoder):
     def __init__(self, heading: Heading, created: int, ask: Ask) -> None:
         self._heading = heading
         self._max_tokens = ask.max_tokens
+        self._arguments: list[bytes] = []
+        """They wait for the call's end. Clients parse each part, and raise or lose text if it is no
+        JSON."""
         self._opening = b'{%b,"type":"message","role":"assistant","content":[' % heading.names()
 
     def _start(self) -> bytes:
@@ -49,11 +52,18 @@ class MessagesEncoder(BlockEncoder):
         return _BLOCK_START % (self._index, _block_opening(opener), _EMPTY[type(opener)])
 
     def _delta(self, text: bytes) -> bytes:
+        if self._filled_by is Arguments:
+            self._arguments.append(text[1:-1])
+            return b""
         return self._delta_event % text
 
     def _close(self, is_cut: bool) -> bytes:
-        signature = _SIGN % self._index if self._filled_by is Reasoning else b""
-        return signature + _BLOCK_STOP % self._index
+        last = _SIGN % self._index if self._filled_by is Reasoning else b""
+        if self._filled_by is Arguments:
+            written = decode(b'"%b"' % b"".join(self._arguments))
+            last = self._delta_event % encode(b"".join(_input(written)).decode())
+            self._arguments.clear()
+        return last + _BLOCK_STOP % self._index
 
     def _finish(self, end: End, tokens: int, summary: Summary) -> bytes:
         usage = self._usage(tokens, summary.thinking_tokens)
@@ -65,9 +75,8 @@ class MessagesEncoder(BlockEncoder):
             return opening, b"%b,%b}" % (encode(text), _SIGNATURE)
         if isinstance(opener, Content):
             return opening, b"%b}" % encode(text)
-        if read_arguments(text) is None:  # `input` must be an object.
-            return opening + b'{"invalid_json":', b"%b}}" % encode(text)
-        return opening, b"%b}" % text.encode()
+        before, rest = _input(text)
+        return opening + before, rest + b"}"
 
     def _around(self, end: End, tokens: int, summary: Summary) -> tuple[bytes, bytes]:
         usage = self._usage(tokens, summary.thinking_tokens)
@@ -93,6 +102,13 @@ class MessagesEncoder(BlockEncoder):
             b'"cache_creation_input_tokens":0,"output_tokens":%d,'
             b'"output_tokens_details":{"thinking_tokens":%d}}'
         ) % (prompt - cached, cached, tokens, thinking_tokens)
+
+
+def _input(arguments: str) -> tuple[bytes, bytes]:
+    """A call's `input`, which must be an object, divided where the model's text begins."""
+    if read_arguments(arguments) is None:
+        return b'{"invalid_json":', b"%b}" % encode(arguments)
+    return b"", arguments.encode()
 
 
 def _block_opening(opener: Opener) -> bytes:

@@ -73,6 +73,7 @@ def write(
         if constraint.from_first_token:
             starts.append(f"{opener} calls")
         else:
+            rules.define("draft", rest.format(more=more if call_format == "mistral" else ""))
             starts.append(_text_or_calls(rules, opener, thinking, tags))
     rules.define("start", "|".join(starts))
     return rules.text()
@@ -88,7 +89,8 @@ def _no_call(functions: tuple[Function, ...]) -> dict[str, Any]:
 def _text_or_calls(rules: Rules, opener: str, thinking: bool, tags: ThinkTags) -> str:
     """Thinking is free, and is only what comes first. After it, the first opener starts the calls.
 
-    In a format with no opener, a call must follow the thinking at once.
+    In a format with no opener, a call must follow the thinking at once. After a later opening tag a
+    call may be a draft, so text may follow it. Otherwise the model could only go on to make it.
     """
     think, thought = tags
     rules.define("THOUGHT", f'TEXT "{thought}" & ~(TEXT "{thought}" /(?s:.+)/)')
@@ -106,7 +108,12 @@ def _text_or_calls(rules: Rules, opener: str, thinking: bool, tags: ThinkTags) -
         return f"{opened}THOUGHT {text}{thoughtless}"
 
     free = rules.terminal(f"{after_thinking(said)}|{opened}UNFINISHED")
-    return f"{free}|{rules.terminal(after_thinking(lead))} calls"
+    if not opener:
+        return f"{free}|{rules.terminal(after_thinking(lead))} calls"
+    rules.define("REOPENED", f'TEXT "{think}" UNFINISHED')
+    sure, unsure = (rules.terminal(after_thinking(f"({lead} & {n}REOPENED)")) for n in ("~", ""))
+    drafts = f"draft ({rules.terminal(lead)} draft)* {rules.terminal(said + ' & /(?s:.+)/')}?"
+    return f"{free}|{sure} calls|{unsure} {drafts}"
 
 
 def _call(rules: Rules, function: Function, call_format: CallFormat) -> str:

@@ -1,0 +1,85 @@
+"""Thinking holds no call, also where it comes late, is continued, or meets a grammar."""
+
+from random import Random
+
+import pytest
+
+pytest.importorskip("llguidance")
+pytest.importorskip("ml_dtypes")
+
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.events import Arguments
+from ringserve.gateway.api.reading import Style
+from ringserve.gateway.api.thinking import Thinking
+from ringserve.gateway.api.tool_calls import Calling
+from tests.api.answers import CALLS, TOOL, by_chat, read, sent
+from tests.api.conversations import TEMPLATES, prepared, tokenizer_of
+from tests.api.grammars import compiled, takes
+from tests.api.turns import HI, THINKS, scripted
+
+MARKED = ["hermes", "mistral", "mistral_args"]
+CONTINUES = {"continue_final_message": True, "separate_reasoning": False}
+
+
+@pytest.mark.parametrize("one_call", [False, True])
+@pytest.mark.parametrize("call_format", MARKED)
+def test_a_grammar_lets_a_model_reject_a_draft_and_holds_each_call_that_is_made(
+    call_format, one_call
+):
+    matcher = compiled(None, call_format, functions=(TOOL,), one_call=one_call)
+    right, random = CALLS[call_format], Random(1)
+    wrong = right.replace("1", '"x"')
+    draft = f"Well.<think>{right}\nNo, too risky.</think>"
+    assert takes(matcher, draft + "I will not.") and takes(matcher, draft + right)
+    assert not takes(matcher, draft + wrong)
+    style = Style(Thinking(), Calling(call_format, frozenset("f"), one_call))
+    for _ in range(1500):
+        text = "".join(random.choices(["<think>", "</think>", "So ", right, wrong], k=5))
+        if takes(matcher, text):
+            made = [event.text for event in read(text, style, 7) if isinstance(event, Arguments)]
+            assert set(made) <= {'{"a":1}'} and len(made) <= (1 if one_call else 5), text
+
+
+def calls_after(tokenizer, begun, rest):
+    asked = prepared(tokenizer, "chat", [*HI, {"role": "assistant", "content": begun}], **CONTINUES)
+    return len(by_chat(*sent(*asked, [rest.encode()]))[2])
+
+
+@pytest.mark.parametrize(
+    "name",
+    sorted(
+        {"qwen3", "qwen3_thinking_2507", "mistral_medium_3_5", "llama3_1"} & TEMPLATES.keys()
+        | {f"own_{call_format}" for call_format in CALLS}
+    ),
+)
+def test_thinking_that_is_continued_from_any_place_holds_no_call(tmp_path, name):
+    tokenizer = tokenizer_of(tmp_path, name)
+    (think, thought), call = tokenizer.think_tags, CALLS[tokenizer.call_format]
+    is_opened = prepared(tokenizer, "chat", HI)[1].style.thinking.opened
+    for lead in [""] if is_opened else [think, f"Well.{think}"]:
+        text = f"{lead}\nI could, \ufb01nally, {call} but no.{thought}"
+        for cut in range(1, text.index(thought) + 1):
+            assert calls_after(tokenizer, text[:cut], text[cut:] + "No.") == 0, text[:cut]
+            if tokenizer.call_format in MARKED:
+                assert calls_after(tokenizer, text[:cut], text[cut:] + call) == 1, text[:cut]
+
+
+def test_thinking_that_the_prompt_opened_is_continued_after_that_prompt(tmp_path):
+    tokenizer = scripted(tmp_path, ["<:>"], template=THINKS).tokenizer
+    first, again = (
+        tokenizer.decode(prepared(tokenizer, "chat", chat, **more)[1].tokens.tolist())
+        for chat, more in ((HI, {}), ([*HI, {"role": "assistant", "content": "Hm"}], CONTINUES))
+    )
+    assert again == first + "Hm"
+
+
+def test_json_in_the_middle_of_a_continued_message_is_no_call(tmp_path):
+    assert calls_after(tokenizer_of(tmp_path, "own_llama3"), "Never send", CALLS["llama3"]) == 0
+
+
+def test_a_required_call_cannot_continue_thinking(tmp_path):
+    chat = [*HI, {"role": "assistant", "content": "<think>Hm"}]
+    with pytest.raises(ApiError, match="must begin one"):
+        prepared(
+            tokenizer_of(tmp_path, "own_hermes"), "chat", chat, tool_choice="required", **CONTINUES
+        )

@@ -1,0 +1,110 @@
+"""What the official clients get from a scripted model on real processes."""
+
+import json
+
+import anthropic
+import httpx
+import openai
+import pytest
+
+pytest.importorskip("tokenizers")
+pytest.importorskip("ml_dtypes")
+
+from ringserve.proof.plans import ring
+from tests.api.turns import HI, PLACE, calling, result, say, scripted, tools
+
+CALL = '<tool_call>{"name": "f", "arguments": {}}</tool_call>'
+SCRIPTS = [
+    ["<args>", '<tool_call>{"name": "f", "args": {"city": "Oslo"}}</tool_call>'],
+    ["<quotes>", '<tool_call>{"name": "f", "arguments": ', "{'city': 'Oslo'}", "}</tool_call>"],
+    ["<advice>", CALL + "\n", '{"name": "f", "advice": "never"}'],
+    ["<late>", "Well.", "<think>", "I could@", CALL, " No.", "</think>", "I will", " not."],
+    ["<first>", "<think>", "I could@", CALL, " No.", "</think>", "I will", " not."],
+    ["<json>", '{"city": "Lund",', "\n\n", ' "unit": "°C"}'],
+    ["<json>", '{"city": "Lund",', "\n\n", ' "unit": "°C"}'],
+    ["<json>", '{"city": "Lund",', ' "unit": "°C"}'],
+]
+SCHEMA = {"type": "json_schema", "json_schema": {"name": "place", "schema": PLACE}}
+
+
+@pytest.fixture(scope="module")
+def gateway(module_cluster):
+    folder = module_cluster.root / "scripted"
+    scripted(folder, *SCRIPTS)
+    module_cluster.up(module_cluster.plan(ring("r", "h1", 3), model=folder))
+    return module_cluster.gateways[0]
+
+
+@pytest.fixture
+def ask(gateway):
+    def ask(cue, messages=HI, **body):
+        body |= {"chat_template_kwargs": {"cue": cue}, "temperature": 0, "max_tokens": 30}
+        return client.chat.completions.create(
+            model="m", messages=messages, extra_body=body
+        ).choices[0]
+
+    with openai.OpenAI(base_url=f"{gateway}/v1", api_key="none", max_retries=0) as client:
+        yield ask
+
+
+def tokens(gateway, **body):
+    return httpx.post(f"{gateway}/tokenize", json=body, timeout=None).json()["tokens"]
+
+
+def test_results_go_to_their_calls_in_whatever_order_they_come(gateway):
+    def shown(*results):
+        return tokens(gateway, messages=[*HI, calling("a", "b"), *results], tools=tools())
+
+    late = shown(result("b", "900"), result("a", "5"))
+    assert late == shown(result("a", "5"), result("b", "900"))
+    assert late != shown(result("a", "900"), result("b", "5"))
+
+
+def test_a_call_with_misnamed_arguments_is_text(ask):
+    found = ask("<args>", tools=tools())
+    assert (found.message.content, found.message.tool_calls) == (SCRIPTS[0][1], None)
+    assert found.finish_reason == "length"
+
+
+def test_json_after_a_call_is_text(ask):
+    said = ask("<advice>", tools=tools()).message
+    assert (said.content, len(said.tool_calls)) == (SCRIPTS[2][2], 1)
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_draft_in_late_or_continued_thinking_is_not_made(ask, strict):
+    said = ask("<late>", tools=tools(strict=strict)).message
+    assert (said.content, said.tool_calls) == ("".join(SCRIPTS[3][1:]), None)
+    chat = [*HI, say("assistant", "<think>I could@")]
+    said = ask("<first>", chat, tools=tools(strict=strict), continue_final_message=True).message
+    assert (said.reasoning, said.content, said.tool_calls) == (CALL + " No.", "I will not.", None)
+
+
+def test_json_under_a_schema_cannot_be_continued(ask):
+    chat = [*HI, say("assistant", "{")]
+    with pytest.raises(openai.BadRequestError, match="continue_final_message"):
+        ask("<json>", chat, response_format=SCHEMA, continue_final_message=True)
+
+
+def test_a_stop_token_does_not_cut_json(ask, gateway):
+    found = ask("<json>", response_format=SCHEMA, stop_token_ids=tokens(gateway, prompt="\n\n"))
+    assert json.loads(found.message.content) == {"city": "Lund", "unit": "°C"}
+
+
+@pytest.mark.parametrize("n", [1, 2])
+def test_log_probabilities_spell_nothing_that_is_withheld(ask, gateway, n):
+    for stop in ({"stop": " not"}, {"stop_token_ids": tokens(gateway, prompt=" not.")}):
+        found = ask("<first>", logprobs=True, include_reasoning=False, n=n, **stop)
+        assert [entry.token for entry in found.logprobs.content] == ["I will"]
+
+
+def test_a_malformed_call_comes_whole_through_anthropic_s_stream(gateway):
+    more = {"chat_template_kwargs": {"cue": "<quotes>"}, "temperature": 0}
+    body = {"messages": HI, "tools": [{"name": "f", "input_schema": PLACE}], "extra_body": more}
+    with (
+        anthropic.Anthropic(base_url=gateway, api_key="none", max_retries=0) as client,
+        client.messages.stream(model="m", max_tokens=30, **body) as stream,
+    ):
+        said = stream.get_final_message()
+    assert said.content[0].input == {"invalid_json": "{'city': 'Oslo'}"}
+    assert said.stop_reason == "max_tokens"
