@@ -4,6 +4,8 @@ import argparse
 import asyncio
 import sys
 import time
+from contextlib import closing
+from itertools import takewhile
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -13,12 +15,15 @@ from ringserve.cli import changes, loader, options
 from ringserve.cli.client import QUIET_S, Client, whoami
 from ringserve.cli.terminal import listed, say, show_result, when
 from ringserve.loader import store
+from ringserve.loader.recovery import KEPT_NOTHING, NOT_HALTED
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.operator import (
     CheckHosts,
     Done,
+    GetHistory,
     GetOffer,
+    History,
     HostsChecked,
     Offer,
     Prefetch,
@@ -36,6 +41,9 @@ from ringserve.system.sql import StoreError
 NODES_S = 10.0
 """How long absent nodes are waited for, in case they are only starting."""
 POLL_S = 0.2
+REPEAT_S = 3600
+"""For this long after a recovery, `recover` is taken for a repeat of it."""
+GAP = "Usage has a gap up to now: see `ringserve usage`, and accept it once all are back."
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -74,7 +82,13 @@ def run(args: argparse.Namespace) -> None:
         return show_result(args.json, {"cluster_id": cluster.id, "recovered": False}, news)
     client = Client(args.cluster)
     named = [None if names is None else tuple(names) for names in (args.gateways, args.agents)]
-    offer = _await_nodes(client, GetOffer(*named))
+    try:
+        offer = _await_nodes(client, GetOffer(*named))
+    except RingserveError as error:
+        if str(error) != NOT_HALTED:
+            raise
+        args.known_so_far["cluster_id"] = cluster.id
+        return _repeat(client, args, given)
     args.known_so_far |= {"cluster_id": cluster.id, "recovered": False, **_described(offer)}
     for line in _shown(offer):
         say(line)
@@ -84,19 +98,44 @@ def run(args: argparse.Namespace) -> None:
     elif not args.yes:
         _confirm()
     signed = changes.signature(args)
-    client.call(Recover(offer.version, offer.gateways, offer.agents, bool(given), **signed), Done)
+    plan = given[0] if given else None
+    request = Recover(offer.version, offer.gateways, offer.agents, bool(given), plan, **signed)
+    client.call(request, Done)
+    return _finish(client, args, given, [load.generation for load in offer.loads])
+
+
+def _repeat(client: Client, args: argparse.Namespace, given: tuple[Plan, Pin] | None) -> None:
+    """The first command may have been cut off, even between stopping all and saving its plan."""
+    history = client.call(GetHistory(), History)
+    recent = takewhile(lambda event: event.at > time.time() - REPEAT_S, reversed(history.events))
+    last = next((event for event in recent if event.action == "recover"), None)
+    if not last or (given and last.detail != KEPT_NOTHING):
+        raise RingserveError(NOT_HALTED)
+    live = [row.generation for row in history.loads if row.state != "retired"]
+    _finish(client, args, given, live)
+
+
+def _finish(
+    client: Client, args: argparse.Namespace, given: tuple[Plan, Pin] | None, generations: list[int]
+) -> None:
     args.known_so_far["recovered"] = True
-    generations = [load.generation for load in offer.loads]
+    notes: tuple[str, ...] = ()
     if given:
-        save = changes.new_save(client, *given, signed | {"if_generation": None})
+        # This joins the same load, and does not replace another that has come since.
+        save = changes.new_save(client, *given, changes.signature(args) | {"if_generation": 0})
         save = replace(save, private_url=private_url(args.plan))
         generations = [client.call(save, Saved).generation]
-        client.call(Wait(generations[0]), Settled)
-    return show_result(
+        settled = client.call(Wait(generations[0]), Settled)
+        if settled.drained:
+            raise RingserveError("every ring is drained, so none answers until `ringserve undrain`")
+        missing = (f"ring {ring} is placed once its hosts return" for ring in settled.missing_rings)
+        notes = *settled.notes, *missing
+    show_result(
         args.json,
         args.known_so_far | {"generations": generations},
         f"The store is recovered. Live generations: {listed([*map(str, generations)]) or 'none'}.",
-        "Usage has a gap up to now: see `ringserve usage`, and accept it once all are back.",
+        *notes,
+        GAP,
     )
 
 
@@ -118,12 +157,19 @@ def _prepare_store(args: argparse.Namespace, cluster: Cluster) -> str:
         if args.restored or isinstance(location, str):
             raise
         return ""  # A loader that is still reading has the file locked.
+    where = location if isinstance(location, Path) else "the database"
+    if args.restored:
+        with closing(store.Store(location, cluster.id)) as found:
+            if is_missing or not found.lead().term:
+                raise RingserveError(
+                    f"nothing was halted, since no loader has used a journal in {where}; "
+                    "name the restored store with the loader's --state-dir or --store"
+                )
+        store.call_backup(location)
+        return f"The store in {where} is halted."
     if is_missing:
         store.create(location, cluster.id, lost=True)
-        return "Made an empty journal, which is halted."
-    if args.restored:
-        store.call_backup(location)
-        return "The store is halted."
+        return f"Made an empty journal in {where}, which is halted."
     return ""
 
 

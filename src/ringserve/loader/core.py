@@ -316,13 +316,15 @@ class Loader:
 
     def status(self) -> operator.Status:
         status = summary.status(self._review, self._name, self._outlooks, self.ledger_problem)
-        problems = status.problems
+        problems, of_usage = status.problems, self.usage_problems
         if self.state.halted:
             kept = (problem for problem in problems if problem.kind in _NOT_OF_LOADS)
             problems = marks.halted(self.state), *kept
+            # A halted loader refuses to accept a gap, so it does not ask for that.
+            of_usage = [problem for problem in of_usage if problem.kind != "usage_gap"]
         elif not (self.sure or self.listening):
-            problems = marks.waiting(self.marks.awaited()), *problems
-        return replace(status, problems=(*problems, *self.usage_problems, *self.key_problems))
+            problems = self.marks.waiting(), *problems
+        return replace(status, problems=(*problems, *of_usage, *self.key_problems))
 
     def check_invariants(self) -> None:
         self.state.check_invariants()
@@ -360,6 +362,8 @@ class Loader:
         if join.known and self._has_unsigned_news(join.known, known):
             self.fleet.unsigned[key] = now
             return self._close(now, node.link)
+        if join.mark and join.mark not in presented:
+            self.marks.weigh(join.mark, key)
         if earlier and earlier is not node:
             self._close(now, earlier.link)
         if node.role == "agent":
@@ -415,7 +419,9 @@ class Loader:
             for link, request in self._requests.items():
                 self._tell(link, request, Progress("the loader is waiting for the nodes to report"))
         else:
-            self._shown_marks = self._shown_marks or not self.marks.awaited()
+            if not (self._shown_marks or self.marks.awaited()):
+                self._shown_marks = True
+                self.marks.skip_doubtful_numbers()
             # Safeguard: only a loader that is sure commands
             self._act() if self.sure else self._hold()
 
@@ -566,12 +572,13 @@ class Loader:
             return recovery.forget(self._review, request)
         if self.state.halted:
             return Failure(marks.halted(self.state).text)
-        return Progress(marks.waiting(self.marks.awaited()).text)
+        return Progress(self.marks.waiting().text)
 
     def _recover(self, request: operator.Recover, begun: bool) -> operator.Done | Progress:
         if begun:
             return operator.Done()
-        recovery.recover(self._review, request, self._name, self.marks.term_of_recovery())
+        term, know_more = self.marks.term_of_recovery(), self.marks.hosts_know_more()
+        recovery.recover(self._review, request, self._name, term, hosts_know_more=know_more)
         self.marks.begin_again()
         self.announced = self._to_announce = 0
         self._shown_marks = True

@@ -4,15 +4,19 @@ The journal records where each term began, and how many commits the keys and the
 that term first opened them. A mark is in the history if its term is there, and no count of it lies
 beyond where a later term began. Terms have random low bits, so two stores that went on from one
 copy share no later term, however far either grows.
+
+Marks prove nothing about commits that no node in contact remembers. So where the store's `Origin`
+leaves room for such commits, the loader takes precautions that are harmless on a sound store.
 """
 
 import random
 from collections.abc import Iterator
-from typing import get_args
+from typing import Literal, get_args
 
 from ringserve.loader import records
 from ringserve.loader.fleet import Fleet
 from ringserve.loader.journal import Journal
+from ringserve.loader.records import NodeRole
 from ringserve.loader.review import listed
 from ringserve.loader.state import State
 from ringserve.protocol.marks import TERM_STEP, Mark, Part, next_term
@@ -20,6 +24,10 @@ from ringserve.protocol.operator import Event, Problem
 
 PARTS: tuple[Part, ...] = get_args(Part)
 NAMES = {"journal": "journal", "keys": "key store", "ledger": "ledger"}
+
+Origin = Literal["same", "restarted", "copied"]
+"""What has become of the store since a loader was last sure of it. A snapshot of a whole disk looks
+like a restart of its machine or server."""
 
 
 def is_forgiven(state: State, mark: Mark) -> bool:
@@ -63,6 +71,11 @@ class Marks:
         """The most that each part is known to have held."""
         self._seen_by = dict.fromkeys(PARTS, "a loader")
         self._highest_term = 0
+        self._lost: dict[str, tuple[int, int]] = {}
+        """The term and sequence of the last lost entry that each witness has seen."""
+        self._earlier_runs = set(journal.state.runs)
+        self._unverified: dict[tuple[NodeRole, str], Mark] = {}
+        self.origin: Origin = "same"
         self.chance: random.Random = random.SystemRandom()
         """For the term of a recovery. The simulator seeds it."""
 
@@ -76,16 +89,40 @@ class Marks:
         state = self._journal.state
         self._highest_term = max(self._highest_term, mark.term)
         if part := lacking(state, mark):
+            if part == "journal":
+                self._lost[who] = max(self._lost.get(who, (0, 0)), (mark.term, mark.journal))
             self._halt(part, who)
         elif not is_forgiven(state, mark):
             for part in PARTS:
                 self._owe(part, getattr(mark, part), who)
 
+    def weigh(self, mark: Mark, node: tuple[NodeRole, str]) -> None:
+        """Take a mark that may be forged, or signed with a key that rotations have since dropped.
+
+        It is one node's word, so it counts as that node's vote for the store or against it.
+        """
+        if node in self._enrolled and node not in self._fleet.heard:
+            self._unverified[node] = mark
+            self._count_doubters()
+
+    def _count_doubters(self) -> None:
+        parts = {node: lacking(self._journal.state, m) for node, m in self._unverified.items()}
+        doubters = sorted(node for node, part in parts.items() if part)
+        # Safeguard: marks that cannot be verified still vote
+        if doubters and (self.origin == "copied" or 2 * len(doubters) >= len(self._enrolled)):
+            self._halt(parts[doubters[0]], " ".join(doubters[0]))
+
     def counted(self, part: Part, commits: int) -> None:
         if part not in self._counts:
             self._journal.write(records.Counted(part, commits))
+            self._count_doubters()
         self._counts[part] = commits
         self._owe(part, commits, "a loader")
+
+    def hosts_know_more(self) -> bool:
+        """Whether the journal has lost entries that no gateway in contact has heard of."""
+        heard = [self._lost.get(str(node), (0, 0)) for node in self._fleet.gateways.values()]
+        return max(self._lost.values(), default=(0, 0)) > max(heard, default=(0, 0))
 
     def term_of_recovery(self) -> int:
         journal = self._journal
@@ -95,19 +132,38 @@ class Marks:
 
     def begin_again(self) -> None:
         """After a recovery, the parts owe only what they hold."""
-        self._enrolled = set()
+        self._enrolled, self._unverified = set(), {}
         self._owed = {part: self._counts.get(part, 0) for part in PARTS}
         for part, commits in self._counts.items():
             self._journal.write(records.Counted(part, commits))
 
     def awaited(self) -> list[str]:
-        """The nodes that have not joined, unless most have presented marks."""
+        """The nodes that have not joined, unless most have presented marks and it is no copy."""
         enrolled = self._enrolled.intersection(self._journal.state.nodes())
         heard = self._fleet.heard
+        agree = {n for n, m in self._unverified.items() if not lacking(self._journal.state, m)}
+        shown = sum(heard.get(node, False) or node in agree for node in enrolled)
         # Safeguard: most nodes present marks
-        if 2 * sum(heard.get(node, False) for node in enrolled) > len(enrolled):
+        if 2 * shown > len(enrolled) and self.origin != "copied":
             return []
         return [f"{role} {name}" for role, name in sorted(enrolled - heard.keys())]
+
+    def skip_doubtful_numbers(self) -> None:
+        """Call it once no node is awaited. Every disk may have gone back with the store's."""
+        journal = self._journal
+        ran_on = any(node.hello.incarnation in self._earlier_runs for node in self._fleet.joined())
+        is_doubtful = self.origin == "copied" or (self.origin == "restarted" and not ran_on)
+        if is_doubtful and not journal.state.halted:
+            journal.write(records.NumbersRaised(0, int(journal.unix_time) + 1))
+
+    def waiting(self) -> Problem:
+        who = "all" if self.origin == "copied" else "most"
+        return Problem(
+            "awaiting_marks",
+            f"the loader starts and moves nothing until {who} nodes have shown that its store is "
+            f"not an old copy: it waits for {listed('node', self.awaited())}; forget those that "
+            "are gone for good",
+        )
 
     def _owe(self, part: Part, commits: int, who: str) -> None:
         if commits > self._owed[part]:
@@ -140,12 +196,4 @@ def halted(state: State) -> Problem:
         "halted",
         f"the loader is halted, since {state.halted}: what runs serves on, but nothing starts or "
         "moves until you run `ringserve recover`",
-    )
-
-
-def waiting(nodes: list[str]) -> Problem:
-    return Problem(
-        "awaiting_marks",
-        "the loader starts and moves nothing until most nodes have shown that its store is not an "
-        f"old copy: it waits for {listed('node', nodes)}; forget those that are gone for good",
     )

@@ -8,24 +8,33 @@ from itertools import takewhile
 
 from msgspec.structs import replace
 
-from ringserve.loader import adoption, generations, loads, marks, models, records
+from ringserve.loader import adoption, generations, loads, marks, models, records, standbys
 from ringserve.loader.fleet import Node
+from ringserve.loader.live import LiveRing
 from ringserve.loader.records import NodeRole
 from ringserve.loader.review import Review, listed
+from ringserve.loader.state import State
 from ringserve.protocol import operator
 from ringserve.protocol.control import Assignment, Load
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.keys import RETENTION_S
 from ringserve.protocol.marks import Mark
+from ringserve.protocol.plan.schema import Plan
 from ringserve.system.errors import RingserveError
 
 SEQUENCES_PER_S = 1000
 """No journal gains entries faster than this for long."""
+KEPT_NOTHING = "kept no generation"
 NOT_HALTED = "the store is not halted, so there is nothing to recover"
 
 
 def unload(review: Review, request: operator.Unload) -> operator.Unloaded | operator.Progress:
     """No assignment leaves, so a node confirms by joining again with the tombstone."""
     generation = request.generation
+    if review.state.halted:
+        if not review.state.tombstones.covers_generation(generation):
+            _guard(review, request, generation)
+        request = replace(request, if_generation=None)
     loads.unload(review, request)
     # A generation that has ended may be a way back in the assignment that `recover` takes.
     if review.state.halted and generation not in adoption.unloaded(review.state):
@@ -47,7 +56,7 @@ def unload(review: Review, request: operator.Unload) -> operator.Unloaded | oper
 def forget(review: Review, request: operator.Forget) -> operator.Done:
     """Even a host that a ring uses, since no ring can move until the loader stops waiting."""
     role, name = request.role, request.name
-    models.guard(review.state, request)
+    _guard(review, request)
     if name in review.fleet.nodes[role]:
         raise RingserveError(f"{role} {name} is connected; stop it first")
     if name not in _roster(review, role):
@@ -56,6 +65,43 @@ def forget(review: Review, request: operator.Forget) -> operator.Done:
         review.journal.write(records.NodeLeft(role, name))
     generations.note(review, request, "forget", None, f"{role} {name}")
     return operator.Done()
+
+
+def _guard(review: Review, change: operator.Change, of_generation: int = 0) -> None:
+    """A halted journal may be old, so `if_generation` is judged by what the nodes hold."""
+    if review.state.halted and change.if_generation is not None:
+        offered = offer(review, operator.GetOffer())
+        names = {load.generation: load.plan.name for load in (*_held(review), *offered.loads)}
+        live = [*offered.later, *(load.generation for load in offered.loads)]
+        newest = max((n for n in live if names.get(of_generation) in (None, names[n])), default=0)
+        if change.if_generation != newest:
+            found = f"the newest live generation is {newest}" if newest else "no generation is live"
+            raise RingserveError(f"{found}, not {change.if_generation}; nothing was changed")
+        change = replace(change, if_generation=None)
+    models.guard(review.state, change)
+
+
+def _held(review: Review) -> list[Load]:
+    return [each.load for node in review.fleet.joined() if node.known for each in node.known.loads]
+
+
+def _check_plan(review: Review, plan: Plan, offered: operator.Offer) -> None:
+    """Raise what would keep the plan from serving after the recovery."""
+    loads.check_store(review)
+    newest = _newest(review)
+    kept = adoption.standing_of(newest[1]) if newest else review.state
+    after = State(resting_hosts=kept.resting_hosts, resting_rings=kept.resting_rings)
+    rings = (LiveRing(RingId(0, 0, r.name), r, r.hosts, plan.name, 0) for r in plan.rings)
+    if all(map(after.rests, rings)):
+        raise RingserveError(
+            "nothing was changed, since every ring of the plan is drained for maintenance; "
+            "name a plan with another ring, or recover without one and `undrain`"
+        )
+    if offered.gateways and not review.fleet.gateways:
+        raise RingserveError(
+            f"nothing was changed, since {listed('gateway', list(offered.gateways))} cannot be "
+            "reached to try the plan; start one, or correct the list with --gateways"
+        )
 
 
 def _newest(review: Review) -> tuple[str, Assignment] | None:
@@ -111,7 +157,7 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
     def is_live(load: Load) -> bool:
         return not state.tombstones.covers_generation(load.generation)
 
-    held = (a.load for node in review.fleet.joined() if node.known for a in node.known.loads)
+    held = _held(review)
     ids = {load.load_id for load in found}
     later = {load.generation for load in held if load.load_id not in ids and is_live(load)}
     return operator.Offer(
@@ -120,10 +166,14 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
     )  # fmt: skip
 
 
-def recover(review: Review, request: operator.Recover, loader: str, term: int) -> None:
+def recover(
+    review: Review, request: operator.Recover, loader: str, term: int, *, hosts_know_more: bool
+) -> None:
     journal, state = review.journal, review.state
-    models.guard(state, request)
     offered = offer(review, request)
+    _guard(review, request)
+    if request.plan:
+        _check_plan(review, request.plan, offered)
     if not request.start_empty:
         # Safeguard: recovery takes only what the operator was shown
         if offered.version != request.version:
@@ -137,6 +187,7 @@ def recover(review: Review, request: operator.Recover, loader: str, term: int) -
             )
     newest = _newest(review)
     known = [node.known for node in review.fleet.joined() if node.known]
+    is_stale = bool(offered.absent) or hosts_know_more
     now = int(journal.unix_time)
     journal.term = term
     # Safeguard: the sequence passes the time
@@ -158,11 +209,14 @@ def recover(review: Review, request: operator.Recover, loader: str, term: int) -
         for name in sorted(set(newest[1].gateways) - set(offered.gateways)):
             journal.write(records.NodeLeft("gateway", name, former=True))  # For the adopted rings.
     adoption.drop_doubts(journal, start_empty=request.start_empty)
+    if is_stale:  # The operator may since have replaced these hosts, to switch them off.
+        for host in list(state.given_up):
+            standbys.dismiss(review, host)
     _enrol(review, "gateway", offered.gateways)
     _enrol(review, "agent", offered.agents)
     source = f"gateway {offered.source}" if offered.source else "the journal"
     what = f"kept {listed('generation', list(map(str, kept)))} from {source}" if kept else ""
-    generations.note(review, request, "recover", None, what or "kept no generation")
+    generations.note(review, request, "recover", None, what or KEPT_NOTHING)
 
 
 def _enrol(review: Review, role: NodeRole, names: tuple[str, ...]) -> None:

@@ -131,7 +131,7 @@ class Leadership:
             self._news.set()
 
     async def _commit(self, store: Store, worker: Worker) -> NoReturn:
-        inspect_at = clock.now()
+        inspect_at, is_trusted = clock.now(), False
         while True:
             if clock.now() >= inspect_at:
                 inspect_at = clock.now() + INSPECT_STORE_S
@@ -140,6 +140,9 @@ class Leadership:
             # Safeguard: the core hears of a commit after the store
             weakness = await worker.call(partial(store.commit, commit))
             self._note_weakness(weakness)
+            if self.core.sure and self.core.marks.origin != "same" and not is_trusted:
+                await worker.call(store.trust)
+                is_trusted = True
             self.term = commit.term
             self.core.committed(clock.now())
             self._obey()
@@ -274,6 +277,7 @@ class LoaderNode:
         term = await worker.call(partial(store.claim, seen, name))
         replayed += await worker.call(partial(store.catch_up, state))
         core = Loader(name, self._signer, term, state, clock.now(), time.time(), replayed)
+        core.marks.origin = store.origin
         if self._mark:
             core.marks.check(self._mark, f"loader {name}")
         self._become(leadership := Leadership(core, term, self._location))

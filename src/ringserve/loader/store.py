@@ -50,6 +50,11 @@ UNFINISHED = (
     " AND oid IN (to_regclass('journal'), to_regclass('snapshots'))"
 )
 """A dump's indexes are made last. What is written before then could keep them from being made."""
+OLD_KEY = (
+    "SELECT 1 FROM pg_constraint"
+    " WHERE conrelid = to_regclass('old_journal') AND conname = 'journal_pkey'"
+)
+"""An import leaves this name behind, which a dump from before it needs to be restored."""
 ENTRIES = "SELECT sequence, entry FROM journal WHERE sequence > ? AND (SELECT format FROM leader)"
 APPEND = "INSERT INTO journal VALUES (?, ?, ?)"
 ENTRY = msgspec.msgpack.Decoder(Entry)
@@ -122,6 +127,8 @@ class Store:
         self._beat = 0
         """A copy that is put back under this leader has its term, but a lower beat."""
         self._old: Import | None = None
+        self.origin: marks.Origin = "same"
+        """As of the last claim."""
 
     def _room(self, payload_bytes: int = 0) -> AbstractContextManager[None]:
         """Put this around whatever may write to a SQLite journal. Opening one does."""
@@ -179,11 +186,34 @@ class Store:
                     old.replace(database, JOURNAL_TABLE, term, time.time())
                     database.execute("UPDATE leader SET format = ?", (FORMAT,))
                 self._halt_a_backup(name, term)
+                self._find_origin()
+                if not database.path and database.execute(OLD_KEY):
+                    database.execute("ALTER TABLE old_journal DROP CONSTRAINT journal_pkey")
         # Safeguard: a claim is a compare-and-set
         if not won:
             raise DeposedError("another loader has the lead")
         self._old = None
         return term
+
+    def _find_origin(self) -> None:
+        database = self._database
+        here = database.whereabouts("leader")
+        if not database.has_table("whereabouts"):
+            database.execute("CREATE TABLE whereabouts (place TEXT, start TEXT)")
+            database.execute("INSERT INTO whereabouts VALUES (?, ?)", here)
+        noted = dict(database.execute("SELECT place, start FROM whereabouts"))
+        if here[0] not in noted:
+            self.origin = "copied"
+        else:
+            self.origin = "same" if here in noted.items() else "restarted"
+
+    def trust(self) -> None:
+        """The nodes have shown their marks, and the precautions for `origin` are journaled."""
+        database = self._database
+        with self._room(), database.transaction():
+            here = database.whereabouts("leader")
+            database.execute("DELETE FROM whereabouts")
+            database.execute("INSERT INTO whereabouts VALUES (?, ?)", here)
 
     def _old_rows(self) -> list[tuple[int, bytes]]:
         """The entries in an earlier format that have yet to be read."""

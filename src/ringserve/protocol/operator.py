@@ -295,6 +295,8 @@ class Recover(Change, frozen=True):
     agents: tuple[str, ...] | None = None
     start_empty: bool = False
     """Retire every generation instead, since the operator has a plan to load."""
+    plan: Plan | None = None
+    """That plan. Nothing is retired for one that could not serve."""
 
 
 class GetStatus(Struct, frozen=True, tag=True):

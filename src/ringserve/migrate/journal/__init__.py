@@ -35,6 +35,7 @@ class Import:
 
     def replace(self, database: Database, new_table: str, term: int, unix_time: float) -> None:
         """Call it in the transaction that raises the format, once every entry has been read."""
+        database.execute("DROP TABLE IF EXISTS old_journal")  # An old dump is imported again.
         database.execute("ALTER TABLE journal RENAME TO old_journal")
         database.execute(new_table)
         database.execute("DELETE FROM snapshots")

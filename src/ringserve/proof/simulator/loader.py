@@ -11,6 +11,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from ringserve.loader import core
 from ringserve.loader.election import POLL_S, Lead, Standby
 from ringserve.loader.keys import named_gateways
+from ringserve.loader.marks import Origin
 from ringserve.loader.records import Entry, Halted, LoadSaved, Record
 from ringserve.loader.state import State
 from ringserve.proof.history import LoadCommand
@@ -52,6 +53,7 @@ class Journal:
     key_commits: int = 0
     logs_sent: frozenset[tuple[float, str]] = frozenset()
     """The time of a recovery, and a gateway that it waits for no longer."""
+    origin: Origin = "same"
 
 
 class Store(Process):
@@ -72,6 +74,8 @@ class Store(Process):
 
     def put_back(self, journal: Journal) -> None:
         self.journal = journal
+        # Half are copies of the files, and half are snapshots of the disk.
+        journal.origin = "copied" if journal.sequence % 2 else "restarted"
         self._site.limits.journal_put_back(self.records())
         for notify in self.on_loss:
             notify()
@@ -190,6 +194,7 @@ class Loader(Process):
         term = journal.lead.term
         unix_time = EPOCH_S + self.world.now
         self.core = AuditedLoader(self.machine, SIGNER, term, state, self.clock, unix_time)
+        self.core.marks.origin = journal.origin
         self.core.marks.chance = self.world.random
         self.core.counted("keys", journal.key_commits)
         self._asked_for.clear()
@@ -278,6 +283,8 @@ class Loader(Process):
 
     def _committed(self, leader: core.Loader, held: bool) -> None:
         if held:
+            if leader.sure:
+                self._store.journal.origin = "same"
             leader.committed(self.clock)
             self._obey(leader)
             return

@@ -32,7 +32,7 @@ class Recoveries:
         """The hosts that were drained as of each term and sequence, in any journal."""
         self._request = say.Recover((0, 0))
         self._unheard: dict[int, float] = {}
-        """The generations that only a lost store knew, and when it was lost."""
+        """The generations that no node had heard of when a snapshot was put back, and that time."""
         cluster.store.on_write.append(self._written)
         cluster.store.on_loss.append(self._lost)
         cluster.site.on_join.append(self._node_joined)
@@ -47,7 +47,8 @@ class Recoveries:
         nodes += [gateway.core.rings.known for gateway in self._cluster.gateways.values()]
         heard = max(each.highest_generation for each in (state, *nodes) if each)
         saved = (load.generation for load in self._cluster.site.saved.values())
-        self._unheard = {each: self._world.now for each in saved if each > heard}
+        is_snapshot = self._cluster.store.journal.origin != "copied"
+        self._unheard = {each: self._world.now for each in saved if each > heard and is_snapshot}
         if state.halted:
             self._answer_alert()
 

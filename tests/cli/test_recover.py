@@ -1,0 +1,51 @@
+"""`recover` and old copies of the store, on real processes."""
+
+import shutil
+
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+
+EAST = ring("east", "h1", 12)
+
+
+def test_restored_halts_only_a_journal_that_a_loader_has_used(cluster, tmp_path):
+    cluster.run("init")
+    for options in (), ("--state-dir", tmp_path / "elsewhere"):
+        refusal = cluster.run("recover", "--restored", *options, check=False)
+        assert refusal.returncode == 1 and "--state-dir" in refusal.stderr
+    assert not list(tmp_path.glob("elsewhere/*"))
+
+
+def test_a_recovery_can_be_repeated_and_a_later_halt_asks_for_nothing_that_it_refuses(cluster):
+    def restore():
+        cluster.kill("loader")
+        cluster.run("recover", "--restored")
+        cluster.restart("loader")
+
+    cluster.up(cluster.plan(EAST, ring("west", "h2", 12)))
+    cluster.run("drain", "--ring", "west")
+    restore()
+    drained = cluster.plan(ring("west", "h2", 12))
+    assert "drained" in cluster.run("recover", "--plan", drained, check=False).stderr
+    plan = cluster.plan(EAST, model=cluster.model(2))
+    generations = cluster.recover("--plan", plan)["generations"]
+    assert cluster.json("recover", "--plan", plan)["generations"] == generations
+    assert cluster.json("recover", "--yes")["generations"] == generations
+    wait_for(lambda: "usage_gap" in cluster.problems(), "the gap")
+    restore()
+    # Once the ledger has answered, the loader has heard of its gap.
+    wait_for(lambda: "gap" in cluster.run("usage", "--json", check=False).stdout, "the ledger")
+    assert cluster.problems() == ["halted"]
+
+
+def test_no_number_is_used_twice_after_every_folder_is_put_back(cluster):
+    cluster.up(plan := cluster.plan(EAST))
+    cluster.down()
+    shutil.copytree(cluster.folder, copy := cluster.root / "copy")
+    cluster.up(plan)
+    assert cluster.json("load", cluster.plan(EAST, model=cluster.model(2)))["generation"] == 2
+    cluster.down()
+    shutil.rmtree(cluster.folder)
+    copy.rename(cluster.folder)
+    cluster.up(plan)
+    assert cluster.json("load", cluster.plan(EAST, model=cluster.model(3)))["generation"] > 2

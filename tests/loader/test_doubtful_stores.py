@@ -1,0 +1,127 @@
+"""What a loader does where its evidence about the store is short of proof."""
+
+import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
+from ringserve.protocol import operator as op
+from ringserve.protocol.signing import Signer
+from tests.loader.world import World, plan, why
+
+
+@pytest.fixture
+def world():
+    world = World()
+    world.load(plan("a"))
+    world.run(1)
+    return world
+
+
+def rotate_twice(world):
+    world.signer = Signer(Ed25519PrivateKey.generate())
+    world.restart()
+
+
+@pytest.mark.parametrize("part", ["keys", "ledger"])
+def test_marks_of_a_dropped_key_still_show_an_old_store(world, part):
+    world.core.counted(part, 1)
+    world.core.counted(part, 5)
+    world.run(3)
+    rotate_twice(world)
+    world.run(1)
+    world.core.counted(part, 4)
+    assert not world.core.sure and "halted" in world.problems()
+
+
+def test_marks_of_a_dropped_key_still_show_a_sound_store(world):
+    world["h4"].up = False
+    rotate_twice(world)
+    world.run(6)
+    assert world.core.sure
+
+
+def unload_that_only_h4_hears(world, origin):
+    copy = world.backup()
+    world.set_up(False, "h1", "h2", "h3", "g1")
+    world.ask(op.Unload(1))
+    world.set_up(True, *world.nodes)
+    world["h4"].up = False
+    world.put_back(copy)
+    world.core.marks.origin = origin
+    world.run(10)
+
+
+def test_a_copied_store_waits_for_every_node(world):
+    unload_that_only_h4_hears(world, "copied")
+    assert not world.core.sure and "agent h4" in world.problems()["awaiting_marks"]
+    world["h4"].up = True
+    world.run(1)
+    assert "halted" in world.problems()
+
+
+@pytest.mark.xfail(strict=True, reason="a snapshot of a whole disk looks like a restart")
+def test_a_snapshot_is_noticed_though_no_node_in_contact_knows_better(world):
+    unload_that_only_h4_hears(world, "restarted")
+    assert not world.core.sure
+
+
+@pytest.mark.parametrize(
+    ("origin", "nodes_restart", "jumps"),
+    [
+        ("copied", False, True),
+        ("restarted", True, True),
+        ("restarted", False, False),
+        ("same", True, False),
+    ],
+)
+def test_numbers_skip_ahead_if_every_disk_may_have_gone_back(world, origin, nodes_restart, jumps):
+    for node in world.nodes.values():
+        node.incarnation += 100 * nodes_restart
+    world.restart()
+    world.core.marks.origin = origin
+    assert (world.load(plan("b")).generation > 2) == jumps
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_recovery_from_a_stale_gateway_makes_no_spare_of_a_replaced_host(is_replaced):
+    world = World()
+    first = plan("a", {"east": "h1 h2"}, standby="h3")
+    world.load(replace(first, limits=replace(first.limits, spare_after_s=2)))
+    world["h2"].up = False
+    world.run(10)
+    if is_replaced:
+        world["g1"].up = False
+        assert world.ask(op.Replace("h2", "h3", wait=False)) == op.Done()
+    world.run(3)
+    world.lose_journal()
+    world.set_up(True, "g1", "h2")
+    world.run(3)
+    assert world.recover() == op.Done()
+    world.run(20)
+    assert world.status().rings[0].standby == (() if is_replaced else ("h2",))
+
+
+def test_a_condition_during_a_halt_is_judged_by_what_is_live(world):
+    copy = world.backup()
+    world.load(plan("b"))
+    world.restore(copy)
+    world.run(3)
+    assert "is 2, not 1" in why(world.recover(if_generation=1, start_empty=True))
+    assert "is 2, not 0" in why(world.ask(op.Forget("agent", "h9", if_generation=0)))
+    assert "is 2, not 0" in why(world.ask(op.Unload(2, if_generation=0)))
+    assert world.recover(if_generation=2) == op.Done()
+
+
+@pytest.mark.parametrize("cause", ["drained", "gateway", "replica"])
+def test_a_recovery_stops_nothing_for_a_plan_that_could_not_serve(cause):
+    world = World()
+    world.load(plan("a", {"east": "h1 h2", "west": "h3 h4"}))
+    if cause == "drained":
+        world.ask(op.Drain(hosts=("h1",)))
+    placed = world.placed()
+    world["g1"].up = cause != "gateway"
+    world.lose_journal()
+    world.core.fleet.replica_lags = cause == "replica"
+    only_east = plan("b", {"east": "h1 h2"})
+    assert cause in why(world.recover(gateways=("g1",), start_empty=True, plan=only_east))
+    assert "halted" in world.problems() and world.placed() == placed
