@@ -78,6 +78,9 @@ def test_a_draft_in_late_or_continued_thinking_is_not_made(ask, strict):
     chat = [*HI, say("assistant", "<think>I could@")]
     said = ask("<first>", chat, tools=tools(strict=strict), continue_final_message=True).message
     assert (said.reasoning, said.content, said.tool_calls) == (CALL + " No.", "I will not.", None)
+    chat = [*HI, say("assistant", "Well.<think>I could@")]
+    said = ask("<late>", chat, tools=tools(strict=strict), continue_final_message=True).message
+    assert (said.content, said.tool_calls) == ("".join(SCRIPTS[3][4:]), None)
 
 
 def test_json_under_a_schema_cannot_be_continued(ask):

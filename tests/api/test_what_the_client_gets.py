@@ -18,7 +18,7 @@ from ringserve.backends.reference import Reference
 from ringserve.gateway.api.tool_calls import read_arguments
 from tests.api.answers import by_chat, by_messages, by_responses, sent
 from tests.api.conversations import CHAT_APIS, NAMES, TEMPLATES, prepared, tokenizer_of
-from tests.api.turns import HI, scripted
+from tests.api.turns import HI, OPENING, choice, scripted, tools
 from tests.backends.models import CALLING_TEMPLATES, edit_json, scripted_model
 
 VALUES = ["Ann", 'a "}" \\', "</think>", "<think>", "</tool_call>", "café 🙂", [1, {"a": {}}], 7]
@@ -219,3 +219,30 @@ def test_a_new_message_loses_the_space_that_the_folder_s_decoder_removes(tmp_pat
 
     assert content() == " Yes"[strips:]
     assert content({"role": "assistant", "content": "Oh."}) == " Yes"
+
+
+@pytest.mark.parametrize(("least", "content"), [(1, "a"), (2, "a.b"), (3, "a.b"), (4, "a.b..c")])
+def test_a_stop_string_within_min_tokens_is_text_as_in_vllm(tmp_path, least, content):
+    model = scripted(tmp_path, ["<:>", "a", ".", "b", "..", "c"])
+    assert choice(model, stop=".", min_tokens=least)["message"]["content"] == content
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_grammar_lets_llama_begin_a_call_with_its_silent_marker(tmp_path, strict):
+    calls = ["<asked>", "<|python_tag|>", '{"name": "f", "parameters": {}}']
+    scripts = calls, calls, ["<asked>", "I cannot."]
+    model = scripted(tmp_path, *scripts, call_format="llama3", special=[calls[1]])
+    assert choice(model, tools=tools(strict=strict))["finish_reason"] == "tool_calls"
+
+
+def test_a_model_that_begins_its_json_with_a_space_is_not_steered_to_a_call(tmp_path):
+    answers = ["<asked>", ' {"city": "Oslo"}']
+    model = scripted(tmp_path, answers, answers, ["<asked>", OPENING + "{}}</tool_call>"])
+    found = choice(model, tools=tools(), response_format={"type": "json_object"})
+    assert found["finish_reason"] == "stop"
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from an answer that shows the tags")
+def test_thinking_that_follows_some_text_comes_back_apart(tmp_path):
+    model = scripted(tmp_path, ["<:>", "Well.", "<think>", "Hm.", "</think>", "12"])
+    assert choice(model)["message"].get("reasoning") == "Hm."

@@ -13,7 +13,7 @@ pytest.importorskip("ml_dtypes")
 from ringserve.backends.interface import ModelError
 from ringserve.gateway.api.errors import ApiError
 from tests.api.conversations import CHAT_APIS, NAMES, TEMPLATES, prepared, tokenizer_of
-from tests.api.turns import HI, STRICT, calling, prompt, result, say, scripted, tools
+from tests.api.turns import HI, STRICT, THINKS, calling, prompt, result, say, scripted, tools
 from tests.backends.models import CALLING_TEMPLATES
 
 WORD = re.compile("W[0-9]+W")
@@ -155,3 +155,17 @@ def test_thinking_goes_on_and_off_where_an_effort_is_the_only_switch(tmp_path, u
     for kind, ending in (("enabled", "/high"), ("disabled", "/none"), (None, "/none")):
         _, made = prepared(tokenizer, "messages", HI, thinking=kind and {"type": kind})
         assert tokenizer.decode(made.tokens.tolist()).endswith(ending)
+
+
+def test_ids_that_end_alike_stay_apart_where_a_template_wants_short_ones(tmp_path):
+    ids = "1_get_weather", "2_get_weather"
+    model = scripted(tmp_path, ["<:>"], call_format="mistral_args")
+    text = prompt(model, [*HI, calling(*ids), *(result(each, "R") for each in ids)], tools=tools())
+    assert len(set(re.findall(r"\[CALL_ID\](.{9})\[", text))) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from an answer that mentions the tag")
+def test_past_thinking_with_no_opening_tag_is_the_template_s_to_drop(tmp_path):
+    template = THINKS.replace("m.content", "m.content.split('</think>')[-1]")
+    chat = [*HI, say("assistant", "Hm.</think>12"), *HI]
+    assert "Hm." not in prompt(scripted(tmp_path, ["<:>"], template=template), chat)

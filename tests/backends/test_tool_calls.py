@@ -126,9 +126,8 @@ def test_arguments_are_released_as_they_come():
     assert (call.name, first.text + second.text) == ("f", '{"a": 1')
 
 
-def test_only_the_first_call_is_made_if_one_is_asked_for():
-    call = f"<tool_call>{CALL}</tool_call>"
-    assert parsed("hermes", [call * 2], one_call=True) == (call, [F])
+def test_only_the_first_call_is_kept_if_one_is_asked_for():
+    assert parsed("hermes", [f"<tool_call>{CALL}</tool_call>" * 2], one_call=True) == ("", [F])
 
 
 def test_thinking_that_the_prompt_has_opened_holds_no_call():

@@ -31,6 +31,8 @@ from ringserve.backends.text.vocabulary import Vocabulary
 from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, SCORE, Table, TokenIds
 
 MARKERS = ("<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]")
+SILENT_MARKER = "<|python_tag|>"
+"""Llama 3.1 may begin a call with it. It has no text, so a grammar never sees it."""
 MAX_GRAMMAR_BYTES = 2 << 20
 
 
@@ -75,11 +77,13 @@ class _Session:
         history: list[int],
         masks: grammar.Masks | None,
         texts: list[bytes],
+        silent: list[int],
     ) -> None:
         """`history` has the tokens up to the first row to sample, with that row's."""
         self.id = session
         self.sampling = sampling = order.sampling
         self.masks = masks
+        self._silent = [token for token in silent if token not in sampling.spelled_tokens]
         self.position = len(history)
         """That of the next row."""
         self._prompt_tokens = order.prompt_tokens
@@ -98,7 +102,7 @@ class _Session:
         """Note the token of the row that is to be sampled."""
         if self.position >= self._prompt_tokens:
             self._counts[token] += 1
-            if self.masks:
+            if self.masks and token not in self._silent:
                 self.masks.take(token)
             if self._thought:
                 self._thought.take(token)
@@ -110,6 +114,7 @@ class _Session:
         stop_tokens = list(self.sampling.stop_token_ids)
         if self.masks:
             allowed, complete = self.masks.next(len(logits))
+            allowed[self._silent] = self.position == self._prompt_tokens
             allowed[end_tokens + stop_tokens] = complete
             np.copyto(logits, -np.inf, where=~allowed)
         if self.position - self._prompt_tokens < self._min_tokens:
@@ -153,6 +158,11 @@ class Sampler:
         self._end_tokens = vocabulary.end_tokens
         self._texts = vocabulary.texts()
         self._names = {token: added.content for token, added in vocabulary.added.items()}
+        self._silent = [
+            token
+            for token in vocabulary.silent_tokens
+            if self._names[token] == SILENT_MARKER and token < vocabulary.size
+        ]
         self._spelled = self._texts.copy()
         for token, name in self._names.items():
             if name in MARKERS and token < vocabulary.size and token not in self._end_tokens:
@@ -226,15 +236,17 @@ class Sampler:
         history = self._cache.history(row.slot, row.position).tolist()
         earlier, masks = self._resuming.pop(row.seat, (None, None))
         if not order.sampling.grammar:
-            return _Session(row.session, order, history, None, self._texts)
-        answer = history[order.prompt_tokens :]
+            return _Session(row.session, order, history, None, self._texts, self._silent)
+        answer = [each for each in history[order.prompt_tokens :] if each not in self._silent]
         wanted = order.sampling.grammar, answer
         if earlier != wanted:
             masks = self._grammars.masks(order.sampling.grammar, answer)
         if masks and not masks.caught_up():
             self._resuming[row.seat] = wanted, masks
             return None
-        return _Session(row.session, order, history, masks, self._texts) if masks else None
+        if masks is None:
+            return None
+        return _Session(row.session, order, history, masks, self._texts, self._silent)
 
     def _pick(self, row: _Row, logits: Floats, session: _Session | None) -> tuple[int, bool]:
         """Return a token, and whether it is one with which the model ends the answer."""

@@ -257,6 +257,8 @@ class ChatTemplate:
         formed = form(list(map(self._with_known_role, chat.messages)))
         chat, tags = self._without_stray_tags(replace(chat, messages=formed))
         messages = list(map(self._adapt, chat.messages))
+        if self.call_format in ("mistral", "mistral_args"):
+            messages = _with_short_ids(messages)
         if self._takes_first_for_user and chat.tools:
             _check_user_begins(messages)
         if self._one_call_a_turn:
@@ -289,11 +291,6 @@ class ChatTemplate:
         silent = not (message["content"] or "tool_calls" in message)
         if message["role"] == "assistant" and silent and self._refuses_silence:
             return message | {"content": " "}
-        if self.call_format in ("mistral", "mistral_args"):  # They take ids of nine characters.
-            if "tool_call_id" in message:
-                return message | {"tool_call_id": _nine(message["tool_call_id"])}
-            if calls := message.get("tool_calls"):
-                return message | {"tool_calls": [c | {"id": _nine(c["id"])} for c in calls]}
         return message
 
 
@@ -403,8 +400,24 @@ def _system_in_user_turn(messages: list[dict[str, Any]]) -> list[dict[str, Any]]
     return rest
 
 
-def _nine(call_id: str) -> str:
-    return call_id[-9:].rjust(9, "0")
+def _with_short_ids(messages: list[dict[str, Any]]) -> list[dict[str, Any]]:
+    """Mistral's templates take ids of nine characters. Those that differ must still differ."""
+    owners: dict[str, str] = {}
+
+    def nine(call_id: str) -> str:
+        short = call_id[-9:].rjust(9, "0")
+        while owners.setdefault(short, call_id) != call_id:
+            short = digest(ascii(short + call_id).encode())[:9]
+        return short
+
+    def shortened(message: dict[str, Any]) -> dict[str, Any]:
+        if calls := message.get("tool_calls"):
+            return message | {"tool_calls": [c | {"id": nine(c["id"])} for c in calls]}
+        if "tool_call_id" in message:
+            return message | {"tool_call_id": nine(message["tool_call_id"])}
+        return message
+
+    return list(map(shortened, messages))
 
 
 class _GenerationTag(Extension):

@@ -287,12 +287,12 @@ def least_length(min_tokens: int, tokenizer: Tokenizer) -> int:
 
 def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
     constraint, thinking = ask.extras.constraint, prompt.style.thinking
-    block = thinking or Thinking()
+    block, continues = thinking or Thinking(), bool(ask.extras.begun)
     calling = _calling(ask.extras, features, block)
     with blaming("tools" if constraint.schema is None else "response_format"):
         sampling = replace(
             ask.extras.sampling,
-            grammar=grammar(constraint, features.call_format, block.opened, block.tags),
+            grammar=grammar(constraint, features.call_format, block.opened, block.tags, continues),
             spell_markers=calling is not None,
             spelled_tokens=_spelled_tokens(ask, features),
             thinking=_budget(ask.extras.thinking_budget, thinking, features),

@@ -122,6 +122,8 @@ class CallParser:
     def all_whole(self) -> bool:
         """Whether all that was meant as a call is one, with a JSON object for its arguments."""
         arguments = map(read_arguments, map("".join, self._arguments))
+        if self._calling.one_call and self.calls > 1:
+            return next(arguments) is not None
         return not self._malformed and None not in arguments
 
     def feed(self, text: str, finish: int) -> list[Event]:
@@ -190,7 +192,8 @@ class CallParser:
             self._has_said, self._gap = True, ""
 
     def _release(self, event: Event) -> None:
-        (self._doubt.events if self._doubt else self._events).append(event)
+        if not (self._calling.one_call and isinstance(event, Call | Arguments) and event.index):
+            (self._doubt.events if self._doubt else self._events).append(event)
 
     def _call_or_json(self, character: str) -> None:
         self._held += character
@@ -218,7 +221,7 @@ class CallParser:
             self._read(character)
 
     def _in_text(self, character: str) -> None:
-        if not self._opener or self._is_full:
+        if not self._opener:
             self._say(character)
             return
         self._held += character
@@ -358,7 +361,7 @@ class CallParser:
             self._add_arguments(self._held)  # A brace too many has cut them short.
             self._held, self._read = "", self._in_text
         # Safeguard: JSON after a call's frame is text
-        elif begun == "{" and is_within and not self._is_full:
+        elif begun == "{" and is_within:
             self._held, self._read = self._parted(self._held)[:-1], self._in_object
             self._read(character)
         elif len(self._held) >= _OPENING_LENGTH or not any(
@@ -416,11 +419,6 @@ class CallParser:
             is_due = self._calling.format == "mistral" and "arguments" in call
             return is_due or bool(_CALL_ID.fullmatch(value))
         return (key, value) == ("type", "function")
-
-    @property
-    def _is_full(self) -> bool:
-        """Whether the request allows no further call, so that the rest is content."""
-        return self._calling.one_call and bool(self._arguments)
 
     def _may_call(self, name: str) -> bool:
         """With no marker, only a tool's name tells a call from an answer in JSON."""

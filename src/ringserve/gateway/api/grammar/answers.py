@@ -41,11 +41,15 @@ def grammar(
     call_format: CallFormat | None,
     thinking: bool,
     tags: ThinkTags = (THINK, THOUGHT),
+    continues: bool = False,
 ) -> str:
-    """Return nothing if the model is free. `thinking`: the prompt has opened a thinking block."""
+    """Return nothing if the model is free.
+
+    `thinking`: the prompt has opened a thinking block. `continues`: the answer goes on from a text.
+    """
     if not constraint.has_grammar:
         return ""
-    return on_schema(write, encode(constraint), call_format, thinking, tags)
+    return on_schema(write, encode(constraint), call_format, thinking, tags, continues)
 
 
 def write(
@@ -53,6 +57,7 @@ def write(
     call_format: CallFormat | None,
     thinking: bool,
     tags: ThinkTags = (THINK, THOUGHT),
+    continues: bool = False,
 ) -> str:
     """Nothing here bounds the time and memory that this takes."""
     constraint = decode(encoded, type=Constraint)
@@ -62,7 +67,9 @@ def write(
         unmarked = call_format == "llama3" and constraint.functions and not constraint.must_call
         also = _no_call(constraint.functions) if unmarked else {}
         answer = json_rule(rules, constraint.schema, lenient=False, also=also)
-        starts += [] if constraint.must_call else [answer]
+        # Many models write a space first. If that were barred, a call could win in its place.
+        space = '" "? ' * bool(constraint.functions)
+        starts += [] if constraint.must_call else [space + answer]
     if constraint.functions and call_format:
         opener, rest, more = _CALLS[call_format]
         for name, body in _TERMINALS.items():
@@ -74,7 +81,7 @@ def write(
             starts.append(f"{opener} calls")
         else:
             rules.define("draft", rest.format(more=more if call_format == "mistral" else ""))
-            starts.append(_text_or_calls(rules, opener, thinking, tags))
+            starts.append(_text_or_calls(rules, opener, thinking, tags, continues))
     rules.define("start", "|".join(starts))
     return rules.text()
 
@@ -86,7 +93,9 @@ def _no_call(functions: tuple[Function, ...]) -> dict[str, Any]:
     return {"anyOf": [{"properties": {"name": other_name}}, {"properties": {"parameters": False}}]}
 
 
-def _text_or_calls(rules: Rules, opener: str, thinking: bool, tags: ThinkTags) -> str:
+def _text_or_calls(
+    rules: Rules, opener: str, thinking: bool, tags: ThinkTags, continues: bool
+) -> str:
     """Thinking is free, and is only what comes first. After it, the first opener starts the calls.
 
     In a format with no opener, a call must follow the thinking at once. After a later opening tag a
@@ -110,9 +119,11 @@ def _text_or_calls(rules: Rules, opener: str, thinking: bool, tags: ThinkTags) -
     free = rules.terminal(f"{after_thinking(said)}|{opened}UNFINISHED")
     if not opener:
         return f"{free}|{rules.terminal(after_thinking(lead))} calls"
+    drafts = f"draft ({rules.terminal(lead)} draft)* {rules.terminal(said + ' & /(?s:.+)/')}?"
+    if continues:  # That text may hold such a tag.
+        return f"{free}|{rules.terminal(after_thinking(lead))} {drafts}"
     rules.define("REOPENED", f'TEXT "{think}" UNFINISHED')
     sure, unsure = (rules.terminal(after_thinking(f"({lead} & {n}REOPENED)")) for n in ("~", ""))
-    drafts = f"draft ({rules.terminal(lead)} draft)* {rules.terminal(said + ' & /(?s:.+)/')}?"
     return f"{free}|{sure} calls|{unsure} {drafts}"
 
 
