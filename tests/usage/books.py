@@ -1,5 +1,6 @@
 """A real ledger, with made-up nodes and a made-up journal."""
 
+import itertools
 from collections import Counter, defaultdict
 
 from msgspec.structs import replace
@@ -192,6 +193,20 @@ class Books:
     def size(self, table):
         with self.db.transaction():
             return self.db.execute(f"SELECT COUNT(*) FROM usage_{table}")[0][0]
+
+
+def in_each_order(books, *facts):
+    """Book them on a copy of the ledger for each order, one by one and all at once."""
+    image, positions = books.db.image(), books.positions.copy()
+    for order in itertools.permutations(facts):
+        for is_at_once in False, True:
+            books.db = books.ledger._db = InMemory(image)
+            books.positions = positions.copy()
+            arrivals = [books.arrival(node, *parts, deliveries=word) for node, parts, word in order]
+            for batch in [arrivals] if is_at_once else [[each] for each in arrivals]:
+                books.ledger.book(batch)
+            books.checkpoint(1)
+            yield
 
 
 def replace_time(arrival, at):

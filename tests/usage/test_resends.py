@@ -7,22 +7,8 @@ import pytest
 
 from ringserve.proof.simulator.books import InMemory
 from ringserve.usage.log import DAY_S
-from tests.usage.books import NOW, Books, ended
+from tests.usage.books import NOW, Books, ended, in_each_order
 from tests.usage.model import part
-
-
-def in_each_order(books, *facts):
-    """Book them on a copy of the ledger for each order, one by one and all at once."""
-    image, positions = books.db.image(), books.positions.copy()
-    for order in itertools.permutations(facts):
-        for is_at_once in False, True:
-            books.db = books.ledger._db = InMemory(image)
-            books.positions = positions.copy()
-            arrivals = [books.arrival(node, *parts, deliveries=word) for node, parts, word in order]
-            for batch in [arrivals] if is_at_once else [[each] for each in arrivals]:
-                books.ledger.book(batch)
-            books.checkpoint(1)
-            yield
 
 
 @pytest.mark.parametrize("first", ["failed", "cancelled", "completed", "with no word"])

@@ -45,7 +45,15 @@ from ringserve.gateway.tally import Tally
 from ringserve.head import closing
 from ringserve.protocol.control import Bound
 from ringserve.protocol.fence import admits
-from ringserve.protocol.sessions import Cancel, Ended, Progress, Resume, Tokens, transcribed
+from ringserve.protocol.sessions import (
+    Cancel,
+    Ended,
+    Progress,
+    Reading,
+    Resume,
+    Tokens,
+    transcribed,
+)
 from ringserve.protocol.usage import Delivery, Result
 
 INLINE_SIZE = 16_384
@@ -143,7 +151,7 @@ class Answers:
             if not (request.is_decoding or is_known):
                 request.note_decode(now, message.prefill_s.get(session, 0))
             if not index:
-                request.note_first_token(now, draft, message.cached.get(session, 0))
+                request.note_first_token(now, draft, message)
                 self._tally.first_token(now, request, draft)
             elif not is_known and not draft.prompt.several:
                 tally.token_gap_s.observe(now - request.token_at)
@@ -171,6 +179,11 @@ class Answers:
                 self._release(now, request, draft)
             elif finish:
                 self.fail(request, bad_id("lies beyond the end of the answer"))
+
+    def reading(self, message: Reading) -> None:
+        for session, *span in message.spans:
+            if (request := self._sessions.get(session)) and request.draft:
+                request.draft.note_read(message.ring, *span)
 
     def progress(self, now: float, message: Progress) -> None:
         advancing = set(message.advancing)

@@ -55,6 +55,7 @@ from ringserve.protocol.sessions import (
     HeadToGateway,
     Held,
     Progress,
+    Reading,
     RingReport,
     Tokens,
     Wrote,
@@ -213,6 +214,8 @@ class Gateway:
             self.answers.ended(now, message)
             self.trials.ended(message)
             self.warming.ended(message)
+        elif isinstance(message, Reading):
+            self.answers.reading(message)
         elif isinstance(message, Progress):
             self.answers.progress(now, message)
         elif isinstance(message, Wrote):

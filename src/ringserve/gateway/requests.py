@@ -20,7 +20,7 @@ from ringserve.gateway.explain.account import Account
 from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId, written_name
-from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Share
+from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Share, Tokens
 from ringserve.protocol.usage import Delivery, Result
 
 
@@ -98,7 +98,11 @@ class Draft:
     unsent: list[str] = field(default_factory=list)
     finish: int = 0
     cached_tokens: int = 0
-    """That of the session which gave the first token."""
+    """What its client is told."""
+    cached_by_choice: tuple[int, ...] = ()
+    """What the ledger is told: the positions that other requests had put in the cache."""
+    read: dict[tuple[str, int], int] = field(default_factory=dict)
+    """Until the first token, by ring and choice: a bit for each position sent into that ring."""
     completion_id: str = ""
     first_token_at: float = 0
     flowing: bool = False
@@ -112,6 +116,10 @@ class Draft:
     def __post_init__(self) -> None:
         if several := self.prompt.several:
             self.uncounted, self.scores = several.choices.uncounted, several.choices.scores
+
+    def note_read(self, ring: RingId, choice: int, start: int, end: int) -> None:
+        key = ring.ring, choice
+        self.read[key] = self.read.get(key, 0) | (1 << end) - (1 << start)
 
     @property
     def completion_tokens(self) -> int:
@@ -235,12 +243,19 @@ class Request:
             problem = f"asks for {extras.choices} choices, and a ring runs {most} of yours at once"
             raise invalid("n" if extras.n > 1 else "prompt", problem)
 
-    def note_first_token(self, now: float, draft: Draft, cached: int) -> None:
+    def note_first_token(self, now: float, draft: Draft, message: Tokens) -> None:
         draft.first_token_at = now
-        draft.cached_tokens = min(cached, len(draft.prompt.tokens))
-        if position := self.arrival.position:
-            # The least count of all sendings is billed, so an edited id gains nothing.
-            draft.cached_tokens = min(draft.cached_tokens, position.cached_tokens)
+        position, length = self.arrival.position, len(draft.prompt.tokens)
+        # The ledger hears of no more than was found, so an edited id gains nothing.
+        left = most = min(length, position.cached_tokens) if position else length
+        found = message.cached_by_choice or (message.cached.get(self.session, 0),)
+        for choice, cached in enumerate(found):
+            # Safeguard: a replay's own rows are not cached
+            own = draft.read.get((message.ring.ring, choice), 0) & (1 << cached) - 1
+            draft.cached_by_choice += (min(cached - own.bit_count(), left),)
+            left -= draft.cached_by_choice[-1]
+        draft.cached_tokens = most if position else most - left
+        draft.read.clear()
 
     def note_prefill(self, began_at: float) -> None:
         """A prefill that was broken, or that repeats what the client has, counts as recovery."""
@@ -276,8 +291,8 @@ class Request:
         born = self.born_at(load)
         if not draft.flowing:
             return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), born=born)
-        tokens = len(draft.prompt.tokens), draft.cached_tokens, draft.completion_tokens
-        return Delivery(*known, *tokens, draft.completion_id, born=born)
+        tokens = len(draft.prompt.tokens), sum(draft.cached_by_choice), draft.completion_tokens
+        return Delivery(*known, *tokens, draft.completion_id, born, draft.cached_by_choice)
 
     @property
     def must_bind(self) -> bool:

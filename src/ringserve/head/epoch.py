@@ -18,6 +18,7 @@ from ringserve.head.work import Work
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Batch, Hint, Lane
+from ringserve.protocol.sessions import HeadToGateway, Reading
 from ringserve.rows import ENTRY, MAX_BATCH_ROWS, PROBE_ROWS
 
 TIMING_PROBES = (
@@ -59,12 +60,20 @@ class Flight:
 
 class Epoch:
     def __init__(
-        self, ring: RingId, number: int, fingerprint: int, work: Work, *, timed: bool
+        self,
+        ring: RingId,
+        number: int,
+        fingerprint: int,
+        work: Work,
+        out: list[tuple[int, HeadToGateway]],
+        *,
+        timed: bool,
     ) -> None:
         self.ring = ring
         self.number = number
         self.fingerprint = fingerprint
         self.work = work
+        self._out = out
         self.probes = deque(QUICK_PROBES if timed else TIMING_PROBES)
         self.is_surveyed = False
         self.costs: RingCosts | None = None
@@ -112,7 +121,17 @@ class Epoch:
             self.decode_steps += 1
         else:
             self._count_prefill(step.spans, 1)
+        self._tell_of_prompts(step.spans)
         return batches
+
+    def _tell_of_prompts(self, spans: list[Span]) -> None:
+        messages: dict[int, Reading] = {}
+        for session, start, end in spans:
+            choice = session.choice
+            if not session.ending.count and (not choice or choice.is_reading):
+                message = messages.setdefault(session.whole.gateway, Reading(self.ring, []))
+                message.spans.append((session.whole.id, choice.first if choice else 0, start, end))
+        self._out += messages.items()
 
     def _count_prefill(self, spans: list[Span], sign: int) -> None:
         size = size_of(spans)

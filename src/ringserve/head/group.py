@@ -56,7 +56,7 @@ class Group:
             for first in range(0, choices.count, choices.n)
         ]
         """By prompt."""
-        self._cached = 0
+        self._cached = [0] * choices.count
         self._first_sent_at: float | None = None
         self._failure: Entry | None = None
         self._allowance = float(BURST_BYTES)
@@ -125,7 +125,7 @@ class Group:
             return
         if session.choice.is_reading:
             session.choice.is_reading = False
-            self._cached += session.cached
+            self._cached[session.choice.first] = session.cached
         if choices.only_reads:
             if choices.scored is not None:
                 self._merger.add(number, token, text, SCORED)
@@ -149,7 +149,8 @@ class Group:
         prefill_s = {self.id: now - (self._first_sent_at or now)}
         for at in range(0, len(entries), MESSAGE_ENTRIES):
             some = entries[at : at + MESSAGE_ENTRIES]
-            yield Tokens(self.request.ring, some, {self.id: self._cached}, prefill_s)
+            cached = tuple(self._cached)
+            yield Tokens(self.request.ring, some, {self.id: sum(cached)}, prefill_s, cached)
 
     def _paced(self) -> Iterator[Entry]:
         entries = self._merger.take()

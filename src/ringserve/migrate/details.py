@@ -4,7 +4,6 @@ from itertools import starmap
 from typing import Any, ClassVar, NamedTuple
 
 import msgspec
-from msgspec.structs import astuple
 
 from ringserve.migrate.outcomes import Outcome, Outcomes
 from ringserve.protocol.usage import NEVER
@@ -79,7 +78,7 @@ def request(data: bytes) -> Request:
     old = _decode(data[1:]) if data.startswith(Earlier.FORMAT) else _from_format_2(data)
     if isinstance(old.orphan, Orphan) or old.delays or old.outcomes:
         return old
-    return Request(*astuple(old)[: len(Request.__struct_fields__)])
+    return Request(**{name: getattr(old, name) for name in Request.__struct_fields__})
 
 
 def _from_format_2(data: bytes) -> Earlier:

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 import numpy as np
-from msgspec.structs import astuple, replace
+from msgspec.structs import asdict, replace
 
 from ringserve.migrate.details import Earlier
 from ringserve.migrate.outcomes import Outcome, Outcomes
@@ -83,7 +83,7 @@ class OldEntries:
             add_gap(self._db, "", NO_OUTCOMES, key[1], since, until)
         if key not in self._outcomes:
             return request
-        earlier = Earlier(*astuple(request))
+        earlier = Earlier(**asdict(request))
         earlier.outcomes = earlier.outcomes or Outcomes()
         earlier.outcomes.learn(self._outcomes.pop(key))
         return earlier

@@ -145,6 +145,16 @@ class Tokens(Struct, frozen=True, tag=True):
     """For each session whose first token is here: how many of its `Open.tokens` were cached."""
     prefill_s: dict[int, float] = {}
     """And how long ago its first rows left the head."""
+    cached_by_choice: tuple[int, ...] = ()
+    """For a session of several choices, which has messages of its own: the parts of `cached`."""
+
+
+class Reading(Struct, frozen=True, tag=True):
+    """These rows of prompts are leaving the head. If a replay finds them cached, it saved none."""
+
+    ring: RingId
+    spans: list[tuple[int, int, int, int]]
+    """Session, the prompt's first choice, start and end."""
 
 
 class Held(Struct, frozen=True, tag=True):
@@ -268,4 +278,4 @@ class RingReport(Struct, frozen=True, tag=True):
 
 
 GatewayToHead = Open | Resume | Cancel | Confirm | Wrote | Refused
-HeadToGateway = Tokens | Held | Ended | Progress | RingReport | Wrote | Refused
+HeadToGateway = Tokens | Reading | Held | Ended | Progress | RingReport | Wrote | Refused

@@ -86,6 +86,8 @@ class Delivery(Struct, frozen=True, array_like=True):
     completion_id: str = ""
     born: Time = 0
     """The same in every sending of the request. Earlier releases gave it only in a resend."""
+    cached_by_choice: Annotated[tuple[Count, ...], Meta(max_length=256)] = ()
+    """The parts of `cached_tokens`, each under its prompt's first choice. None before 0.9.0."""
 
 
 class Delivered(Struct, frozen=True, tag=True):

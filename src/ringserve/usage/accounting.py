@@ -7,8 +7,9 @@ attempt up to position `end`" also holds for every earlier layer, and that count
 which lost its records. Each position is credited to the attempt that took it through the most
 layers, and at a tie to the one that began first. Every other run of it is a repeat.
 
-Of all the sendings of a request, it is billed the most tokens that a client was sent, the least
-cached count and the best result.
+Of all the sendings of a request, it is billed the most tokens that a client was sent, and the best
+result. The first sending that got a token settles the cached count: what it found, less what
+earlier sendings had put there. Any run of a position that is billed as cached is a repeat.
 
 A request's count at any time is a function of the facts dated before then, whatever their order and
 however often they came. A period has the count at its end less the count at its start. So only a
@@ -16,6 +17,7 @@ fact that is dated before a period's end can change it.
 """
 
 import math
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import ClassVar, get_args
@@ -38,6 +40,8 @@ further. Tokens and results have no ring and layer 0."""
 Counts = defaultdict[Measure, int]
 Claim = tuple[float, int, int, int, int]
 """A date, a result's place in `RANKED`, and `TOKENS`."""
+Bits = int
+"""A set of one choice's positions."""
 _RANKS = {result: rank for rank, result in enumerate(RANKED)}
 _PROMPT, _CACHED, _COMPLETION = (("", 0, name) for name in TOKENS)
 _RESULTS = [("", 0, name) for name in RANKED]
@@ -56,6 +60,10 @@ class Attempt(Struct, array_like=True, gc=False):
     @property
     def choice(self) -> int:
         return self.start >> CHOICE_SHIFT
+
+    def bits(self, start: int, end: int) -> Bits:
+        base, most = self.choice << CHOICE_SHIFT, 1 << CHOICE_SHIFT
+        return (1 << min(end - base, most)) - (1 << min(start - base, most))
 
     def learn(self, layer: int, end: int, at: float) -> None:
         steps = [(layer, end, at)]
@@ -78,7 +86,22 @@ class Attempt(Struct, array_like=True, gc=False):
         return stretches
 
 
-class Request(Struct, array_like=True, gc=False):
+class Settlement(Struct, frozen=True, order=True, array_like=True, gc=False):
+    """What one sending found cached. The least is the first."""
+
+    at: float
+    began: float
+    cached: tuple[int, ...]
+    """By choice."""
+
+
+class _Settled(Struct, kw_only=True, array_like=True, gc=False):
+    """As a keyword, this field is stored last. So older details still read."""
+
+    settlement: Settlement | None = None
+
+
+class Request(_Settled, array_like=True, gc=False):
     """What is known of one request in one generation."""
 
     FORMAT: ClassVar[bytes] = b"\4"
@@ -117,6 +140,10 @@ class Request(Struct, array_like=True, gc=False):
                 kept.append(old)
         self.claims = kept
 
+    def settle(self, new: Settlement) -> None:
+        # Safeguard: the cached count is settled once
+        self.settlement = min(self.settlement or new, new)
+
     def claims_by(self, before: float) -> list[Claim]:
         """Some may be dated later."""
         return self.claims
@@ -139,7 +166,24 @@ class Request(Struct, array_like=True, gc=False):
 
     def count_into(self, counts: Counts, before: float, sign: int) -> None:
         """Add what it had counted for by then, or with a `sign` of -1, take that back."""
-        if len(self.attempts) == 1:  # Nearly all do, and a report waits for each running one.
+        rank = -1
+        prompt = completion = 0
+        claims = self.claims_by(before)
+        for at, its_rank, its_prompt, _, its_completion in claims:
+            if at < before:
+                rank = its_rank if its_rank > rank else rank
+                # Safeguard: the sending that got most is billed
+                if its_completion > completion or not prompt:
+                    prompt, completion = its_prompt, its_completion
+        if rank >= 0:
+            counts[_RESULTS[rank]] += sign
+        free: dict[int, Bits] = {}
+        if prompt:
+            cached, free = self._cached(claims, before)
+            counts[_PROMPT] += sign * prompt
+            counts[_CACHED] += sign * cached
+            counts[_COMPLETION] += sign * completion
+        if len(self.attempts) == 1 and not free:  # Nearly all, and a report waits for each.
             only = self.attempts[0]
             start = only.start
             for layer, end, at in only.steps:
@@ -147,27 +191,44 @@ class Request(Struct, array_like=True, gc=False):
                     counts[only.ring, layer, ROWS] += sign * (end - start)
                     start = end
         elif self.attempts:
-            credits = _credit([(each, each.stretches(before)) for each in self.attempts])
+            credits = _credit([(each, each.stretches(before)) for each in self.attempts], free)
             for attempt, layer, rows, repeated in credits:
                 counts[attempt.ring, layer, ROWS] += sign * rows
                 counts[attempt.ring, layer, REPEATED] += sign * repeated
-        rank = cached = -1
-        prompt = completion = 0
-        for at, its_rank, its_prompt, its_cached, its_completion in self.claims_by(before):
-            if at < before:
-                rank = its_rank if its_rank > rank else rank
-                # Safeguard: the sending that got most is billed
-                if its_completion > completion or not prompt:
-                    prompt, completion = its_prompt, its_completion
-                # Safeguard: the least cached count is billed
-                if its_prompt and not 0 <= cached <= its_cached:
-                    cached = its_cached
-        if rank >= 0:
-            counts[_RESULTS[rank]] += sign
-        if prompt:
-            counts[_PROMPT] += sign * prompt
-            counts[_CACHED] += sign * cached
-            counts[_COMPLETION] += sign * completion
+
+    def _cached(self, claims: list[Claim], before: float) -> tuple[int, dict[int, Bits]]:
+        """The count to bill, and by choice the positions in it that have been run after all."""
+        settled = self.settlement
+        # Only a release before 0.9.0 made a claim that settled nothing. It billed the least.
+        limit = min(before, settled.at) if settled else before
+        older = [claim[3] for claim in claims if claim[2] and claim[0] < limit]
+        if not settled or settled.at >= before:
+            return min(older), {}
+        total, free = 0, {}
+        for choice, cached in enumerate([min(older)] if older else settled.cached):
+            base = choice << CHOICE_SHIFT
+            if cached and any(base <= each.start < base + cached for each in self.attempts):
+                began = -math.inf if older else settled.began
+                cached, free[choice] = self._divide(choice, cached, began, before)
+            total += cached
+        return total, free
+
+    def _divide(self, choice: int, found: int, began: float, before: float) -> tuple[int, Bits]:
+        """The same for one prompt, of which a sending that `began` then had `found` so much."""
+        stretches = [
+            (each, *stretch) for each in self.attempts for stretch in each.stretches(before)
+        ]
+        last_layer = max((stretch[1] for stretch in stretches), default=0)
+        ran = own = 0
+        for attempt, layer, start, end in stretches:
+            if attempt.choice == choice:
+                ran |= attempt.bits(start, end)
+                # Safeguard: an earlier sending's rows are not cached
+                if attempt.began < began and layer == last_layer:
+                    own |= attempt.bits(start, end)
+        skipped = ran.bit_length() - ran.bit_count()
+        cached = max(found - own.bit_count() + (own >> found).bit_count(), min(found, skipped))
+        return cached, _lowest(ran & ~own, cached - skipped)
 
     def shed_repeats(self) -> list[Attempt]:
         """Remove the attempts that earlier ones had wholly covered before they were dated.
@@ -180,7 +241,7 @@ class Request(Struct, array_like=True, gc=False):
         for attempt in sorted(self.attempts, key=_order):
             dated = math.nextafter(min(step[2] for step in attempt.steps), math.inf)
             known = [(each, each.stretches(dated)) for each in kept[attempt.choice]]
-            credits = _credit([*known, (attempt, attempt.stretches(math.inf))])
+            credits = _credit([*known, (attempt, attempt.stretches(math.inf))], {})
             has_credit = any(rows for each, _, rows, _ in credits if each is attempt)
             (kept[attempt.choice] if has_credit else repeats).append(attempt)
         self.attempts = [attempt for of_choice in kept.values() for attempt in of_choice]
@@ -202,23 +263,28 @@ def _order(attempt: Attempt) -> tuple[float, int]:
 
 
 def _credit(
-    attempts: list[tuple[Attempt, list[tuple[int, int, int]]]],
+    attempts: list[tuple[Attempt, list[tuple[int, int, int]]]], free: dict[int, Bits]
 ) -> list[tuple[Attempt, int, int, int]]:
     """For each stretch of each attempt: its layer, the rows credited and the rows repeated."""
     stretches = [(attempt, *stretch) for attempt, own in attempts for stretch in own]
     # Safeguard: the furthest attempt has the credit
     stretches.sort(key=lambda each: (-each[1], each[0].began, each[0].session))
     credits = []
-    by_choice: defaultdict[int, list[tuple[int, int]]] = defaultdict(list)
+    # Safeguard: a cached position's rows are repeats
+    taken = defaultdict(int, free)
     for attempt, layer, start, end in stretches:
-        taken = by_choice[attempt.choice]
-        met = [(low, high) for low, high in taken if low <= end and high >= start]
+        bits = attempt.bits(start, end)
         # Safeguard: another attempt's rows are repeats
-        repeated = sum(min(high, end) - max(low, start) for low, high in met)
+        repeated = (bits & taken[attempt.choice]).bit_count()
         credits.append((attempt, layer, end - start - repeated, repeated))
-        lows, highs = zip((start, end), *met, strict=True)
-        taken[:] = [span for span in taken if span not in met] + [(min(lows), max(highs))]
+        taken[attempt.choice] |= bits
     return credits
+
+
+def _lowest(bits: Bits, count: int) -> Bits:
+    ends = range(bits.bit_length())
+    end = bisect_left(ends, count, key=lambda end: (bits & (1 << end) - 1).bit_count())
+    return bits & (1 << end) - 1
 
 
 def by_stage(last_layers: Iterable[int], counts: dict[int, int]) -> list[int]:

@@ -36,7 +36,7 @@ from ringserve.protocol.usage import (
 )
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage.accounting import Claim, Counts, Request, claim_of
+from ringserve.usage.accounting import Claim, Counts, Request, Settlement, claim_of
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.gaps import add_gap
 from ringserve.usage.log import LENGTH
@@ -96,6 +96,7 @@ class _News(msgspec.Struct, gc=False):
     ranges: list[tuple[int, str, int, float, int, int, float]] = []
     """As `Request.learn` takes them."""
     claims: list[Claim] = []
+    settlements: list[Settlement] = []
     completion_id: str = ""
 
 
@@ -263,6 +264,8 @@ class Booking:
         # Safeguard: details outlast a birth that a faster clock gave
         news.latest = max(news.latest, min(born, now + RETENTION_S))
         news.claims.append(claim_of(at, delivery))
+        if delivery.prompt_tokens and delivery.cached_by_choice:
+            news.settlements.append(Settlement(at, began, delivery.cached_by_choice))
         news.completion_id = delivery.completion_id
 
     def _about(self, key: Key, tenant: int, born: float, at: float) -> _News:
@@ -387,7 +390,7 @@ class Booking:
         kept_since = min(self._expired, request.first - AHEAD_S)
         news.ranges = [r for r in news.ranges if r[3] > kept_since or request.attempt(r[0])]
         if news.born <= kept_since and not (request.claims or request.first <= self._expired):
-            news.claims = []
+            news.claims, news.settlements = [], []
             if request.first == NEVER:
                 news.ranges = []
         if len(news.ranges) + len(news.claims) < before:
@@ -405,6 +408,8 @@ class Booking:
             request.learn(*each)
         for claim in news.claims:
             request.claim(claim)
+        for settlement in news.settlements:
+            request.settle(settlement)
         if self._older:
             request = self._older.apply(key, request, news.first, news.latest)
         request.completion_id = request.completion_id or news.completion_id

@@ -12,7 +12,9 @@ from ringserve.rows import tenant_id
 from ringserve.system.sql import Database, StoreError
 from ringserve.usage.accounting import Attempt, Request
 
-VERSION = 7
+VERSION = 8
+SAME_TABLES = 7
+"""Since this format, only fields have been added to the stored details."""
 HOUR_S = 3600
 DAY_S = 24 * HOUR_S
 LONG_S = 300
@@ -162,11 +164,13 @@ def lock(db: Database) -> Head:
         )
     if (version := rows[0][0]) > VERSION:
         raise StoreError(f"the ledger has format {version}, which needs a newer ringserve")
-    if version < VERSION:
+    if version < SAME_TABLES:
         from ringserve.migrate import ledger
 
         return ledger.upgrade(db, version)
-    return Head(*rows[0])
+    if version < VERSION:
+        db.execute("UPDATE usage_ledger SET version = ?", (VERSION,))
+    return Head(VERSION, *rows[0][1:])
 
 
 def update(db: Database, **changes: float) -> None:
@@ -180,7 +184,7 @@ def commits(db: Database) -> int:
     """It changes nothing, so a ledger that is missing or of an earlier format has none."""
     with db.transaction():
         rows = db.execute("SELECT * FROM usage_ledger") if db.has_table("usage_ledger") else []
-    return max((row[1] for row in rows if row[0] >= VERSION), default=0)
+    return max((row[1] for row in rows if row[0] >= SAME_TABLES), default=0)
 
 
 def _await_restore(db: Database) -> None:

@@ -142,7 +142,7 @@ def _shares(facts: Facts, generation: int) -> list[_Share]:
         choices = len(bodies_alone(body))
         whole = next((e.tokens for e in own if e.outcome == "complete" and e.tokens), None)
         most = prompt + (whole[2] if whole else choices * max_tokens(body)) - choices
-        least = max((_rows_shown(exchange) for exchange in own), default=0)
+        least = max((_rows_shown(each, is_first=each is request[0]) for each in own), default=0)
         calm = whole and len(request) == 1 and not facts.faults_during(start, end)
         shares.append(_Share(request, least, most, least if calm else most))
     return shares
@@ -155,10 +155,11 @@ def _by_body(requests: list[list[Exchange]]) -> Iterator[list[Exchange]]:
         yield from ([each] for each in request if each.body != request[0].body)
 
 
-def _rows_shown(exchange: Exchange) -> int:
+def _rows_shown(exchange: Exchange, *, is_first: bool) -> int:
     """The rows that must have run for the client to get what it got."""
     if exchange.tokens:
         prompt, cached, completion = exchange.tokens
         last_tokens = min(completion, len(bodies_alone(exchange.body)))  # These have no rows.
-        return prompt - cached + completion - last_tokens if completion else 0
+        read = prompt - cached if is_first else 1  # An earlier sending may have found more cached.
+        return read + completion - last_tokens if completion else 0
     return sum(1 for chunk in exchange.chunks if chunk.text)

@@ -331,10 +331,23 @@ class Books:
 
     def _check_rows(self, lines: list[Line], *, may_lack: bool = False) -> None:
         report = UsageReport(0, 0, True, msgspec.convert(lines, tuple[StageUsage, ...]))
-        for (generation, layer), rows in self.site.usage.ran().items():
+        every = (replace(each, rows=each.rows + each.repeated_rows) for each in report.stages)
+        with_repeats, usage = replace(report, stages=tuple(every)), self.site.usage
+        recomputed: Counter[int] = Counter()
+        for line in self._search(Query(("request",)))[0]:
+            if completion := parse_completion_id(str(line["id"])):
+                spared = usage.rows_of(completion.request, completion.generation) - int(
+                    line["rows"]
+                )
+                recomputed[completion.generation] += min(spared, int(line["cached_tokens"]))
+        for (generation, layer), rows in usage.ran().items():
             booked = rows_by_layer(report, generation).get(layer, 0)
+            is_whole = rows_by_layer(with_repeats, generation).get(layer, 0) == usage.runs(
+                generation, layer
+            )
             self._world.require(
-                booked <= rows if may_lack else booked == rows,
+                booked <= rows
+                and (may_lack or (is_whole and booked >= rows - recomputed[generation])),
                 f"usage has {booked} of the {rows} rows of generation {generation}, layer {layer}",
             )
         hosts = {(line["generation"], line["host"]) for line in lines if line["rows"]}
@@ -380,11 +393,16 @@ class Books:
             most = max((each.completion_tokens for each in own), default=0)
             billed = int(line["completion_tokens"])
             is_whole = any(each.result == "completed" for each in own)
-            cached = min((each.cached_tokens for each in own), default=0)
+            cached, found = line["cached_tokens"], [each.cached_tokens for each in own] or [0]
+            is_resent = len({each.began for each in sent if each.completion_id == name}) > 1
             self._world.reached["tokens checked"] += 1
             self._world.require(
                 billed == most
                 and (line["result"] == "completed") == is_whole
-                and line["cached_tokens"] == cached,
+                and (int(cached) <= max(found) if is_resent else cached in found),
                 f"{own} is booked as {line}",
             )
+            if is_whole:
+                choices = max(len(each.cached_by_choice) for each in own)
+                rows = int(line["prompt_tokens"]) - int(cached) + billed - choices
+                self._world.require(line["rows"] == rows, f"{line} should have {rows} rows")

@@ -89,6 +89,14 @@ class Usage:
                 ran[generation, layer].update(rows)
         return {key: len(rows) for key, rows in ran.items()}
 
+    def runs(self, generation: int, layer: int) -> int:
+        """With every repeat."""
+        return sum(
+            len(rows)
+            for (of, layers), rows in self._runs.items()
+            if of == generation and layer in layers
+        )
+
     def rows_of(self, request: bytes, generation: int) -> int:
         """How many of its rows have run at least once."""
         runs = (rows for (of, _), rows in self._runs.items() if of == generation)

@@ -1,0 +1,136 @@
+"""A request's cached count is settled once, and its rows always follow the manual's formula."""
+
+import json
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+import pytest
+from msgspec.structs import replace
+
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from ringserve.proof.simulator.books import InMemory
+from ringserve.rows import CHOICE_SHIFT
+from ringserve.usage import tables
+from tests.usage.books import NOW, Books, ended, in_each_order
+from tests.usage.model import part
+
+SECOND = 1 << CHOICE_SHIFT
+STORIES = {
+    "a colder resend": ([(0, 6, 10), (2, 0, 10)], {0: (6,), 2: (0,)}, (6, 4, 10)),
+    "a warmer resend": ([(0, 2, 10), (2, 7, 10)], {0: (2,), 2: (7,)}, (2, 8, 3)),
+    "a colder replay": ([(0, 6, 9), (1, 0, 10)], {0: (6,)}, (6, 4, 9)),
+    "a warmer replay": ([(0, 0, 2), (1, 6, 10)], {0: (6,)}, (6, 4, 2)),
+    "its own prefill": ([(0, 0, 5), (2, 4, 10)], {2: (4,)}, (0, 10, 1)),
+    "partly its own": ([(0, 1, 3), (2, 6, 10), (3, 0, 10)], {2: (6,), 3: (0,)}, (4, 6, 10)),
+    "a preempted prefill": ([(0, 0, 2), (1, 6, 10)], {0: (4,)}, (4, 6, 0)),
+    "two prompts": (
+        [(0, 0, 5), (0, SECOND + 3, SECOND + 4), (1, SECOND, SECOND + 4)],
+        {0: (0, 3)},
+        (3, 6, 4),
+    ),
+}
+"""When each attempt began and its range, what each sending found, and the bill."""
+
+
+def word(after_s, cached):
+    sent = ended(1, "completed", began=NOW + after_s, cached=sum(cached), born=NOW)
+    return replace(sent, cached_by_choice=cached)
+
+
+def bill(books, **period):
+    (line,) = books.ask("tenant", **period)[0]
+    return line["cached_tokens"], line["rows"], line["repeated_rows"]
+
+
+@pytest.mark.parametrize(("attempts", "found", "billed"), STORIES.values(), ids=STORIES)
+def test_a_retry_changes_nothing_but_repeated_rows(attempts, found, billed):
+    books = Books(InMemory())
+    books.now += 10
+    facts = [
+        ("h6", [part("solo", 0, (1, session, start, end, NOW + after_s))], ())
+        for session, (after_s, start, end) in enumerate(attempts, 1)
+    ]
+    facts += [("g", [], (word(*each),)) for each in found.items()]
+    for _ in in_each_order(books, *facts):
+        assert bill(books) == billed
+
+
+def test_a_bill_of_format_7_stays_as_it_was_and_a_resend_adds_nothing(books):
+    for session, cached in (1, 6), (2, 4):
+        books.report("h6", part("solo", 0, (1, session, cached, 10, books.now)))
+        books.deliver(ended(1, "completed", began=books.now, cached=cached, born=NOW))
+        books.checkpoint(1)
+    commits = tables.commits(books.db)
+    with books.db.transaction():
+        books.db.execute("UPDATE usage_ledger SET version = 7")
+    assert tables.commits(books.db) == commits
+    books.report("h6", part("solo", 0, (1, 3, 0, 10, books.now)))
+    books.deliver(word(2, (0,)))
+    books.checkpoint(1)
+    assert (bill(books, until=NOW + 2), bill(books)) == ((4, 6, 4), (4, 6, 14))
+
+
+def post(cluster, body, key=None):
+    headers = {"Idempotency-Key": key} if key else {}
+    url = f"{cluster.gateways[0]}/v1/completions"
+    reply = httpx.post(url, json=body, headers=headers, timeout=120, trust_env=False)
+    return reply.raise_for_status().json()
+
+
+def asking(prompt, **more):
+    return {"model": "m", "prompt": prompt, "max_tokens": 4, "ignore_eos": True, **more}
+
+
+def billed(cluster, answer):
+    asked = "--by", "request", "--request", answer["id"]
+    wait_for(lambda: cluster.json("usage", *asked)["complete"], "a complete report")
+    (line,) = cluster.json("usage", *asked)["requests"]
+    new = line["prompt_tokens"] - line["cached_tokens"] + line["completion_tokens"]
+    assert line["rows"] == new - len(answer["choices"])
+    return line["cached_tokens"], line["rows"]
+
+
+def test_a_resend_after_an_eviction_keeps_its_bill(cluster):
+    limits = {"context_tokens": 2048, "cache_rows": 2048, "host_cache_rows": 0}
+    cluster.up(cluster.plan(ring("east", "h1 h2", 12), limits=limits))
+    post(cluster, asking([1] * 401))
+    body = asking([[2] * 40, [1] * 401], n=2)
+    before = billed(cluster, post(cluster, body, "order"))
+    assert before[0] == 400
+    for other in range(3, 9):
+        post(cluster, asking([other] * 2000))
+    again = post(cluster, body, "order")
+    assert again["usage"]["prompt_tokens_details"]["cached_tokens"] < 400
+    assert billed(cluster, again) == before
+
+
+def slow_prefill(cluster):
+    cluster.up(cluster.plan(ring("east", "h1 h2", 12), stand_in={"row_us": 200}))
+    return asking([5] * 6000)
+
+
+def await_rows(cluster):
+    wait_for(lambda: cluster.json("usage")["stages"][-1]["rows"], "some of the prompt to be read")
+
+
+def test_a_prefill_that_lost_its_agent_is_not_cached(cluster):
+    body = slow_prefill(cluster)
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(post, cluster, body)
+        await_rows(cluster)
+        cluster.kill("h1")
+        cluster.restart("h1")
+    assert answer.result()["usage"]["prompt_tokens_details"]["cached_tokens"] == 0
+    assert billed(cluster, answer.result()) == (0, 6003)
+
+
+def test_a_prefill_that_its_client_gave_up_is_not_cached(cluster):
+    body = slow_prefill(cluster)
+    url, text = httpx.URL(cluster.gateways[0]), json.dumps(body)
+    head = "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: order\r\n"
+    with socket.create_connection((url.host, url.port)) as client:
+        client.sendall(f"{head}Content-Length: {len(text)}\r\n\r\n{text}".encode())
+        await_rows(cluster)
+    assert billed(cluster, post(cluster, body, "order")) == (0, 6003)
