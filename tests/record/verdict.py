@@ -226,7 +226,7 @@ class Verdict(Judge):
         billed = *tokens(line), line["result"]
         self.check(billed == (prompt, count, "completed"), "5: a wrong bill", call, line, count)
         cached = [each["usage"][-1][2] for each in done]
-        rows = prompt - min(cached) + count - unread
+        rows = prompt - line["cached_tokens"] + count - unread
         self.check(line["rows"] >= rows, "5: too few rows", call, line, rows)
         if line["attempts"] == choices and not body["stop"]:
             self.counts["rows that were checked exactly"] += 1
