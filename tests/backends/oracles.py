@@ -10,6 +10,7 @@ def checksums(rows):
     words = np.pad(rows, [(0, 0), (0, -rows.shape[1] % 4)]).view(np.uint32)
     keys = np.arange(1, 2 * words.shape[1], 2, np.uint32) * np.uint32(0x9E3779B1)
     products = (words ^ words >> 17 ^ keys) * keys
+    products = (products ^ products >> 16) * keys
     return (products ^ products >> 16).sum(axis=1, dtype=np.uint32).tobytes()
 
 

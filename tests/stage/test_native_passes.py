@@ -225,3 +225,12 @@ def test_a_line_of_a_bus_that_is_inverted_for_a_burst_changes_the_checksum(bus, 
         damaged = rows.copy()
         damaged.view(bus)[:, :burst] ^= bus(1 << line)
         assert (np.frombuffer(sums.of_rows(damaged, len(rows)), np.uint32) != sound).all(), line
+
+
+def test_no_pair_of_bits_that_flips_in_two_words_leaves_the_checksum_as_it_was():
+    rows = np.random.default_rng(1).integers(256, size=(200, 256), dtype=np.uint8)
+    sound = np.frombuffer(sums.of_rows(rows, len(rows)), np.uint32)
+    for flips in {1 << one | 1 << other for one in range(32) for other in range(32)}:
+        damaged = rows.copy()
+        damaged.view(np.uint32)[:, :2] ^= np.uint32(flips)
+        assert (np.frombuffer(sums.of_rows(damaged, len(rows)), np.uint32) != sound).all(), flips

@@ -19,10 +19,11 @@
 
 INLINE uint32_t key_of(size_t place) { return (uint32_t)place * KEY_STEP + FIRST_KEY; }
 
-/* The multiplication hardly spreads a change to the top bits. With a first shift of 16, that is all
- * that would be left of one bit flipped in both halves of a word, as by a bad line of a 16-bit bus. */
+/* A multiplication does not spread a change to the top bit, and some flips of a word leave only
+ * that. So there are two, with a shift between them. */
 INLINE uint32_t term(uint32_t word, uint32_t key) {
     uint32_t product = (word ^ word >> 17 ^ key) * key;
+    product = (product ^ product >> 16) * key;
     return product ^ product >> 16;
 }
 
