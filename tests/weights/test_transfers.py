@@ -1,109 +1,30 @@
-"""Couriers with their real helper processes and links, told their shares by hand."""
+"""Weights travel between real helper processes."""
 
 import asyncio
 import os
 import shutil
 import socket
-import subprocess
-from contextlib import ExitStack, asynccontextmanager
-from functools import wraps
+from contextlib import ExitStack
 from types import SimpleNamespace
 
 import pytest
-from msgspec.structs import replace
 
-from ringserve.backends.pieces import lacks, take_inventory
+from ringserve.backends.pieces import lacks
 from ringserve.backends.registry import backend_for
 from ringserve.backends.stand_in import write_model
-from ringserve.proof.local import RINGSERVE
-from ringserve.protocol.cluster import Cluster
-from ringserve.protocol.handshake import Identity, LinkError
-from ringserve.protocol.link import advertised, bind, serve
-from ringserve.protocol.plan.schema import Plan
-from ringserve.protocol.weights import Route, Share, Shares
+from ringserve.protocol.handshake import LinkError
+from ringserve.protocol.weights import Shares
 from ringserve.weights.arrival import Arrival
-from ringserve.weights.courier import Courier
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.messages import Setup
 from ringserve.weights.pipe import Pipe, invitation
 from ringserve.weights.window import WINDOW_BYTES, DownloadWindow, mark_as_bulk
 from tests.backends.models import QWEN3_MOE_FP8, tiny_model
+from tests.weights import couriers
+from tests.weights.couriers import LAYER, flip, in_a_loop, pinned, some_hosts
 from tests.weights.sources import Web
 
-LAYER = 1_000_000
-
-
-def pinned(folder, *, knows_parts=True):
-    backend = backend_for(folder)
-    pin = backend.pin(folder, {})
-    asked = backend if knows_parts else SimpleNamespace(parts=lambda *_: None)
-    return replace(pin, inventory=take_inventory(asked, folder, pin))
-
-
-def flip(folder, pin, tensor):
-    [piece] = (each for each in pin.inventory.pieces if each.tensor == tensor)
-    with (folder / pin.inventory.path(piece)).open("r+b") as file:
-        file.seek(piece.offset + piece.size - 8)
-        file.write(b"damaged!")
-
-
-class Hosts:
-    def __init__(self, root, tasks):
-        self.root, self.tasks, self.running = root, tasks, []
-        self.couriers, self.addresses = {}, {}
-
-    def tell(self, name, model, pin, layers, *, ahead="", holders="", generation=1):
-        if name not in self.couriers:
-            identity = Identity(Cluster(self.root / "cluster"), "agent", name)
-            courier = self.couriers[name] = Courier(identity, self.root, self.root / name)
-            listener = bind("127.0.0.1:0")
-            self.addresses[name] = advertised(listener, None)
-            for work in courier.run(), serve(identity, listener, None, take_weights=courier.take):
-                self.running.append(self.tasks.create_task(work))
-        routes = dict.fromkeys(range(99), Route(len(ahead), tuple(ahead)))
-        needs = None if layers is None else frozenset(layers)
-        share = Share(generation, str(model), pin, needs, routes, tuple(holders))
-        keep = frozenset([pin.inventory.digest()])
-        self.couriers[name].assign(Shares((share,), self.addresses, keep))
-
-    async def fetch(self, name, model, pin, layers, **how):
-        self.tell(name, model, pin, layers, **how)
-        return await self.couriers[name].folder(Plan("m", str(model), ()), pin, layers)
-
-    async def error(self, name):
-        while not (error := self.couriers[name].stock.status[0].error):
-            await asyncio.sleep(0.02)
-        return error
-
-
-@asynccontextmanager
-async def some_hosts(root):
-    async with asyncio.TaskGroup() as tasks:
-        hosts, failure = Hosts(root, tasks), None
-        try:
-            yield hosts
-        except AssertionError as error:  # The group would wrap it.
-            failure = error
-        for task in hosts.running:
-            task.cancel()
-    if failure:
-        raise failure
-
-
-def in_a_loop(test):
-    return wraps(test)(lambda **fixtures: asyncio.run(test(**fixtures)))
-
-
-@pytest.fixture
-def web(tmp_path):
-    subprocess.run(
-        [*RINGSERVE, "init", "--cluster", tmp_path / "cluster", "--loaders", "127.0.0.1:1"],
-        check=True,
-    )
-    write_model(tmp_path / "www" / "v7", 4, 7, layer_mb=LAYER / 1e6)
-    with Web(tmp_path / "www") as web:
-        web.model, web.pin = f"{web.url}/v7", pinned(web.folder / "v7")
-        yield web
+web = couriers.web
 
 
 @in_a_loop
@@ -287,7 +208,8 @@ async def test_a_supplier_writes_only_within_its_piece(tmp_path):
     write_model(tmp_path, 2, 7)
     pin = pinned(tmp_path)
     [piece] = (each for each in pin.inventory.pieces if each.tensor == "layers.0")
-    await Arrival(Place(tmp_path / "model.safetensors", piece)).add(lambda: bytes(2 * piece.size))
+    arrival = Arrival(Place(tmp_path / "model.safetensors", piece), lambda size: None)
+    await arrival.add(lambda: bytes(2 * piece.size))
     assert not lacks(tmp_path, pin, [1])
 
 

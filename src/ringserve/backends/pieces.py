@@ -7,7 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from ringserve.backends.folder import USUAL_FILES, ChangedError, read_header, read_index
+from ringserve.backends.folder import (
+    INDEX,
+    USUAL_FILES,
+    ChangedError,
+    is_present,
+    read_header,
+    read_index,
+)
 from ringserve.backends.interface import Backend, ModelError, Pin
 from ringserve.backends.inventory import MAX_PIECE_BYTES, Inventory, Piece
 from ringserve.system.files import stamp
@@ -43,12 +50,22 @@ def digest_of(path: Path, offset: int, size: int, read: Callable[[], None] = lam
     return state.hexdigest()[:32]
 
 
+def has_more(folder: Path, inventory: Inventory, pieces: Collection[Piece]) -> bool:
+    """Whether a reader would meet more than these pieces: a longer file, or an unpinned index."""
+    files = {inventory.files[piece.file] for piece in pieces}
+    try:
+        has_grown = any((folder / name).stat().st_size != size for name, size in files)
+    except OSError:
+        return True
+    return has_grown or (INDEX not in dict(inventory.files) and is_present(folder / INDEX))
+
+
 def lacks(folder: Path, pin: Pin, layers: Collection[int]) -> bool:
     """Whether fetching would give this folder's node anything that it does not have there."""
     if not (inventory := pin.inventory):
         return False
     try:
-        return not all(
+        return has_more(folder, inventory, inventory.needed(layers)) or not all(
             digest_of(folder / inventory.path(piece), piece.offset, piece.size) == piece.digest
             for piece in inventory.needed(layers)
         )
@@ -56,25 +73,30 @@ def lacks(folder: Path, pin: Pin, layers: Collection[int]) -> bool:
         return True
 
 
-@contextmanager
-def unchanging(folder: Path) -> Iterator[set[str]]:
-    """Refuse a model that changes meanwhile. Add the files that were read to the set."""
+def _stamp_of(path: Path) -> object:
+    with suppress(OSError, ValueError):
+        return stamp(path)
+    return None
 
-    def stamp_of(name: str) -> object:
-        with suppress(OSError, ValueError):
-            return stamp(folder / name)
-        return None
 
+def stamps_in(folder: Path) -> dict[str, object]:
+    """By file. These differ once anything that a back end might read has been written."""
     names = set(USUAL_FILES)
     with suppress(OSError):  # The back end says what is wrong with the folder.
         names.update(_walk(folder))
     with suppress(ModelError):
         names.update(map(os.path.normpath, read_index(folder).values()))
-    before, read = {name: stamp_of(name) for name in names}, set(USUAL_FILES)
+    return {name: _stamp_of(folder / name) for name in names}
+
+
+@contextmanager
+def unchanging(folder: Path) -> Iterator[set[str]]:
+    """Refuse a model that changes meanwhile. Add the files that were read to the set."""
+    before, read = stamps_in(folder), set(USUAL_FILES)
     yield read
     for name in sorted(read):
         # Safeguard: a folder is pinned at one moment
-        if stamp_of(name) != before.get(name):
+        if _stamp_of(folder / name) != before.get(name):
             raise ChangedError(folder / name)
 
 

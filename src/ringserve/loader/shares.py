@@ -17,7 +17,7 @@ from ringserve.loader.fleet import Node
 from ringserve.loader.intent import Target
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.recovery import NOT_HALTED
-from ringserve.loader.review import Review, placement_s
+from ringserve.loader.review import NAMES_SHOWN, Review, placement_s
 from ringserve.loader.state import State
 from ringserve.protocol.control import Load, RingState
 from ringserve.protocol.operator import Done, Prefetch, Progress
@@ -67,6 +67,7 @@ class _Chains:
         self._layers = {host: frozenset(layers) for host, layers in needs.items()}
         # A host with a folder and no stages is there to be the source.
         self._holders = sorted(holders(review, live.generation), key=self._layers.__contains__)
+        self._absent = tuple(sorted(review.fleet.silent(review.state.agents))[:NAMES_SHOWN])
         running = {host for ring in live.rings.values() for host in ring.hosts}
         # A host that a ring is moving to comes last, behind the one whose layers it takes.
         standbys = {host for ring in live.rings.values() for host in ring.ring.standby} - running
@@ -104,11 +105,13 @@ class _Chains:
         routes = {each: found[first] for each, first in alike.items()}
         # Where all have the folder, a list of them all for each would be most of what is sent.
         report = node.fetching.get(load.generation)
-        known = self._holders if report and report.error else self._holders[:HOLDERS]
+        is_failing = report and report.error
+        known = self._holders if is_failing else self._holders[:HOLDERS]
         others = tuple(host for host in known if not (is_host and host == node.name))
         return Share(
-            load.generation, load.plan.model, load.pin, layers, routes, others, self._private_url
-        )
+            load.generation, load.plan.model, load.pin, layers, routes, others, self._private_url,
+            self._absent if is_failing else None, placement_s(load.plan, load.pin),
+        )  # fmt: skip
 
     def _route(self, chain: list[int], rank: int) -> Route:
         depth = bisect_left(chain, rank)
@@ -128,6 +131,13 @@ def _ways_back(state: State) -> Iterator[LiveLoad | None]:
     for lineage, intent in state.intents.items():
         yield loads.way_back(state, lineage)
         yield state.load(intent.previous)
+
+
+def _unfinished(state: State) -> frozenset[str]:
+    """The inventory of each model's newest load, if that has failed."""
+    newest = {live.model: live for _, live in sorted((state.recent | state.live).items())}
+    inventories = (live.load.pin.inventory for live in newest.values() if live.failed)
+    return frozenset(each.digest() for each in inventories if each)
 
 
 class Sharing:
@@ -196,16 +206,18 @@ class Sharing:
         state = review.state
         self.own = Shares(tuple(each.offer() for each in chains))
         messages: list[tuple[int, object]] = []
+        unfinished = _unfinished(state)
         for node in review.fleet.joined():
             shares = tuple(each.share(node) for each in chains)
-            if (shares, keep) == (node.shares.shares, node.shares.keep) and not has_moved:
+            told = node.shares.shares, node.shares.keep, node.shares.unfinished
+            if (shares, keep, unfinished) == told and not has_moved:
                 continue
             routes = {route for share in shares for route in share.routes.values()}
             hosts = {host for route in routes for host in route.ahead + route.behind}
             hosts.update(*(share.holders for share in shares))
             hosts = {host for host in hosts if host in state.agents}
             addresses = {host: state.agents[host] for host in sorted(hosts)}
-            message = Shares(shares, addresses, keep, besides=bool(state.halted))
+            message = Shares(shares, addresses, keep, bool(state.halted), unfinished)
             if message != node.shares:
                 node.shares = message
                 messages.append((node.link, message))

@@ -25,7 +25,7 @@ RETRY_FAILED_S = 60.0
 RETRY_LINK_S = 3.0
 """If it was a link that failed, that is tried this often, and the standby is fit once it works."""
 BRIEF_ABSENCE_S = 15.0
-"""A reload waits this long for a standby whose agent restarts, or whose link is cut."""
+"""A reload waits this long for a standby whose agent restarts, or whose link or fetch fails."""
 
 
 def name_standbys(review: Review, live: LiveLoad, standbys: dict[str, tuple[str, ...]]) -> None:
@@ -184,6 +184,8 @@ class Standbys:
         # Safeguard: a hopeless standby holds no load up
         if stalled_s >= placement_s(live.load.plan, live.load.pin):
             return False
+        if agent and (fetch := agent.fetching.get(live.generation)) and fetch.error:
+            return not fetch.final and stalled_s < BRIEF_ABSENCE_S
         return host in self._review.state.agents and absent_s < BRIEF_ABSENCE_S
 
     def _is_over(self, failure: StandbyFailure) -> bool:

@@ -41,6 +41,11 @@ class Share(Struct, frozen=True):
     """The hosts that have a folder by the model's name."""
     private_url: str = ""
     """`model` with the credentials that the operator wrote in it."""
+    absent: tuple[str, ...] | None = ()
+    """Some hosts that are out of contact, and so might be holders. Only a node whose fetch fails is
+    told, and the others get None."""
+    limit_s: float = 60.0
+    """The load fails after this long without progress."""
 
     @property
     def inventory(self) -> Inventory:
@@ -58,6 +63,8 @@ class Shares(Struct, frozen=True, tag=True):
     """The digests of the inventories that a live generation or a default rollback needs."""
     besides: bool = False
     """A halted loader does not know what runs, so these add to the last that a node was given."""
+    unfinished: frozenset[str] = frozenset()
+    """As `keep`, for failed loads that may be tried again. These go only if the disk is short."""
 
 
 class Invitation(Struct, frozen=True, tag=True):
@@ -72,16 +79,23 @@ class Want(Struct, frozen=True, tag=True):
     digest: str
     waits: bool
     """Whether to pass the piece on as it arrives, if the listener is fetching it too."""
+    patience_s: float
+    """The listener says that it lacks the piece once that fetch has been idle for this long."""
 
 
 class Chunk(Struct, frozen=True, tag=True):
     """The piece's next bytes are on that connection."""
 
     size: int
+    idle_s: float
+    """As in `Wait`."""
 
 
 class Wait(Struct, frozen=True, tag=True):
     """The listener is getting on with it."""
+
+    idle_s: float
+    """If the listener is fetching too: how long ago its chain last got anything from an origin."""
 
 
 class Again(Struct, frozen=True, tag=True):

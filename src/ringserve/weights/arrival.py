@@ -8,8 +8,9 @@ from ringserve.weights.depot import Place
 
 
 class Arrival:
-    def __init__(self, place: Place) -> None:
+    def __init__(self, place: Place, make_room: Callable[[int], None]) -> None:
         self.place = place
+        self._make_room = make_room
         self.written = 0
         self.attempt = 0
         """Raised whenever the bytes so far turn out to be void."""
@@ -41,6 +42,7 @@ class Arrival:
     def _write(self, data: bytes | memoryview) -> int:
         # Safeguard: a supplier writes only within its piece
         data = data[: self.place.piece.size - self.written]
+        self._make_room(len(data))  # Others may have been writing to this disk too.
         with self.place.path.open("r+b") as file:
             file.seek(self.place.piece.offset + self.written)
             file.write(data)

@@ -4,9 +4,13 @@
   the loader, the hosts with the model's folder, and the URL. So only a chain's first host reaches
   the origins, which send one copy however long the chain is.
 - While a host ahead is trying too, the node at depth d goes past it only in one round of d + 1. So
-  a source that comes back meets a few hosts, and a first host with no access blocks nobody.
+  a source that comes back meets a few hosts.
+- A node waits for a host ahead only while that host gets bytes from further ahead. So one with no
+  access blocks nobody. Patience grows with depth, so the first that has access feeds the rest.
+- A failure is final only once every node that might have the piece has said that it does not.
 """
 
+import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
@@ -23,6 +27,9 @@ LAST_PAUSE_S = 10.0
 SHUN_FACTOR = 10
 """A supplier that gave no answer is passed over for this many times what that cost."""
 CAUSES_SHOWN = 3
+PATIENCE_S = 3.0
+PATIENT_STEPS = 10
+"""Each host of a chain waits that much longer than the one ahead, up to so many times."""
 
 
 class Supplier(NamedTuple):
@@ -64,12 +71,32 @@ class Choices:
         self._hopeless_since: float | None = None
         self._shunned: dict[Supplier, tuple[float, str]] = {}
         self._last_origin: Supplier | None = None
+        self._fed_at = -math.inf
 
     def _route(self, piece: Piece) -> Route:
         return self.share.routes.get(piece.audience, Route())
 
     def may_wait(self, piece: Piece, supplier: Supplier) -> bool:
         return supplier.kind == "host" and supplier.name in self._route(piece).ahead
+
+    def patience_s(self, piece: Piece) -> float:
+        """Never more than half of the load's own."""
+        step_s = min(PATIENCE_S, self.share.limit_s / 2 / PATIENT_STEPS)
+        return step_s * min(1 + self._route(piece).depth, PATIENT_STEPS)
+
+    def fed(self, piece: Piece, supplier: Supplier, at: float) -> None:
+        """What comes from the hosts behind is no reason for them to wait."""
+        is_behind = supplier.kind == "host" and supplier.name in self._route(piece).behind
+        if not is_behind or supplier.name in self.share.holders:
+            self._fed_at = max(self._fed_at, at)
+
+    def worked(self, now: float) -> None:
+        """Nor is work on this node's own disk, once the node has shown that it needs more."""
+        if not self._failed_rounds:
+            self._fed_at = now
+
+    def idle_s(self, now: float) -> float:
+        return now - self._fed_at
 
     def _origins(self) -> list[Supplier]:
         share, inventory = self.share, self.share.inventory
@@ -113,8 +140,14 @@ class Choices:
         """Name the piece that nobody gave, and what went wrong with those who might have."""
         causes = list(dict.fromkeys(cause for _, cause in search.misses.values() if cause))
         nowhere = f"neither the leading loader nor a host has it, as pinned, in {self.share.model}"
+        if self.share.absent:
+            nowhere += f", unless {' or '.join(self.share.absent)} does, which is out of contact"
         what = self.share.inventory.described(search.piece)
         return f"cannot get {what}: {'; '.join(causes[-CAUSES_SHOWN:]) or nowhere}"
+
+    def _may_come(self, search: Search) -> bool:
+        is_unasked = self.share.absent != () and not search.met(Miss.WRONG)
+        return search.deferred or search.met(Miss.SILENT) or is_unasked
 
     def round_failed(self, search: Search | None, now: float) -> tuple[bool, float]:
         """Return whether the failure is final, and the pause before the next round.
@@ -125,7 +158,7 @@ class Choices:
         self._shunned.clear()
         if self._failing_since is None:
             self._failing_since = now
-        if search and (search.deferred or search.met(Miss.SILENT)):
+        if search and self._may_come(search):
             self._hopeless_since = None
         elif self._hopeless_since is None:
             self._hopeless_since = now
@@ -151,12 +184,19 @@ class Stored(NamedTuple):
     used_at: float
 
 
-def to_prune(stored: Sequence[Stored], keep: Collection[str], budget: int, short: int) -> list[str]:
+def to_prune(
+    stored: Sequence[Stored],
+    keep: Collection[str],
+    budget: int,
+    short: int,
+    unfinished: Collection[str] = (),
+) -> list[str]:
     """Models that nothing needs go, longest unused first, until the rest of them fit the budget
-    and `short` bytes are freed."""
+    and `short` bytes are freed. Unfinished ones are outside the budget, and go last."""
     # Safeguard: needed weights are never pruned
-    spare = sorted((each for each in stored if each.digest not in keep), key=lambda e: e.used_at)
-    excess = max(short, sum(each.size for each in spare) - budget)
+    spare = [each for each in stored if each.digest not in keep]
+    spare.sort(key=lambda each: (each.digest in unfinished, each.used_at))
+    excess = max(short, sum(each.size for each in spare if each.digest not in unfinished) - budget)
     going = []
     for each in spare:
         if excess > 0:

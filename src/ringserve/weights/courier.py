@@ -28,6 +28,7 @@ from ringserve.weights.stock import Report, Stock
 
 FETCHED = "its share of the model is in"
 RESTART_S = 0.5
+LOOK_AGAIN_S = 1.0
 MAX_CALLERS = 256
 """Connections that wait for a helper to start. Any more are closed, and their diallers move on."""
 _FROM_HELPER = Decoder(FromHelper)
@@ -84,7 +85,8 @@ class Courier:
         known = {(share.generation, share.model) for share in before.shares}
         fresh = [share for share in shares.shares if (share.generation, share.model) not in known]
         looks = [self._look_for(share) for share in fresh]
-        for look in looks + ([self._prune()] if shares.keep != before.keep else []):
+        may_prune = (shares.keep, shares.unfinished) != (before.keep, before.unfinished)
+        for look in looks + ([self._prune()] if may_prune else []):
             self._looks.add(task := asyncio.create_task(look))
             task.add_done_callback(self._looks.discard)
         self._instruct()
@@ -184,10 +186,16 @@ class Courier:
         self.changed()
 
     async def _look_for(self, share: Share) -> None:
-        folders = model_folder(share.model, self._root), self._depot / share.inventory.digest()
-        if await asyncio.to_thread(lambda: any(map(os.path.isdir, folders))):
-            self.stock.has_folder.add(share.generation)
-            self.changed()
+        """An operator may bring the folder at any time."""
+        own, key = model_folder(share.model, self._root), (share.generation, share.model)
+        folders = [own, self._depot / share.inventory.digest()]
+        while any((each.generation, each.model) == key for each in self.stock.shares.shares):
+            if await asyncio.to_thread(any, map(os.path.isdir, folders)):
+                self.stock.has_folder.add(share.generation)
+                self.changed()
+                return
+            folders = [own]  # What this node is only now fetching makes it no origin.
+            await asyncio.sleep(LOOK_AGAIN_S)
 
     async def _prune(self) -> None:
         """A helper prunes whenever it gets orders."""

@@ -13,15 +13,17 @@ import os
 import re
 import shutil
 import threading
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import cache
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 
+from ringserve.backends.folder import INDEX, digest
 from ringserve.backends.inventory import Inventory, Piece
-from ringserve.backends.pieces import digest_of
+from ringserve.backends.pieces import READ_BYTES, digest_of
 from ringserve.protocol.plan.schema import model_folder
 from ringserve.protocol.weights import Share, Shares
 from ringserve.system import clock
@@ -47,6 +49,7 @@ class Depot:
         self._setup = setup
         self._root = Path(setup.depot)
         self._keep: frozenset[str] = frozenset()
+        self._unfinished: frozenset[str] = frozenset()
         self._places: dict[str, dict[Place, None]] = {}
         """By digest, where a piece may be."""
         self._listed: set[tuple[Path, str]] = set()
@@ -68,7 +71,7 @@ class Depot:
 
     def assign(self, shares: Shares) -> None:
         """This alone touches no disk."""
-        self._keep = shares.keep
+        self._keep, self._unfinished = shares.keep, shares.unfinished
         for share in shares.shares:
             self._list(self.folder(share.inventory), share.inventory)
             self._list(self.own_folder(share), share.inventory)
@@ -92,15 +95,24 @@ class Depot:
                 found = msgspec.json.decode((model / INVENTORY).read_bytes(), type=Inventory)
                 self._list(model / "files", found)
 
-    def holds(self, place: Place) -> bool:
+    def holds(self, place: Place, worked: Callable[[], None] = lambda: None) -> bool:
+        def note_read() -> None:
+            self.note_activity()
+            worked()
+
         path, piece = place
         try:
-            now = stamp(path)
+            now: object = stamp(path)
+            stored = _stored_bytes(place) if path.is_relative_to(self._root) else piece.size
+            if stored < piece.size:
+                # Each write to a neighbour changes the stamp, but only the blocks at the two ends.
+                now = max(stored, 2 * path.stat().st_blksize)
             then, verdict = self._verdicts.get(place, ((), False))
             if then not in (None, now):
-                unwritten = path.is_relative_to(self._root) and _has_hole(place)
-                verdict = not unwritten and piece.digest == digest_of(
-                    path, piece.offset, piece.size, self.note_activity
+                verdict = piece.digest == (
+                    digest_of(path, piece.offset, piece.size, note_read)
+                    if stored
+                    else _digest_of_zeros(piece.size)
                 )
                 if self._verdicts.get(place) != (None, True):
                     self._verdicts[place] = now, verdict
@@ -122,12 +134,7 @@ class Depot:
         folder = self.folder(inventory)
         with self._lock:
             self._root.mkdir(mode=0o700, parents=True, exist_ok=True)
-            size = sum(piece.size for piece in missing)
-            self.prune(self._short(size))
-            # Safeguard: a fetch never fills the disk
-            if size and (short := self._short(size)) > 0:
-                lack = f"it needs {size / 1e6:,.1f} MB, and {short / 1e6:,.1f} MB must be freed"
-                raise OSError(errno.ENOSPC, f"the disk is too full: {lack}")
+            self.make_room(sum(piece.size for piece in missing))
             folder.mkdir(parents=True, exist_ok=True)
             (folder.parent / INVENTORY).write_bytes(msgspec.json.encode(inventory))
             used = {piece.file for piece in missing}
@@ -137,6 +144,25 @@ class Depot:
                     with (folder / name).open("ab") as file:
                         if file.tell() != length:
                             file.truncate(length)
+
+    def trim(self, inventory: Inventory) -> None:
+        """Undo what would make a reader refuse this node's copy, though every piece is right."""
+        folder, sizes = self.folder(inventory), dict(inventory.files)
+        for name, size in sizes.items():
+            if (path := folder / name).exists() and path.stat().st_size != size:
+                os.truncate(path, size)
+        if INDEX not in sizes and (folder / INDEX).exists():
+            (folder / INDEX).unlink()
+
+    def make_room(self, size: int) -> None:
+        """Prune until so many more bytes leave the reserve free, or raise `OSError`."""
+        # Safeguard: a fetch never fills the disk
+        if size and self._short(size) > 0:
+            with self._lock:
+                self.prune(self._short(size))
+            if (short := self._short(size)) > 0:
+                lack = f"it needs {size / 1e6:,.1f} MB, and {short / 1e6:,.1f} MB must be freed"
+                raise OSError(errno.ENOSPC, f"the disk is too full: {lack}")
 
     def _short(self, size: int) -> int:
         disk = shutil.disk_usage(self._root)
@@ -154,12 +180,25 @@ class Depot:
             ]
             # With no word of what is needed, as before a loader has spoken, all of it may be.
             keep = self._keep or [each.digest for each in stored]
-            for digest in to_prune(stored, keep, self._setup.budget_bytes, short):
-                shutil.rmtree(self._root / digest / "files", ignore_errors=True)
-                shutil.rmtree(self._root / digest)  # Its inventory last, which marks it as ours.
+            for name in to_prune(stored, keep, self._setup.budget_bytes, short, self._unfinished):
+                shutil.rmtree(self._root / name / "files", ignore_errors=True)
+                shutil.rmtree(self._root / name)  # Its inventory last, which marks it as ours.
 
 
-def _has_hole(place: Place) -> bool:
-    """In a file of the depot, that part was never written, so hashing it would be in vain."""
+def _stored_bytes(place: Place) -> int:
+    """How much of a piece is not a hole. A hole was never written, or else is stored zeros."""
+    at, end = place.piece.offset, place.piece.offset + place.piece.size
+    stored = 0
     with place.path.open("rb", buffering=0) as file:
-        return file.seek(place.piece.offset, os.SEEK_HOLE) < place.piece.offset + place.piece.size
+        if file.seek(0, os.SEEK_END) < end:
+            raise OSError(errno.ENXIO, "the file is cut short")
+        with suppress(OSError):  # There is no more data.
+            while (start := file.seek(at, os.SEEK_DATA)) < end:
+                at = min(end, file.seek(start, os.SEEK_HOLE))
+                stored += at - start
+    return stored
+
+
+@cache
+def _digest_of_zeros(size: int) -> str:
+    return digest(*[bytes(READ_BYTES)] * (size // READ_BYTES), bytes(size % READ_BYTES))

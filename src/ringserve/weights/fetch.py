@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Piece
-from ringserve.backends.pieces import HASHING_THREADS, read_range
+from ringserve.backends.pieces import HASHING_THREADS, has_more, read_range, stamps_in
 from ringserve.backends.registry import backend_named
 from ringserve.backends.remote import MissingError, Source
 from ringserve.protocol.handshake import Identity, LinkError
@@ -53,6 +53,8 @@ class Fetch:
         self._sources: dict[str, Source] = {}
         self._window = DownloadWindow()
         self._rerouted = asyncio.Event()
+        self._refused: tuple[object, str] = None, ""
+        self.choices.worked(clock.now())
         self._expect()
 
     def reroute(self, share: Share, addresses: dict[str, str]) -> None:
@@ -74,7 +76,8 @@ class Fetch:
         return Place(folder / self._inventory.path(piece), piece)
 
     def _expect(self) -> None:
-        self._arrivals = {each: Arrival(self._place(self._folder, each)) for each in self._pieces}
+        places = (self._place(self._folder, each) for each in self._pieces)
+        self._arrivals = {place.piece: Arrival(place, self._depot.make_room) for place in places}
         self.coming = {piece.digest: self._arrivals[piece] for piece in reversed(self._pieces)}
 
     def _release_peers(self) -> None:
@@ -86,13 +89,10 @@ class Fetch:
         """Try until the share is whole."""
         own = self._depot.own_folder(self.choices.share)
         self._depot.forget_verdicts()
-        refusal: str | None = None
         try:
             while True:
                 self._rerouted.clear()
-                if not await self._missing(own):
-                    return tell(Report(self._order, folder=str(own)))
-                if refusal is None and not (refusal := await asyncio.to_thread(self._refusal, own)):
+                if not (refusal := await self._judge(own)):
                     return tell(Report(self._order, folder=str(own)))
                 search = None
                 try:
@@ -102,6 +102,7 @@ class Fetch:
                 except OSError as error:
                     self._error = f"cannot write to {self._folder.parents[1]}: {error.strerror}"
                     self._release_peers()
+                self._sources.clear()  # Its password may have been corrected.
                 self._final, pause_s = self.choices.round_failed(search, clock.now())
                 for arrival in self._arrivals.values():
                     arrival.failures += 1
@@ -112,6 +113,18 @@ class Fetch:
         finally:
             self._release_peers()
             self._peers.close()
+
+    async def _judge(self, own: Path) -> str:
+        """Why the operator's folder will not do. Unless it is as pinned, its reader decides."""
+        is_exact = not await self._missing(own)
+        if is_exact and not await asyncio.to_thread(has_more, own, self._inventory, self._pieces):
+            return ""
+        if (stamps := await asyncio.to_thread(stamps_in, own)) != self._refused[0]:
+            self._refused = stamps, await asyncio.to_thread(self._refusal, own)
+        return self._refused[1]
+
+    def _note_work(self) -> None:
+        self.choices.worked(clock.now())
 
     def _refusal(self, own: Path) -> str:
         """Why the back end refuses the operator's folder. It may well accept the same tensors in
@@ -138,7 +151,7 @@ class Fetch:
         def check() -> None:
             with suppress(IndexError):
                 while piece := unchecked.popleft():
-                    if self._depot.holds(self._place(folder, piece)):
+                    if self._depot.holds(self._place(folder, piece), self._note_work):
                         held.add(piece)
                         self._found.add(piece)
 
@@ -150,6 +163,7 @@ class Fetch:
 
     async def _round(self) -> Search | None:
         """Return the search that failed, if one did."""
+        await asyncio.to_thread(self._depot.trim, self._inventory)
         if not (missing := await self._missing(self._folder)):
             return None
         await asyncio.to_thread(self._depot.prepare, self._inventory, missing)
@@ -185,6 +199,7 @@ class Fetch:
             chunks = read_range(place.path, place.piece.offset, place.piece.size)
             while data := await asyncio.to_thread(next, chunks, b""):
                 await self._add(arrival, data)
+                self._note_work()
         while not arrival.is_right:
             arrival.restart()
             began = clock.now()
@@ -212,7 +227,7 @@ class Fetch:
         """Return what went wrong, for the case that the piece is not right after this."""
         try:
             if supplier.kind == "url":
-                await self._download(self.choices.share.private_url or supplier.name, arrival)
+                await self._download(supplier, arrival)
             elif lack := await self._receive(supplier, arrival):
                 trying = Miss.TRYING, f"{supplier}, which is to pass it on, cannot get it"
                 return trying if lack.trying else (Miss.LACKS, "")
@@ -226,8 +241,8 @@ class Fetch:
             return Miss.WRONG, f"the file of {supplier} is cut short"
         return Miss.WRONG, f"{supplier} has other bytes than the pinned ones"
 
-    async def _download(self, url: str, arrival: Arrival) -> None:
-        piece = arrival.place.piece
+    async def _download(self, supplier: Supplier, arrival: Arrival) -> None:
+        piece, url = arrival.place.piece, self.choices.share.private_url or supplier.name
         if url not in self._sources:
             self._sources[url] = Source(url)
         what = self._inventory.path(piece), piece.offset, piece.size, chunk_bytes(piece.size)
@@ -235,6 +250,7 @@ class Fetch:
         try:
             async for data in self._sources[url].stream(*what):
                 self._window.received(len(data))
+                self.choices.fed(piece, supplier, clock.now())
                 await self._add(arrival, data)
         finally:
             self._window.transfers -= 1
@@ -243,9 +259,12 @@ class Fetch:
         piece = arrival.place.piece
         async with self._peers.link(supplier) as (link, pipe):
             waits = self.choices.may_wait(piece, supplier)
-            link.send(Want(self.choices.share.generation, piece.digest, waits))
+            patience_s = self.choices.patience_s(piece)
+            link.send(Want(self.choices.share.generation, piece.digest, waits, patience_s))
             while not isinstance(said := await link.receive(_SUPPLY, SILENT_S), Whole | Lack):
                 self._depot.note_activity()
+                if not isinstance(said, Again):
+                    self.choices.fed(piece, supplier, clock.now() - said.idle_s)
                 if isinstance(said, Chunk):
                     await arrival.add(partial(pipe.receive, said.size))
                 elif isinstance(said, Again):

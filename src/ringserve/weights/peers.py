@@ -46,7 +46,8 @@ class Peers:
             async with asyncio.timeout(SILENT_S):
                 if supplier.kind == "loader":
                     return await dial_loader(self._identity, "source", causes.append)
-                address = self.addresses[supplier.name]
+                if not (address := self.addresses.get(supplier.name)):
+                    raise LinkError("it has left the cluster")
                 return await dial(self._identity, address, "weights", supplier.name)
         except TimeoutError as error:
             raise LinkError(causes[-1]) from error

@@ -24,7 +24,6 @@ from ringserve.protocol.link import Link, accept, attend_to
 from ringserve.protocol.weights import Want
 from ringserve.system.errors import RingserveError
 from ringserve.system.logs import JsonLog
-from ringserve.weights.arrival import Arrival
 from ringserve.weights.depot import Depot
 from ringserve.weights.fetch import Fetch
 from ringserve.weights.messages import Idle, Orders, Setup
@@ -44,7 +43,7 @@ class Helper:
         self._node = node
         self._tasks = tasks
         self._depot = Depot(setup)
-        self._supplies = Supplies(self._depot, self._coming)
+        self._supplies = Supplies(self._depot, self._fetch_for)
         self._fetches: dict[int, tuple[Fetch, asyncio.Task[None]]] = {}
         self._links: dict[Hello, Link] = {}
         self._work: set[asyncio.Task[None]] = set()
@@ -75,11 +74,11 @@ class Helper:
             self._fetches[order][0].reroute(shares[generation], orders.shares.addresses)
         self._count(self._tasks.create_task(asyncio.to_thread(self._depot.prune)))
 
-    def _coming(self, want: Want) -> Arrival | None:
+    def _fetch_for(self, want: Want) -> Fetch | None:
         """Only the same generation's fetch, since another's chain may run the other way."""
-        for fetch, _ in self._fetches.values():
-            if fetch.choices.share.generation == want.generation:
-                return fetch.coming.get(want.digest)
+        for fetch, task in self._fetches.values():
+            if fetch.choices.share.generation == want.generation and not task.done():
+                return fetch
         return None
 
     def open_door(self, door: socket.socket) -> None:

@@ -44,7 +44,8 @@ class Stock:
         if shares.besides:
             own = self._standing
             keep = own.keep and own.keep | shares.keep  # With none named, all are kept.
-            shares = Shares(own.shares + shares.shares, own.addresses | shares.addresses, keep)
+            addresses = own.addresses | shares.addresses
+            shares = replace(own, shares=own.shares + shares.shares, addresses=addresses, keep=keep)
         else:
             self._standing = shares
         before, self._shares = self._shares, {}

@@ -15,8 +15,8 @@ from ringserve.protocol.handshake import MAX_HELLO_BYTES, LinkError
 from ringserve.protocol.link import Link
 from ringserve.protocol.weights import Again, Chunk, Lack, Shares, Wait, Want, Whole, chunk_bytes
 from ringserve.system import clock
-from ringserve.weights.arrival import Arrival
 from ringserve.weights.depot import Depot, Place
+from ringserve.weights.fetch import Fetch
 from ringserve.weights.pipe import SILENT_S, Pipe, invitation
 from ringserve.weights.window import Window, mark_as_bulk
 
@@ -32,9 +32,9 @@ _WANT = Decoder(Want)
 
 
 class Supplies:
-    def __init__(self, depot: Depot, coming: Callable[[Want], Arrival | None]) -> None:
+    def __init__(self, depot: Depot, fetch_for: Callable[[Want], Fetch | None]) -> None:
         self._depot = depot
-        self._coming = coming
+        self._fetch_for = fetch_for
         self._window = Window()
         self._turns = asyncio.Semaphore(TURNS)
         self._invited: dict[bytes, asyncio.Future[socket.socket]] = {}
@@ -69,26 +69,31 @@ class Supplies:
             mark_as_bulk(pipe.socket)
             while True:
                 want = await link.receive(_WANT, max_bytes=MAX_HELLO_BYTES)
-                reassuring = asyncio.create_task(self._reassure(link))
+                reassuring = asyncio.create_task(self._reassure(link, want))
                 try:
                     link.send(await self._supply(link, pipe, want))
                 finally:
                     reassuring.cancel()
                     self._window.leave(pipe.socket)
 
-    async def _reassure(self, link: Link) -> None:
+    def _idle_s(self, want: Want) -> float:
+        fetch = self._fetch_for(want)
+        return fetch.choices.idle_s(clock.now()) if fetch else 0
+
+    async def _reassure(self, link: Link, want: Want) -> None:
         while True:
             await asyncio.sleep(SILENT_S / 8)
             if clock.now() - self._depot.active_at < STALLED_S:
-                link.send(Wait())
+                link.send(Wait(self._idle_s(want)))
 
     async def _supply(self, link: Link, pipe: Pipe, want: Want) -> Whole | Lack:
         with suppress(TimeoutError):
             async with asyncio.timeout(NEWS_S):
                 while want.generation not in self._generations:
                     await self._assigned.wait()
-        sent = 0
-        if want.waits and (arrival := self._coming(want)):
+        sent, send = 0, partial(self._send, link, pipe, want)
+        fetch = self._fetch_for(want) if want.waits else None
+        if fetch and (arrival := fetch.coming.get(want.digest)):
             attempt, failures = arrival.attempt, arrival.failures
             while arrival.attempt != attempt or not arrival.over:
                 if arrival.attempt != attempt:
@@ -97,21 +102,31 @@ class Supplies:
                 elif arrival.failures != failures:
                     return Lack(trying=True)
                 elif sent < arrival.written:
-                    sent = await self._send(link, pipe, arrival.place, sent, arrival.written)
+                    sent = await send(arrival.place, sent, arrival.written)
+                # Safeguard: nobody waits for a host that gets nothing
+                elif (left_s := want.patience_s - self._idle_s(want)) <= 0:
+                    break
                 else:
-                    await arrival.news.wait()
+                    with suppress(TimeoutError):
+                        async with asyncio.timeout(left_s):
+                            await arrival.news.wait()
         if not (place := await asyncio.to_thread(self._depot.find, want.digest)):
+            # Safeguard: a node that has not heard of a load does not deny having its weights
+            if want.generation not in self._generations:
+                raise LinkError(f"this node has not heard of generation {want.generation}")
             return Lack()
         while sent < place.piece.size:
-            sent = await self._send(link, pipe, place, sent, place.piece.size)
+            sent = await send(place, sent, place.piece.size)
         return Whole()
 
-    async def _send(self, link: Link, pipe: Pipe, place: Place, start: int, end: int) -> int:
+    async def _send(
+        self, link: Link, pipe: Pipe, want: Want, place: Place, start: int, end: int
+    ) -> int:
         """Send one chunk, and return where the next starts."""
         size = min(end - start, chunk_bytes(place.piece.size))
         send = partial(pipe.send, place.path, place.piece.offset + start, size)
         async with self._turns:
-            link.send(Chunk(size))
+            link.send(Chunk(size, self._idle_s(want)))
             self._window.admit(pipe.socket, size)
             sending = asyncio.get_running_loop().run_in_executor(None, send)
             await asyncio.wait([sending], timeout=TURN_S)
