@@ -202,3 +202,14 @@ def test_a_loader_that_alone_has_the_weights_may_die_once_it_has_saved(cluster, 
         cluster.resume("h2")
         cluster.restart("loader")
         assert cluster.load(plan).generation == generation
+
+
+def test_a_standby_that_cannot_store_the_model_fails_no_reload(cluster, tmp_path):
+    east = ring("east", "h1 h2", 12, standby="h7")
+    cluster.up(cluster.plan(east, stand_in=BRISK))
+    (cluster.node("h7").state_dir / "weights").write_text("not a folder")
+    write_model(model := tmp_path / "v2", 12, 2)
+    with Web(tmp_path) as web:
+        plan = replace(cluster.plan(east, model=f"{web.url}/v2", stand_in=BRISK), model=model)
+        assert cluster.load(plan).generation == 2
+        wait_for(lambda: "standby_unfit" in cluster.problems(), "the standby to be named")
