@@ -24,7 +24,7 @@ from msgspec.structs import replace
 
 from ringserve.loader import intent as intents
 from ringserve.loader.intent import Intent, Target
-from ringserve.loader.reconcile import Add, Advance, DropCanary, FallBack, reconcile
+from ringserve.loader.reconcile import Add, Advance, FailCanary, FallBack, reconcile
 from ringserve.loader.room import Room, Seen
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
@@ -167,8 +167,8 @@ def take(world, step, rings):
             number = world.number if step.renumber else intent.good.generation if intent.good else 0
             intent = intents.fall_back(intent, number, disturbed=step.disturbed)
             return world._replace(intent=intent, number=world.number + step.renumber)
-        case DropCanary():
-            return world._replace(intent=intents.abort(intent))
+        case FailCanary():
+            return world._replace(intent=intents.fail_canary(intent))
     return world._replace(intent=step)
 
 
@@ -339,10 +339,11 @@ def commands(world, reload):
         yield f"load {layout}, which crashes", loaded._replace(crashing=world.crashing | {number})
         yield f"load {layout}, unreadable", loaded._replace(unreadable=world.unreadable | {number})
         if intent.newest:
-            own = (r for r in world.rings if r.generation == intent.newest.generation)
+            own = [r for r in world.rings if r.generation == intent.newest.generation]
+            serves = any(ring.state == SERVING for ring in own)
             running = {ring.name: ring.hosts for ring in own if ring.state < DRAINING}
             rings = tuple(r.placed_on(running.get(r.name, r.stage_hosts)) for r in new.rings)
-            amended = intents.amend(intent, replace(new, rings=rings), new)
+            amended = intents.amend(intent, replace(new, rings=rings), new, serves=serves)
             yield f"amend to {layout}", world._replace(intent=amended)
         if reload.strategy == "overlap" and layout in (0, 2) and is_at_rest(world):
             held = intents.hold(intent, Target(number, number, new, new), 0.1)

@@ -109,7 +109,7 @@ def test_an_amendment_from_a_newer_release_keeps_the_generations_arithmetic(worl
     amended = replace(plan("a"), limits=Limits(queue_s=7))
     assert world.ask(op.Amend(amended, replace(PIN, arithmetic="newer"))) == op.Saved(1)
     load = world.ask(op.GetLoad("newest")).load
-    assert (load.plan.limits.queue_s, load.pin) == (7, PIN)
+    assert (load.plan.limits.queue_s, load.pin) == (7, replace(PIN, digests={"weights": "a"}))
 
 
 def test_a_ring_that_is_on_its_way_out_cannot_come_back_with_other_slices():

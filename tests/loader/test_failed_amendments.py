@@ -434,8 +434,7 @@ def test_an_added_ring_that_fails_does_not_fail_a_load_that_serves(share):
     world.ask(op.Amend(plan("b", EAST | {"west": "typo"}, place_s=2), PIN))
     assert "no agent has joined as host typo" in why(world.ask(op.Wait(2)))
     assert world.states()[2] == "serving"
-    was_undone = share is None
-    assert world.ask(op.Amend(plan("b", EAST, place_s=2), PIN)) == op.Saved(2, joined=was_undone)
+    assert world.ask(op.Amend(plan("b", EAST, place_s=2), PIN)) == op.Saved(2, joined=True)
     world["g1"].busy = False
     world.ask(op.Promote(2))
     assert world.ask(op.Wait(2)) == op.Settled(2)

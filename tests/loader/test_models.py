@@ -195,7 +195,7 @@ def test_a_model_that_was_unloaded_returns_only_when_it_is_named(world):
     world.restart()
     world.run(5)
     assert names(world) == ("n",) and not world.problems()
-    assert "name a generation" in why(roll_back(world)), "that is of n, the only live one"
+    assert "name one of models m, n with --model" in why(roll_back(world))
     assert roll_back(world, model="m") == op.Saved(4, rolls_back=1)
     assert serving(world) == {("a", "h1"), ("x", "h2")}
 

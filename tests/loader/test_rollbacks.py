@@ -112,7 +112,7 @@ def test_unloaded_weights_are_no_default_even_if_only_their_drain_was_cut():
     world = loaded("ab")
     world.ask(op.Unload(2))
     world.load(plan("c", EAST))
-    assert "name a generation" in why(roll_back(world))
+    assert previous(world) == "a"
     world["g1"].busy = True
     begin(world, plan("d", EAST))
     world.ask(op.Unload(3))

@@ -1,5 +1,6 @@
 """The loader's core among obedient, instant nodes, with a list for a store."""
 
+from contextlib import suppress
 from dataclasses import dataclass, field
 from itertools import count
 from random import Random
@@ -10,7 +11,7 @@ from ringserve import __version__
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import Pin
 from ringserve.host.health.links import links
-from ringserve.loader import marks
+from ringserve.loader import amendments, marks
 from ringserve.loader.core import TICK_S, Close, Commit
 from ringserve.loader.records import Entry
 from ringserve.loader.state import State
@@ -24,6 +25,7 @@ from ringserve.protocol.health import RESTART_S, Neighbour
 from ringserve.protocol.marks import Mark, Marked, next_term
 from ringserve.protocol.plan.schema import Plan, Reload
 from ringserve.protocol.sessions import RingReport
+from ringserve.system.errors import RingserveError
 
 UNIX_TIME = 1_800_000_000
 PIN = Pin("fake", "1", 12, 8, {}, can_slow=True, rules=RULES)
@@ -403,7 +405,21 @@ class World:
         running = node and node.up and ring_id in node.running()
         return bool(running) and node.stage(ring_id, 0).state == "ready"
 
+    def _pinned(self, request):
+        """`PIN` stands for the weights in the plan's folder, or for those that it amends."""
+        if getattr(request, "pin", None) is None or request.pin.digests:
+            return request
+        loads = (live.load for live in self.core.state.live.values())
+        stored = (load.pin.digests for load in loads if load.plan.model == request.plan.model)
+        digests = next(stored, {"weights": request.plan.model})
+        if isinstance(request, operator.Amend):
+            with suppress(RingserveError):
+                digests = amendments.amended(self.core.state, request.plan).load.pin.digests
+        pin = msgspec.structs.replace(request.pin, digests=digests)
+        return msgspec.structs.replace(request, pin=pin)
+
     def begin(self, request):
+        request = self._pinned(request)
         link = next(self._numbers)
         self.requests[link] = request
         self.core.operator_asked(self.now, link, request)

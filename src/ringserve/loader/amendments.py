@@ -9,8 +9,9 @@ from ringserve.loader.live import LiveLoad
 from ringserve.loader.review import Review, listed, placement_s
 from ringserve.loader.state import State
 from ringserve.protocol import operator
+from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Progress, Saved
-from ringserve.protocol.plan.diff import same_model
+from ringserve.protocol.plan.diff import same_files, same_model
 from ringserve.protocol.plan.schema import Plan
 from ringserve.system.errors import RingserveError
 
@@ -68,7 +69,7 @@ def amend(
         changed |= _change_all_but_hosts(review, request, live, plan)
         for ring, hosts in moving:
             placements.begin(review, request, ring, hosts)
-        loads.try_again(review, live)
+        loads.try_again(review, live, changed=changed)
     follows_moves = request.wait and (moving or begun)
     unmoved = [ring for ring, _ in moving]
     if follows_moves and (progress := placements.follow(review, unmoved, live.rings.values())):
@@ -87,7 +88,8 @@ def _checked(
     plan, notes = placements.as_placed(review, live.lineage, request.plan)
     _check_settings(live, plan, request.pin)
     # A ring of the way back counts too, since a failure would start it under the same name.
-    shapes = {ring.name: ring for ring in live.target.plan.rings}
+    way_back = review.state.intent(live).canary_before or live.target
+    shapes = {ring.name: ring for ring in way_back.plan.rings}
     shapes |= {name: ring.ring for name, ring in live.standing().items()}
     for ring in plan.rings:
         # Safeguard: an amendment keeps a ring's slices
@@ -108,6 +110,7 @@ def _check_settings(live: LiveLoad, plan: Plan, pin: Pin) -> None:
         ("back end's settings", plan.settings == old.plan.settings),
         # Safeguard: an amendment keeps the weights
         ("weights", same_model(pin, old.pin)),
+        ("files that the weights lie in", same_files(old.pin, pin)),
         # An answer may run to the end of the context, and a resend must end at the same place.
         # Safeguard: an amendment keeps the context
         ("context_tokens", plan.limits.context_tokens == old.plan.limits.context_tokens),
@@ -128,7 +131,8 @@ def _change_all_but_hosts(
     running = {name: ring.ring.stage_hosts for name, ring in live.standing().items()}
     unmoved = (ring.placed_on(running.get(ring.name, ring.stage_hosts)) for ring in plan.rings)
     plan, before = replace(plan, rings=tuple(unmoved)), live.load.plan
-    intent = intents.amend(review.state.intent(live), plan, request.plan)
+    serves = bool(live.within(RingState.SERVING))
+    intent = intents.amend(review.state.intent(live), plan, request.plan, serves=serves)
     review.journal.intend(live.lineage, intent)
     if plan == before:
         return False

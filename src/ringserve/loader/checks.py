@@ -36,7 +36,7 @@ class Checks:
     def __init__(self, review: Review, intent: Intent) -> None:
         self._state = review.state
         loads = (review.state.live[target.generation] for target in intent.wanted())
-        self.loads = {live.generation: LoadChecks(review, intent, live) for live in loads}
+        self.loads = {live.generation: LoadChecks(review, live) for live in loads}
 
     def verified(self, ring: Seen) -> bool:
         load = self.loads[ring.generation]
@@ -71,16 +71,23 @@ def _stopped(state: State, target: Target) -> bool:
     return any(ring.served and ring.state > RingState.SERVING for ring in rings)
 
 
+def can_fail(state: State, live: LiveLoad) -> bool:
+    """Whether an error ends the change. If not, only its command fails, and it is retried."""
+    intent = state.intent(live)
+    if live.held:
+        return bool(intent.canary_before) or not live.within(RingState.SERVING)
+    return intent.pending
+
+
 class LoadChecks:
-    def __init__(self, review: Review, intent: Intent, live: LiveLoad) -> None:
+    def __init__(self, review: Review, live: LiveLoad) -> None:
         self.review = review
         self.state = review.state
         self.fleet = review.fleet
         self.live = live
         self.swaps = live.load.plan.reload.strategy == "swap"
         self.limit_s = placement_s(live.load.plan, live.load.pin)
-        self.can_fail = not live.within(RingState.SERVING) if live.held else intent.pending
-        """Whether an error ends the change. If not, only its command fails, and it is retried."""
+        self.can_fail = can_fail(review.state, live)
         self.waits: list[str] = []
         self.errors: dict[RingId | None, str] = {}
         """By the ring at fault, if it is one ring."""
@@ -91,8 +98,7 @@ class LoadChecks:
 
     @property
     def _tried_s(self) -> float:
-        tried_at = self.review.tried_at.get(self.live.generation, -math.inf)
-        return math.inf if self.can_fail else self.review.now - tried_at
+        return self.review.now - self.review.tried_at.get(self.live.generation, -math.inf)
 
     def ring(self, seen: Seen) -> LiveRing:
         return self.live.rings[seen.id.ring]

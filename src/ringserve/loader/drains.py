@@ -72,9 +72,10 @@ def handed_over(review: Review, ring: LiveRing) -> bool:
 
 
 def limit_s(state: State, ring: LiveRing) -> float:
-    """The hard limit of its model's newest plan."""
-    newest = state.intent(ring).newest or state.live[ring.id.generation].target
-    return newest.plan.reload.drain_limit_s
+    """The hard limit of its model's wanted plan. A canary's rings go by the canary's own."""
+    live, want = state.live[ring.id.generation], state.intent(ring).want
+    plan = want.plan if want and not live.held else live.load.plan
+    return plan.reload.drain_limit_s
 
 
 def is_overdue(review: Review, ring: LiveRing) -> bool:

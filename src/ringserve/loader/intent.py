@@ -49,6 +49,8 @@ class Intent(Struct, frozen=True):
     """The newest rollback. It becomes `floor` once it, or a later load, takes requests."""
     floor: int = 0
     """No older generation of this model takes a new request."""
+    canary_before: Target | None = None
+    """While an amendment changes the rings of a canary that serves: where its failure leads."""
 
     @property
     def pending(self) -> bool:
@@ -68,11 +70,11 @@ class Intent(Struct, frozen=True):
 
 
 def load(intent: Intent, target: Target) -> Intent:
-    return replace(intent, want=target, canary=None)
+    return replace(intent, want=target, canary=None, canary_before=None)
 
 
 def hold(intent: Intent, target: Target, share: float) -> Intent:
-    return replace(intent, canary=target, share=share)
+    return replace(intent, canary=target, canary_before=None, share=share)
 
 
 def promote(intent: Intent) -> Intent:
@@ -81,27 +83,37 @@ def promote(intent: Intent) -> Intent:
 
 
 def abort(intent: Intent) -> Intent:
-    return replace(intent, canary=None)
+    return replace(intent, canary=None, canary_before=None)
 
 
-def amend(intent: Intent, plan: Plan, written: Plan) -> Intent:
+def amend(intent: Intent, plan: Plan, written: Plan, *, serves: bool) -> Intent:
     """Change the newest target's plan. Only a change in its set of rings can fail and be undone.
 
-    So `good` gets all the rest, such as limits and standbys, at once.
+    The rest of that amendment is then undone with it. `serves` says that a ring of the target does.
     """
     assert intent.newest
     amended = replace(intent.newest, plan=plan, written=written)
     if intent.canary:
-        return replace(intent, canary=amended)
+        before = intent.canary_before or (intent.canary if serves else None)
+        if before and set(before.ring_names) == set(amended.ring_names):
+            before = None
+        return replace(intent, canary=amended, canary_before=before and _on_hosts_of(before, plan))
     good = intent.good
     if good is None or good.generation != amended.generation:
         return replace(intent, want=amended)
     if set(good.ring_names) == set(amended.ring_names):
         return _with_good(replace(intent, want=amended), amended)
-    new = {ring.name: ring for ring in plan.rings}
-    rings = (new.get(ring.name, ring) for ring in good.plan.rings)
-    kept = replace(good, plan=replace(plan, rings=tuple(rings)))
-    return _with_good(replace(intent, want=amended), kept)
+    return _with_good(replace(intent, want=amended), _on_hosts_of(good, plan))
+
+
+def _on_hosts_of(way_back: Target, plan: Plan) -> Target:
+    """A ring that both have runs on through an undoing, on the hosts that the amendment gave it."""
+    return moved(way_back, {ring.name: ring.stage_hosts for ring in plan.rings}, {})
+
+
+def fail_canary(intent: Intent) -> Intent:
+    """Undo its amendment, or with none under way, end it."""
+    return replace(intent, canary=intent.canary_before, canary_before=None)
 
 
 def way_back(intent: Intent) -> int:
@@ -125,7 +137,7 @@ def restored(intent: Intent, earlier: Target, generation: int, *, old_hosts: boo
 def roll_back(intent: Intent, target: Target) -> Intent:
     number = target.generation
     # Safeguard: a rollback overwrites the way back
-    return replace(intent, want=target, good=target, canary=None, previous=number, rollback=number)
+    return replace(load(intent, target), good=target, previous=number, rollback=number)
 
 
 def unload(intent: Intent, generation: int) -> Intent:
@@ -140,6 +152,7 @@ def unload(intent: Intent, generation: int) -> Intent:
         # Safeguard: unloaded weights are no way back
         good=kept(intent.good),
         canary=kept(intent.canary),
+        canary_before=kept(intent.canary_before),
         previous=0 if intent.previous == generation else intent.previous,
         rollback=intent.floor if intent.rollback == generation else intent.rollback,
     )
@@ -155,8 +168,10 @@ def fall_back(intent: Intent, generation: int, *, disturbed: bool) -> Intent:
         return replace(intent, want=None)
     good = replace(intent.good, generation=generation)
     previous = generation if intent.previous == intent.good.generation else intent.previous
+    if disturbed:
+        good = _within_room(good, intent.want)
     if disturbed and not (intent.want and intent.want.release == good.release):
-        good, previous = _within_room(good, intent.want), generation
+        previous = generation
     return _with_good(replace(intent, want=good, previous=previous), good)
 
 
@@ -165,8 +180,8 @@ def settle(intent: Intent) -> Intent:
     want, good = intent.want, intent.good
     assert want
     previous = intent.previous
-    if good is None or good.release != want.release:
-        previous = good.generation if good else 0
+    if good and good.release != want.release:
+        previous = good.generation
     return replace(intent, good=want, layout=want, previous=previous)
 
 
@@ -178,11 +193,9 @@ def renumber(intent: Intent, old: int, new: int) -> Intent:
 
 def edit(intent: Intent, change: Callable[[Target], Target]) -> Intent:
     """Make one change in every target, as a move does."""
-    want, good, canary, layout = (
-        target and change(target)
-        for target in (intent.want, intent.good, intent.canary, intent.layout)
-    )
-    return replace(intent, want=want, good=good, canary=canary, layout=layout)
+    names = "want", "good", "canary", "canary_before", "layout"
+    targets = {name: getattr(intent, name) for name in names}
+    return replace(intent, **{name: change(each) for name, each in targets.items() if each})
 
 
 def moved(

@@ -154,13 +154,14 @@ class LiveLoad(Struct):
 
     def row(self) -> LoadRow:
         state: LoadState = "placing"
+        is_new = not (self.rings or self.outcome)  # The reconciler has yet to add its rings.
         if self.failed:
             state = "failed"
         elif self.within(RingState.SERVING):
             state = "serving"
         elif self.within(RingState.DRAINING):
             state = "draining"
-        elif not self.within(RingState.WAITING, RingState.PLACING):
+        elif not (is_new or self.within(RingState.WAITING, RingState.PLACING)):
             state = "retired"
         load = self.load
         return LoadRow(

@@ -8,8 +8,9 @@ from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import renewed
-from ringserve.loader import generations, models, placements, records, trials
+from ringserve.loader import generations, models, placements, records, sameness, trials, ways_back
 from ringserve.loader import intent as intents
+from ringserve.loader.checks import can_fail
 from ringserve.loader.generations import LARGEST, note
 from ringserve.loader.intent import Intent, Target
 from ringserve.loader.live import LiveLoad
@@ -32,9 +33,14 @@ NO_SWAP_FOR_CANARIES = 'a held load runs beside the old one: use strategy "overl
 
 
 def save(review: Review, request: operator.Save, link: int) -> Saved | Progress:
-    state = review.state
-    if request.private_url:
+    answer = _save(review, request, link)
+    if isinstance(answer, Saved) and request.private_url:
         review.private_urls[request.plan.model] = request.private_url
+    return answer
+
+
+def _save(review: Review, request: operator.Save, link: int) -> Saved | Progress:
+    state = review.state
     # Safeguard: a repeated save makes one load
     if saved := _saved_as(state, request.load_id):
         return Saved(saved)
@@ -43,7 +49,7 @@ def save(review: Review, request: operator.Save, link: int) -> Saved | Progress:
         return _join(review, request, same)
     models.guard(state, request, lineage)
     check_store(review)
-    intent = state.intents.get(lineage, Intent())
+    intent = state.intents.get(lineage) or ways_back.inherited(state, plan.name)
     if request.share is not None and (progress := _await_rest(review, lineage, request, link)):
         return progress
     if _is_ahead_of_the_clock(review):
@@ -79,20 +85,13 @@ def examine(
         raise RingserveError("a held load shares a model's requests, so it must keep its name")
     lineage = models.place(state, request.plan, beside=request.beside, replace=request.replaces)
     intent = state.intents.get(lineage, Intent())
-    newest = intent.newest
-    same = newest and state.live[newest.generation]
-    if request.force or not (newest and same and same.load.pin.bare == request.pin.bare):
-        same = None
-    plan = request.plan
-    notes: tuple[str, ...] = ()
-    if not (same and newest and plan == newest.written):
-        plan, notes = placements.as_placed(review, lineage, plan)
-        same = same if newest and _as_run(plan) == _as_run(newest.plan) else None
+    same = None if request.force else sameness.repeated(review, lineage, request.plan, request.pin)
     if same and same.held and request.share is None:
         held = f"this plan is held as generation {same.generation}"
         raise RingserveError(f"{held}; promote or abort it")
     if same:
-        return lineage, plan, notes, same
+        return lineage, same.load.plan, (), same
+    plan, notes = placements.as_placed(review, lineage, request.plan)
     if request.share is not None and plan.reload.strategy == "swap":
         raise RingserveError(NO_SWAP_FOR_CANARIES)
     if request.share is not None and not intent.want:
@@ -122,9 +121,13 @@ def check_store(review: Review) -> None:
         )
 
 
-def try_again(review: Review, live: LiveLoad) -> None:
-    """A new command must not inherit the error of an earlier one."""
-    review.tried_at[live.generation] = review.now
+def try_again(review: Review, live: LiveLoad, *, changed: bool = False) -> None:
+    """A new command must not inherit the error or the deadline of an earlier one.
+
+    But one that only repeats a change under way gains it no time, or that might never fail.
+    """
+    if changed or not can_fail(review.state, live):
+        review.tried_at[live.generation] = review.now
     if live.undone:
         review.journal.write(records.AmendmentUndone(live.generation, ""))
 
@@ -138,15 +141,6 @@ def _is_ahead_of_the_clock(review: Review) -> bool:
     """A recovery numbers on from the Unix time, so it would repeat a number that had run ahead."""
     # Safeguard: numbers do not outrun the clock
     return 0 < review.state.next_generation - review.journal.unix_time < CLOCK_LEAD_S
-
-
-def _as_run(plan: Plan) -> Plan:
-    """The plan without those standbys that a takeover has made hosts of their ring."""
-    rings = (
-        replace(ring, standby=tuple(host for host in ring.standby if host not in ring.hosts))
-        for ring in plan.rings
-    )
-    return replace(plan, rings=tuple(rings))
 
 
 def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
@@ -220,13 +214,16 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     lineage, earlier = _earlier(state, request)
     intent = state.intents.get(lineage, Intent())
     number = generations.next_number(state, request.at_least)
+    origin = earlier if request.generation else _origin(state, earlier)
+    if request.old_hosts and all(each.generation == earlier.generation for each in intent.wanted()):
+        earlier = origin  # Nothing newer is rejected, so only the hosts are to go back.
     target = intents.restored(intent, earlier.target, number, old_hosts=request.old_hosts)
     notes: tuple[str, ...] = ()
     if request.old_hosts or not intent.layout:
         plan, notes = placements.as_placed(review, lineage, target.plan)
         target = replace(target, plan=plan)
-    moved = _as_run(target.plan).rings != _as_run(earlier.target.plan).rings
-    saved_as = Saved(number, False, notes, (), earlier.generation, moved and not request.old_hosts)
+    moved = sameness.as_run(target.plan).rings != sameness.as_run(origin.target.plan).rings
+    saved_as = Saved(number, False, notes, (), origin.generation, moved and not request.old_hosts)
     # Safeguard: a repeated rollback goes no further
     if intent.good and _is_rolled_back_to(state, lineage, target):
         live = state.live[intent.good.generation]
@@ -241,11 +238,11 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     if _is_ahead_of_the_clock(review):
         return Progress("")
     reason = ": ".join(
-        filter(None, (f"rollback to generation {earlier.generation}", request.reason))
+        filter(None, (f"rollback to generation {origin.generation}", request.reason))
     )
     generations.save(
         review, replace(request, reason=reason), lineage, target, request.load_id, pin,
-        rolls_back=earlier.generation, notes=notes,
+        rolls_back=origin.generation, notes=notes,
     )  # fmt: skip
     _supersede(review, lineage, intents.roll_back(intent, target), number)
     _keep_drains(review, lineage, target.plan.name)
@@ -263,6 +260,8 @@ def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:
             raise RingserveError(f"generation {earlier.generation} is of model {earlier.model!r}")
         return lineage, earlier
     lineage = models.chosen(state, request.model)
+    if not request.model:
+        models.check_no_other_has_ended(state, lineage)
     if (earlier := way_back(state, lineage)) is None:
         raise RingserveError(
             "the journal has no earlier load that served, and was not rolled back or unloaded; "
@@ -276,11 +275,12 @@ def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:
 
 
 def way_back(state: State, lineage: int) -> LiveLoad | None:
-    intent = state.intents.get(lineage, Intent())
-    earlier = state.load(intents.way_back(intent))
-    if earlier and state.is_wanted(earlier):  # The default is the current rollback: repeat it.
-        return state.load(earlier.load.rolls_back) or earlier
-    return earlier
+    return state.load(intents.way_back(state.intents.get(lineage, Intent())))
+
+
+def _origin(state: State, earlier: LiveLoad) -> LiveLoad:
+    """A rollback to the current rollback is named after the load that both bring back."""
+    return (state.load(earlier.load.rolls_back) if state.is_wanted(earlier) else None) or earlier
 
 
 def _is_rolled_back_to(state: State, lineage: int, target: Target) -> bool:
@@ -375,7 +375,9 @@ def promote(review: Review, request: operator.Promote, link: int) -> Saved | Pro
     live = wanted(state, request.generation)
     models.guard(state, request, live.lineage)
     intent = state.intent(live)
-    if live.held:
+    if was_held := live.held:
+        if intent.canary_before:
+            return Progress(f"waiting for the amendment of generation {live.generation} to settle")
         now, then = len(intent.want.plan.rings) if intent.want else 0, len(live.load.plan.rings)
         # Safeguard: a promotion does not shrink the fleet unasked
         if then < now and not request.force:
@@ -393,7 +395,7 @@ def promote(review: Review, request: operator.Promote, link: int) -> Saved | Pro
                 return Progress(f"{ring.id}: {verdict.problem}")
         review.journal.intend(live.lineage, intents.promote(intent))
         note(review, request, "promote", live.generation)
-    try_again(review, live)
+    try_again(review, live, changed=was_held)
     return Saved(live.generation)
 
 
@@ -422,15 +424,14 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
     if not 1 <= generation <= LARGEST:
         raise RingserveError(f"a generation is a number from 1 to {LARGEST}")
     load = state.load(generation)
-    intent = state.intent(load) if load else Intent()
     # One that has ended may still be where a failure or a rollback leads.
-    cleared = intents.unload(intent, generation)
-    if cleared != intent or not state.tombstones.covers_generation(generation):
+    cleared = ways_back.after_unload(state, generation)
+    if cleared or not state.tombstones.covers_generation(generation):
         models.guard(state, request, load.lineage if load else None)
         if generation in state.live and not state.live[generation].failed:
             review.journal.write(records.LoadStopped(generation, UNLOADED))
-        if load:
-            review.journal.intend(load.lineage, cleared)
+        for lineage, intent in cleared.items():
+            review.journal.intend(lineage, intent)
         review.journal.retire_generations(generation, generation)
         note(review, request, "unload", generation)
     return _unloaded(review, generation)

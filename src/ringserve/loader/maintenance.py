@@ -34,6 +34,10 @@ def _check_names(review: Review, request: operator.Drain | operator.Undrain) -> 
     hosts = {*state.agents, *state.resting_hosts}
     hosts.update(host for ring in state.rings() for host in ring.all_hosts + ring.ring.standby)
     existing = {(ring.model, ring.name) for ring in state.rings()} | state.resting_rings
+    if isinstance(request, operator.Undrain):  # Its repeat may name what has left the plan.
+        former = [r for load in (state.recent | state.live).values() for r in load.rings.values()]
+        existing.update((ring.model, ring.name) for ring in former)
+        hosts.update(host for ring in former for host in ring.hosts + ring.ring.standby)
     rings = {ring for _, ring in existing & _named_rings(state, request)}
     named = []
     for noun, names, known in (("host", request.hosts, hosts), ("ring", request.rings, rings)):

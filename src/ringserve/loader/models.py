@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from ringserve.loader.intent import Intent
 from ringserve.loader.review import listed
 from ringserve.loader.state import State
-from ringserve.protocol.control import RingState
+from ringserve.protocol.control import BY_LOADER, RingState
 from ringserve.protocol.operator import Change
 from ringserve.protocol.plan.schema import Plan, Ring
 from ringserve.system.errors import RingserveError
@@ -53,6 +53,17 @@ def chosen(state: State, name: str) -> int:
     if not name and len(set(found.values())) > 1:
         raise RingserveError(f"name one of {listed('model', list(found))} with --model")
     return found[name] if name else next(iter(found.values()), 0)
+
+
+def check_no_other_has_ended(state: State, lineage: int) -> None:
+    """A `rollback` that follows the end of one model may be meant to bring that one back."""
+    found = known(state)
+    for event in reversed(state.events):
+        load = state.load(event.generation or 0)
+        if load and event.by != BY_LOADER and event.action in ("load", "unload"):
+            if found.get(load.model, lineage) != lineage:
+                raise RingserveError(f"name one of {listed('model', list(found))} with --model")
+            return
 
 
 def newest(state: State, lineage: int | None) -> int:

@@ -66,11 +66,11 @@ class FallBack:
 
 
 @dataclass(frozen=True)
-class DropCanary:
-    """The canary has failed before any of its rings served."""
+class FailCanary:
+    """The canary has failed before it served, or its amendment has."""
 
 
-Step = Add | Advance | FallBack | DropCanary | Intent
+Step = Add | Advance | FallBack | FailCanary | Intent
 
 
 def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | None:
@@ -107,8 +107,9 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
             # Safeguard: a load that fails returns to the last good one
             if target is intent.want and intent.pending:
                 return _fall_back(intent, rings, checks)
-            if target is intent.canary and not (rollout.within(RingState.SERVING) or rollout.old):
-                return DropCanary()
+            serves = rollout.within(RingState.SERVING) or rollout.old
+            if target is intent.canary and (intent.canary_before or not serves):
+                return FailCanary()
         if step:
             return step
     return None
@@ -171,6 +172,10 @@ class _Rollout:
             return settle(self.intent)
         if not self.held and self.intent.layout != self.target and self._has_settled_again():
             return replace(self.intent, layout=self.target)
+        if self.held and self.intent.canary_before and self._is_amended():
+            if self.old:
+                return Advance(self.old, RingState.DRAINING)
+            return replace(self.intent, canary_before=None)
         if starting := self._starting():
             return Advance(starting, RingState.PLACING)
         if ready and not self._must_wait_for_the_rest(ready):
@@ -197,14 +202,30 @@ class _Rollout:
             self.checks.stuck(ring, "it is all that would be left, and does not answer")
         return False
 
+    def _canary_rings(self) -> list[Seen]:
+        """Those that may have a turn while it is held."""
+        return [ring for ring in self.own if not ring.drained] or self.own
+
+    def _fills_its_turns(self, rings: list[Seen]) -> bool:
+        """Whether these are as many rings as the canary is to run on."""
+        return len(rings) >= min(self.width, len(self._canary_rings()))
+
+    def _is_amended(self) -> bool:
+        """Whether the canary can do without the rings that it had before its amendment."""
+        assert self.intent.canary_before
+        serving = [ring for ring in self._canary_rings() if ring.state == RingState.SERVING]
+        added = [ring for ring in serving if ring.name not in self.intent.canary_before.ring_names]
+        proven = list(map(self.checks.proven, added or serving))
+        return self._fills_its_turns(serving) and (all(proven) if added else any(proven))
+
     def _has_settled_again(self) -> bool:
         """A rollback to other hosts is `good` from the start, but the layout only once it works."""
         return not self.pending and self._is_whole()
 
     def _starting(self) -> list[Seen]:
         waiting = self.within(RingState.WAITING)
-        if self.held and not all(ring.drained for ring in self.own):
-            waiting = [ring for ring in waiting if not ring.drained]
+        if self.held:
+            waiting = [ring for ring in self._canary_rings() if ring.state == RingState.WAITING]
         # Safeguard: a ring starts only where there is room
         waiting = [ring for ring in waiting if self.room.fits(ring)]
         if self.held or (self.old and not self.target.swaps):
@@ -225,7 +246,8 @@ class _Rollout:
         """Rings that all move at once serve at once, so a load that fails has answered nothing."""
         placing = self.within(RingState.PLACING)
         if self.held:
-            return len(ready) < len(placing) and not self.within(RingState.SERVING)
+            is_whole = len(ready) == len(placing) and self._fills_its_turns(ready)
+            return not (is_whole or self.within(RingState.SERVING))
         others = [ring for ring in self.old if ring.generation != self.target.generation]
         if not self.pending:  # A rollback has no way back, so any ring is better than none.
             failed = self.checks.failed(self.target.generation)
@@ -245,7 +267,7 @@ class _Rollout:
         """The old rings whose successors answer."""
         if self.held:
             serving = self.within(RingState.SERVING)
-            is_placed = len(serving) >= min(self.width, len(self.undrained))
+            is_placed = self._fills_its_turns(serving) and not self.intent.canary_before
             return self.old if is_placed and any(ring.healthy for ring in serving) else []
         if not self.old or (self.at_once and self.pending):
             return []

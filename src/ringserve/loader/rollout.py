@@ -6,12 +6,12 @@ from typing import assert_never
 from msgspec.structs import replace
 
 from ringserve.backends.registry import renewed
-from ringserve.loader import generations, records
+from ringserve.loader import generations, records, ways_back
 from ringserve.loader import intent as intents
 from ringserve.loader.checks import Checks
 from ringserve.loader.intent import Intent, Target
 from ringserve.loader.outlook import Outlook, outlook
-from ringserve.loader.reconcile import Add, Advance, DropCanary, FallBack, Step, reconcile
+from ringserve.loader.reconcile import Add, Advance, FailCanary, FallBack, Step, reconcile
 from ringserve.loader.review import Review
 from ringserve.protocol.control import BY_LOADER
 from ringserve.protocol.operator import Change
@@ -48,13 +48,17 @@ def _take(review: Review, lineage: int, step: Step, checks: Checks) -> None:
             journal.move(found, step.state)
         case FallBack():
             _fall_back(review, lineage, step, checks)
-        case DropCanary():
+        case FailCanary():
             assert intent.canary
             failed = intent.canary.generation
-            journal.write(records.LoadStopped(failed, checks.loads[failed].error, failed=True))
-            journal.intend(lineage, intents.abort(intent))
+            error = checks.loads[failed].error
+            if intent.canary_before:
+                _note_undoing(review, failed, error)
+            else:
+                journal.write(records.LoadStopped(failed, error, failed=True))
+            journal.intend(lineage, intents.fail_canary(intent))
         case Intent():
-            journal.intend(lineage, step)
+            journal.intend(lineage, ways_back.after_settling(state, intent, step))
         case _:
             assert_never(step)
 
@@ -72,10 +76,14 @@ def _fall_back(review: Review, lineage: int, step: FallBack, checks: Checks) -> 
         error = checks.loads[want.generation].error
         restores = number if step.disturbed else 0
         if want.generation == number:
-            journal.write(records.AmendmentUndone(number, error, restores))
-            generations.note(review, Change(by=BY_LOADER, reason=error), "amend", number, "undone")
+            _note_undoing(review, number, error, restores)
         else:
             journal.write(records.LoadStopped(want.generation, error, True, restores))
+
+
+def _note_undoing(review: Review, generation: int, error: str, restores: int = 0) -> None:
+    review.journal.write(records.AmendmentUndone(generation, error, restores))
+    generations.note(review, Change(by=BY_LOADER, reason=error), "amend", generation, "undone")
 
 
 def _renew(review: Review, lineage: int) -> None:

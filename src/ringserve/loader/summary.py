@@ -251,9 +251,9 @@ def _load_problems(review: Review, outlooks: dict[int, Outlook]) -> Iterator[Pro
     names = {lineage: name for name, lineage in models.live(state).items()}
     for lineage, name in names.items():
         # A further model's first load takes nothing from any client.
-        is_new = state.intents[lineage].layout is None and not any(
-            ring.served for ring in state.rings(lineage)
-        )
+        layout = state.intents[lineage].layout
+        has_settled = layout and layout.generation >= lineage
+        is_new = not (has_settled or any(ring.served for ring in state.rings(lineage)))
         if (why := _why_none_answers(review, lineage)) and not (is_new and state.answering()):
             yield Problem("no_ring", f"model {name}: {why}" if len(names) > 1 else why)
     yield from (_failure(live) for live in state.live.values() if live.failed)

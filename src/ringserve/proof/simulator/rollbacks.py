@@ -1,6 +1,7 @@
 """Judges what comes back after rollbacks, unloads and failures.
 
 - Weights that were rolled back or unloaded never start again, unless an operator names them.
+  An unload rejects the earlier loads of the same bytes too.
 - A gateway that has heard of a rollback that serves gives no new request to an older generation.
 - A load that fails leaves a ring, or a way back, which answers once the faults have ended.
 
@@ -95,7 +96,8 @@ class Rollbacks:
             case records.RingsAdded(_, rings):
                 self._world.reached["ring returned"] += any(RETURNED in r.name for r in rings)
             case records.Noted(event) if event.action == "unload" and event.generation:
-                self._unload(event.generation)
+                for generation in event.generation, *self._rejected_with(event.generation):
+                    self._unload(generation)
 
     def _require_ring_or_way_back(self, failure: records.LoadStopped) -> None:
         """A later load would hide the gap by the time that the cluster has settled."""
@@ -106,8 +108,29 @@ class Rollbacks:
             serves = any(ring.state == RingState.SERVING for ring in state.rings(lineage))
             self._world.require(serves or load.share is not None, f"{failure} leaves no ring")
 
+    def _rejected_with(self, generation: int) -> list[int]:
+        """The earlier loads of the same bytes that serve no more, unless a later one is wanted."""
+        if (unloaded := self._loads.get(generation)) is None:
+            return []
+        state = self._cluster.store.state()
+        alike = [
+            number
+            for number, load in self._loads.items()
+            if load.plan.model == unloaded.plan.model
+            if self._model(number) == self._model(generation)
+        ]
+        live = [state.live[number] for number in alike if number in state.live]
+        wanted = [each.load for each in live if state.is_wanted(each)]
+        if any(load.generation > generation for load in wanted):
+            return []
+        kept = {each.generation for each in live if each.within(RingState.SERVING)}
+        kept.update(load.generation for load in wanted)
+        rejected = [number for number in alike if number < generation and number not in kept]
+        self._world.reached["unload of weights that were loaded twice"] += bool(rejected)
+        return rejected
+
     def _unload(self, generation: int) -> None:
-        """A load that never served was only a try, so its unload leaves what came before."""
+        """A load that never served was only a try, so its unload leaves other weights before it."""
         self._unloaded.add(generation)
         load = self._loads.get(generation)
         was_relied_on = load and (generation in self._has_served or load.rolls_back)

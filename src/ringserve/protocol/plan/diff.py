@@ -17,12 +17,24 @@ def same_model(one: Pin, other: Pin) -> bool:
     return replace(one, date=other.date, arithmetic=other.arithmetic, sizes=other.sizes) == other
 
 
+def same_weights(one: Pin, other: Pin) -> bool:
+    """Whether the tensors and the files that matter are equal, whatever the plans' settings."""
+    return renewed(one).digests == renewed(other).digests
+
+
+def same_files(old: Pin, new: Pin) -> bool:
+    """Whether nodes that fetch by the old pin would find its pieces in the new one's files."""
+    return not (old.inventory and new.inventory) or old.inventory.digest() == new.inventory.digest()
+
+
 def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[str]:
     yield from _changed("", _model(old, old_pin), _model(new, new_pin))
     changed = renewed(old_pin).digests.items() ^ renewed(new_pin).digests.items()
     if changed:
         every = old_pin.digests.keys() | new_pin.digests.keys()
         yield f"weights: {len(dict(changed))} of {len(every)} tensors and files differ"
+    elif not same_files(old_pin, new_pin):
+        yield "weights: the same tensors lie in other files"
     yield from _changed("", old.settings, new.settings)
     yield from _changed("reload.", asdict(old.reload), asdict(new.reload))
     yield from _changed("limits.", asdict(old.limits), asdict(new.limits))
