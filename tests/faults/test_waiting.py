@@ -1,5 +1,8 @@
 """What a client sees of resets, slow recoveries, floods and restored disks, on real processes."""
 
+import sqlite3
+from contextlib import closing
+
 import httpx
 
 from ringserve.proof.history import now
@@ -91,6 +94,8 @@ def test_an_id_gets_no_second_answer_when_every_disk_is_put_back(cluster):
     first = ask_after_loading(2, {})
     for node, copy in copies:
         cluster.wipe(node, copy)
+    with closing(sqlite3.connect(cluster.node("loader").state_dir / "journal.sqlite")) as journal:
+        journal.execute("DROP TABLE whereabouts")  # So that nothing shows it to be a copy.
     (cluster.folder / "highest-generation").write_text("1\n")
     for node in cluster.nodes:
         cluster.restart(node)
