@@ -2,8 +2,10 @@
 
 import fcntl
 import importlib.util
+import json
 import os
 import pwd
+import shlex
 import shutil
 import signal
 import subprocess
@@ -12,12 +14,13 @@ import sysconfig
 import threading
 from collections.abc import Mapping
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import psutil
 
-from ringserve.loader.replicated import etcd, old_primary, patroni, roles
-from ringserve.loader.replicated.asking import Asker
+from ringserve.loader.replicated import disk, etcd, old_primary, patroni, promotion, roles
+from ringserve.loader.replicated.asking import Asker, NoAnswerError
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder
 from ringserve.system.linux import adopt_orphans
@@ -79,25 +82,62 @@ def run_postgres(folder: Path, state_dir: Path) -> int:
         "PATRONI_POSTGRESQL_DATA_DIR": str(state_dir / "data"),
         "PATRONI_POSTGRESQL_PGPASS": str(state_dir / "pgpass"),
     }
-    argv = [sys.executable, "-P", "-m", "patroni", str(folder / "patroni.yml")]
-    program = _start(argv, settings, state_dir, lock)
+    _forget_a_zombie(state_dir / "data" / "postmaster.pid")
+    argv = [sys.executable, "-P", "-m", "patroni", str(_patroni_settings(folder, state_dir, hosts))]
+    written, stopped, has_left = disk.probe(state_dir), threading.Event(), threading.Event()
 
-    def kill_server() -> None:
-        for process in psutil.Process().children(recursive=True):
-            if process.pid != program.pid:
-                with suppress(psutil.NoSuchProcess):
-                    process.kill()
-
-    def end_if_it_hangs() -> None:
-        patroni.watch(asker, host, kill_server)
-        print("Patroni does not answer, so this member ends", file=sys.stderr)
+    def end_if_it_fails(program: Program) -> None:
+        kill_server = partial(_kill_all_but, program)
+        if patroni.watch(asker, host, kill_server, written) == "hangs":
+            patroni.tell("Patroni does not answer, so this member ends")
+            os.kill(program.pid, signal.SIGKILL)
+            return
+        has_left.set()
+        os.kill(program.pid, signal.SIGSTOP)  # Or it would start the server again.
+        kill_server()
+        with suppress(NoAnswerError):  # Or the lock runs out by itself.
+            old_primary.give_up_lock(asker, host, hosts[1:])
         os.kill(program.pid, signal.SIGKILL)
+        patroni.tell("this disk is stalled or full, so another server must lead")
 
-    threading.Thread(
-        target=roles.make_once_primary, args=(asker, host, folder), daemon=True
-    ).start()
-    threading.Thread(target=end_if_it_hangs, daemon=True).start()
-    return _wait_for(program, threading.Event())
+    for job in (
+        partial(roles.make_once_primary, asker, host, folder),
+        partial(patroni.lead_if_nobody_does, asker, folder, host, hosts),
+    ):
+        threading.Thread(target=job, daemon=True).start()
+    while True:
+        program = _start(argv, settings, state_dir, lock)
+        threading.Thread(target=end_if_it_fails, args=(program,), daemon=True).start()
+        status = _wait_for(program, stopped)
+        if stopped.is_set() or not has_left.is_set():
+            return status
+        has_left.clear()
+        written.wait()
+
+
+def _kill_all_but(program: Program) -> None:
+    for process in psutil.Process().children(recursive=True):
+        if process.pid != program.pid:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
+
+
+def _forget_a_zombie(pid_file: Path) -> None:
+    """Patroni and PostgreSQL take a killed server that nothing has reaped for one that runs."""
+    with suppress(FileNotFoundError, ValueError, psutil.NoSuchProcess):
+        pid = abs(int(pid_file.read_text().partition("\n")[0]))  # Negative in single-user mode.
+        if psutil.Process(pid).status() == psutil.STATUS_ZOMBIE:
+            pid_file.unlink()
+
+
+def _patroni_settings(folder: Path, state_dir: Path, hosts: list[str]) -> Path:
+    """Patroni merges a folder's files. No variable sets this hook, and it names this Python."""
+    make_folder(merged := state_dir / "settings")
+    (merged / "1.yml").unlink(missing_ok=True)
+    (merged / "1.yml").symlink_to(folder / "patroni.yml")
+    hook = shlex.join([sys.executable, "-P", "-m", promotion.__name__, str(folder), *hosts])
+    (merged / "2.yml").write_text(json.dumps({"postgresql": {"pre_promote": hook}}))
+    return merged
 
 
 def _take(state_dir: Path) -> int:

@@ -35,11 +35,27 @@ def wait_if_old(asker: Asker, host: str, hosts: Sequence[str], programs: Path, d
             if not told:
                 print("this disk lacks commits, so another server must lead", file=sys.stderr)
                 told = True
-            lock = {"key": _encoded(f"{KEYS}leader")}
-            is_own = lock | {"target": "VALUE", "value": _encoded(host)}
-            change = {"compare": [is_own], "success": [{"request_delete_range": lock}]}
-            asker.ask_any(hosts, PORTS["etcd"], "/v3/kv/txn", change)
+            give_up_lock(asker, host, hosts)
         time.sleep(RETRY_S)
+
+
+def give_up_lock(asker: Asker, host: str, hosts: Sequence[str]) -> None:
+    """Only while this host's Patroni does not run."""
+    lock = {"key": _encoded(f"{KEYS}leader")}
+    is_own = lock | {"target": "VALUE", "value": _encoded(host)}
+    change = {"compare": [is_own], "success": [{"request_delete_range": lock}]}
+    asker.ask_any(hosts, PORTS["etcd"], "/v3/kv/txn", change)
+
+
+def read_keys(asker: Asker, hosts: Sequence[str]) -> dict[str, str]:
+    """Patroni's, by their last names."""
+    request = {"key": _encoded(KEYS), "range_end": _encoded(f"{KEYS}~")}
+    pairs = asker.ask_any(hosts, PORTS["etcd"], "/v3/kv/range", request).get("kvs", [])
+    return {_decoded(p["key"]).removeprefix(KEYS): _decoded(p.get("value", "")) for p in pairs}
+
+
+def _decoded(text: str) -> str:
+    return base64.b64decode(text).decode()
 
 
 def _encoded(text: str) -> str:
@@ -48,12 +64,8 @@ def _encoded(text: str) -> str:
 
 def _place_as_primary(asker: Asker, host: str, hosts: Sequence[str]) -> tuple[int, int] | None:
     """The timeline and the end of the log, if this host was the last primary."""
-    request = {"key": _encoded(KEYS), "range_end": _encoded(f"{KEYS}~")}
-    pairs = asker.ask_any(hosts, PORTS["etcd"], "/v3/kv/range", request).get("kvs", [])
-    values = {pair["key"]: base64.b64decode(pair.get("value", "")).decode() for pair in pairs}
-    holder, sync, status, history = (
-        values.get(_encoded(KEYS + name)) for name in ("leader", "sync", "status", "history")
-    )
+    values = read_keys(asker, hosts)
+    holder, sync, status, history = map(values.get, ("leader", "sync", "status", "history"))
     if not status or host != (holder or json.loads(sync or "{}").get("leader")):
         return None
     timeline = max((line[0] for line in json.loads(history or "[]")), default=0) + 1

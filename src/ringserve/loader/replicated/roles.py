@@ -7,7 +7,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from ringserve.loader.replicated.asking import Asker, NoAnswerError
+from ringserve.loader.replicated.asking import ANSWER_S, Asker, NoAnswerError
 from ringserve.loader.replicated.folders import PATRONI_PORT, PORTS
 
 RETRY_S = 1.0
@@ -19,11 +19,11 @@ STATEMENTS = (
 )
 
 
-def make_once_primary(asker: Asker, host: str, folder: Path) -> None:
+def login(host: str, folder: Path) -> str:
+    """To that host's server, as its superuser."""
     import psycopg
-    from psycopg.errors import DuplicateDatabase, DuplicateObject
 
-    login = psycopg.conninfo.make_conninfo(
+    return psycopg.conninfo.make_conninfo(
         host=host,
         port=PORTS["postgres"],
         user="postgres",
@@ -32,11 +32,20 @@ def make_once_primary(asker: Asker, host: str, folder: Path) -> None:
         sslrootcert=str(folder / "authority.crt"),
         sslcert=str(folder / "member.crt"),
         sslkey=str(folder / "member.key"),
+        client_encoding="utf8",
+        connect_timeout=int(ANSWER_S),
+        tcp_user_timeout=int(1000 * ANSWER_S),
     )
+
+
+def make_once_primary(asker: Asker, host: str, folder: Path) -> None:
+    import psycopg
+    from psycopg.errors import DuplicateDatabase, DuplicateObject
+
     while True:
         with suppress(NoAnswerError, psycopg.Error):
             asker.ask(host, PATRONI_PORT, "/primary")
-            with psycopg.connect(login, autocommit=True) as server:
+            with psycopg.connect(login(host, folder), autocommit=True) as server:
                 for statement in STATEMENTS:
                     with suppress(DuplicateObject, DuplicateDatabase):
                         server.execute(statement)

@@ -1,0 +1,112 @@
+"""The faults of the shipped store that Patroni alone does not get over."""
+
+import resource
+import shutil
+import signal
+import subprocess
+from contextlib import closing, suppress
+
+import psutil
+import pytest
+
+from ringserve.loader.replicated import old_primary
+from ringserve.proof.local import wait_for
+from ringserve.proof.processes import alive, send_signal, title
+from ringserve.system.sql import Database, StoreError
+from tests.hosts.replicated import MACHINES, PATRONI, ReplicatedStore
+
+
+@pytest.fixture
+def store(machines):
+    with closing(ReplicatedStore(machines)) as store:
+        yield store
+
+
+def servers(store):
+    """The primary comes first."""
+    primary = store.primary()
+    return [store.members[f"postgres-{m}"] for m in sorted(MACHINES, key=lambda m: m != primary)]
+
+
+def commit(store, number):
+    """Return every number that the store has."""
+
+    def numbers():
+        database = Database(store.url, "test")
+        with suppress(StoreError), closing(database):
+            with database.transaction():
+                database.execute("CREATE TABLE IF NOT EXISTS numbers (n BIGINT)")
+                database.execute("INSERT INTO numbers VALUES (?)", (number,))
+                rows = database.execute("SELECT n FROM numbers")
+            return {n for (n,) in rows}
+        return None
+
+    return wait_for(numbers, "a commit")
+
+
+def test_a_store_that_was_stopped_comes_back_without_its_last_primary(store):
+    def stop(node):
+        node.process.terminate()
+        wait_for(lambda: not alive(node.process), f"{node.name} to stop")
+
+    primary, behind, ahead = servers(store)
+    stop(behind)
+    commit(store, 1)
+    stop(ahead)
+    stop(primary)
+    shutil.rmtree(primary.state_dir)
+    for node in primary, behind, ahead:
+        store.start(node)
+    assert commit(store, 2) == {1, 2}
+
+
+def test_a_primary_that_cannot_write_leaves_until_it_can(store):
+    commit(store, 1)
+    primary = servers(store)[0]
+    limits = primary.process.rlimit(resource.RLIMIT_FSIZE)
+    primary.process.rlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    wait_for(lambda: servers(store)[0] is not primary, "another primary")
+    assert commit(store, 2) == {1, 2}
+    primary.process.rlimit(resource.RLIMIT_FSIZE, limits)
+    store.wait_until_whole()
+
+
+def test_what_an_old_primary_confirms_during_a_promotion_is_kept(store):
+    primary, chosen, other = servers(store)
+    # These two servers run on, and nothing tells them that the lock has moved.
+    asleep = [node.process for node in (primary, other)]
+    asleep += [child for each in asleep for child in each.children() if "patroni" in title(child)]
+    with closing(old := Database(store.url, "test")):
+        with old.transaction():
+            old.execute("CREATE TABLE numbers (n BIGINT)")
+        send_signal(asleep, signal.SIGSTOP)
+        store._ask(store.machine(chosen), PATRONI, "/failover", {"candidate": chosen.address})
+        old_primary.give_up_lock(store._asker, primary.address, [chosen.address])
+
+        def has_the_lock():
+            asks = any("replicated.promotion" in title(each) for each in chosen.family())
+            return asks or store._ask(store.machine(chosen), PATRONI, "/primary")
+
+        wait_for(has_the_lock, "the promotion")
+        with old.transaction():
+            old.execute("INSERT INTO numbers VALUES (1)")
+    send_signal(asleep, signal.SIGCONT)
+    wait_for(lambda: servers(store)[0] is not primary, "another primary")
+    store.wait_until_whole()
+    assert commit(store, 2) == {1, 2}
+
+
+def test_a_member_comes_back_though_nothing_has_reaped_its_server(store):
+    replica = servers(store)[1]
+    family = replica.family()
+    send_signal(family, signal.SIGKILL)
+    wait_for(lambda: not any(map(alive, family)), "the member to end")
+    pid_file = replica.state_dir / "data" / "postmaster.pid"
+    with subprocess.Popen(["true"], user=pid_file.stat().st_uid) as server:
+        zombie = psutil.Process(server.pid)
+        wait_for(lambda: zombie.status() == psutil.STATUS_ZOMBIE, "a zombie")
+        lines = pid_file.read_text().split("\n")
+        lines[0], lines[2] = str(zombie.pid), str(int(zombie.create_time()))
+        pid_file.write_text("\n".join(lines))
+        store.start(replica)
+        store.wait_until_whole()
