@@ -33,7 +33,7 @@ class Books:
     def __init__(self, db, nodes=NODES):
         self.db, self.ledger, self.now = db, Ledger(db), NOW
         self.journal, self.runs, self.silent = {}, {}, set()
-        self.positions = Counter()
+        self.positions, self.named = Counter(), ()
         self.generations, self.recovered, self.horizon = {1: ("m", 0)}, 0, 0
         self._logs, self._unsent = defaultdict(list), defaultdict(list)
         for node in nodes:
@@ -51,7 +51,7 @@ class Books:
         self.share()
 
     def share(self):
-        journaled = Journaled(self.journal, self.generations, self.recovered)
+        journaled = Journaled(self.journal, self.generations, self.recovered, self.named)
         for number in self.ledger.follow_journal(journaled, self.now):
             if number not in self.runs.values():
                 del self.journal[number]

@@ -219,7 +219,8 @@ def test_a_late_resend_through_a_gateway_that_was_written_off_is_a_gap(books, it
     for batch in batches.get(its_rows, [[rows, copy]]):
         books.ledger.book(batch)
     books.checkpoint(1)
-    assert books.bill()[0][1:] == (3, 1) and books.gaps() == LATE
+    assert (books.bill(), books.gaps()) == ([(10, 3, 1)], LATE)
+    assert books.ask("tenant", tenant="acme")[0][0]["repeated_rows"] == 10
 
 
 def test_a_full_ledger_deletes_details_that_it_cannot_have_confirmed(quick):
@@ -234,7 +235,7 @@ def test_a_full_ledger_deletes_details_that_it_cannot_have_confirmed(quick):
     assert books.size("requests") == 1
     books.send(2, born=NOW)
     books.checkpoint(1)
-    assert books.bill()[0][1:] == (6, 2) and books.gaps() == LATE
+    assert (books.bill(), books.gaps()) == ([(20, 6, 2)], LATE)
 
 
 def test_details_that_expire_while_a_report_reads_them_are_a_gap(books, monkeypatch):

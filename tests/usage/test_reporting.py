@@ -16,7 +16,7 @@ from ringserve.cli.usage import ask
 from ringserve.loader import usage_service as service
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Accept, Entry, Query
-from ringserve.usage import log, record, returns, streams
+from ringserve.usage import log, record, returns
 from ringserve.usage import reporter as reporting
 from ringserve.usage.record import Record
 from tests.usage.model import RINGS, batch, ring_id
@@ -234,8 +234,7 @@ def test_the_streams_of_a_killed_gateway_are_billed_exactly(story, tmp_path, mon
             gateway.streams.count(7, 120)
             gateway.passed(8, answered(2), is_last=True)
         for path in tmp_path.glob("ringserve-streams-*") if memory == "is emptied" else ():
-            os.utime(path, (0, 0))
-            streams.remove_abandoned(tmp_path)
+            path.unlink()
         async with world.loader(), world.gateway():
             tokens, gaps = await world.usage("completion_tokens", by=("tenant",))
             await until(lambda: not list(tmp_path.glob("ringserve-streams-*")))

@@ -62,7 +62,7 @@ class Journal:
 
     def recover(self):
         self.state.halted = ""
-        self.state.recoveries += (SimpleNamespace(at=self.runs_known_at),)
+        self.state.recoveries += (SimpleNamespace(at=self.runs_known_at, agents=(), gateways=()),)
 
 
 class World:

@@ -39,6 +39,8 @@ from ringserve.usage.search import CHANGED, utc
 
 UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 LATEST_TIME = 1e11
+DATE = re.compile(r"[0-9]{4}-?([0-9]{2}-?[0-9]{2}|W[0-9]{2}(-?[0-9])?)([Tt ]|$)")
+"""Python takes any character for the `T`, and so would read a date's zone as a time of day."""
 MAX_TRIES = 3
 STAGE_COLUMNS = ("generation", "ring", "index", "host", "layers", ROWS, REPEATED)
 REQUEST_COLUMNS = ("id", "generation", "tenant", "began", "result", ROWS, REPEATED, *TOKENS)
@@ -216,6 +218,8 @@ def _moment(text: str, now: float) -> float:
             moment = now - float(match[1]) * UNITS_S[match[2]]
         elif re.fullmatch(r"0|[0-9]{9,}(\.[0-9]+)?", text.strip()):  # Eight digits are a date.
             moment = float(text)
+        elif not DATE.match(text.strip()):
+            raise ValueError(text)
         else:
             moment = datetime.fromisoformat(text.strip()).timestamp()
     except (ValueError, OverflowError):

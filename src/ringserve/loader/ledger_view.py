@@ -62,9 +62,11 @@ class Answers:
         core.ledger_problem, core.usage_problems = news.problem, news.problems
         to_announce = core.announce() if news.announce else 0
         recovered = state.recoveries[-1].at if state.recoveries else 0
+        named = [("agent", name) for each in state.recoveries[-1:] for name in each.agents]
+        named += (("gateway", name) for each in state.recoveries[-1:] for name in each.gateways)
         told, self._told = (
             self._told,
-            Journaled(dict(state.runs), runs.generations(state), recovered),
+            Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named)),
         )
         return Word(
             core.sure, bool(state.halted), state.highest_generation > 0, core.runs_known_at,

@@ -1,4 +1,4 @@
-"""Brings a ledger of formats 1 to 6 to today's, inside the transaction that first opens it.
+"""Brings a ledger of formats 1 to 7 to today's, inside the transaction that first opens it.
 
 So a kill at any point leaves the ledger as it was. Totals and details are not touched: `details`
 converts those as they are read. Accepted gaps become fixed records.
@@ -17,7 +17,7 @@ from ringserve.migrate.runs import Cut, Run
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage import gaps, tables
+from ringserve.usage import final, gaps, tables
 from ringserve.usage.runs import Account, make_gap, write_accounts
 from ringserve.usage.tables import TIME, Head
 
@@ -78,8 +78,18 @@ class OldAccount(msgspec.Struct, array_like=True):
 
 
 def upgrade(db: Database, version: int) -> Head:
-    old = _Head(*db.execute("SELECT * FROM usage_ledger")[0])
+    row = db.execute("SELECT * FROM usage_ledger")[0]
     db.execute("DROP TABLE usage_ledger")
+    if version < tables.SAME_HEAD:
+        _from_before_counts(db, version, _Head(*row))
+    else:
+        tables.create(db, Head(tables.VERSION, *row[1:]))
+    head = tables.lock(db)
+    final.keep_unknown(db, max(head.closed, head.upgraded))
+    return head
+
+
+def _from_before_counts(db: Database, version: int, old: _Head) -> None:
     _add_columns(db, version)
     tables.create(db, Head())
     for name, columns in KEPT.items():
@@ -111,7 +121,6 @@ def upgrade(db: Database, version: int) -> Head:
     )
     if db.path and db.has_table("backup"):  # No mark can show it, since it has no count.
         gaps.note_loss(db, tables.lock(db), time.time())
-    return tables.lock(db)
 
 
 def _add_columns(db: Database, version: int) -> None:

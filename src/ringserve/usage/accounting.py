@@ -24,7 +24,7 @@ from typing import ClassVar, get_args
 
 from msgspec import Struct
 
-from ringserve.protocol.usage import Delivery, Result
+from ringserve.protocol.usage import NEVER, Delivery, Result
 from ringserve.rows import CHOICE_SHIFT
 
 ROWS = "rows"
@@ -95,13 +95,16 @@ class Settlement(Struct, frozen=True, order=True, array_like=True, gc=False):
     """By choice."""
 
 
-class _Settled(Struct, kw_only=True, array_like=True, gc=False):
-    """As a keyword, this field is stored last. So older details still read."""
+class _Added(Struct, kw_only=True, array_like=True, gc=False):
+    """As keywords, these fields are stored last. So older details still read."""
 
     settlement: Settlement | None = None
+    born: float = NEVER
+    outlived_at: float | None = None
+    """From this date it is known as a resend of a request whose details have expired."""
 
 
-class Request(_Settled, array_like=True, gc=False):
+class Request(_Added, array_like=True, gc=False):
     """What is known of one request in one generation."""
 
     FORMAT: ClassVar[bytes] = b"\4"
@@ -183,7 +186,12 @@ class Request(_Settled, array_like=True, gc=False):
             counts[_PROMPT] += sign * prompt
             counts[_CACHED] += sign * cached
             counts[_COMPLETION] += sign * completion
-        if len(self.attempts) == 1 and not free:  # Nearly all, and a report waits for each.
+        # Safeguard: a resend that outlived its details adds only repeats
+        if self.outlived_at is not None and self.outlived_at < before:
+            for attempt in self.attempts:
+                for layer, start, end in attempt.stretches(before):
+                    counts[attempt.ring, layer, REPEATED] += sign * (end - start)
+        elif len(self.attempts) == 1 and not free:  # Nearly all, and a report waits for each.
             only = self.attempts[0]
             start = only.start
             for layer, end, at in only.steps:

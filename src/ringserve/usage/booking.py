@@ -5,7 +5,8 @@
   never in a closed period.
 - A request's details are read back and its old count taken back, so a repeat changes nothing.
 - Details outlast every run that could repeat them (see `expiry`), unless that run was written off.
-  Without its details a repeat cannot be told from news, so such a fact makes a gap and no count.
+  Those of its gap are then `spared`. Without details a repeat cannot be told from news, so such a
+  fact makes a gap, and adds nothing to a bill.
 """
 
 import math
@@ -36,11 +37,13 @@ from ringserve.protocol.usage import (
 )
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
+from ringserve.usage import spared
 from ringserve.usage.accounting import Claim, Counts, Request, Settlement, claim_of
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.gaps import add_gap
 from ringserve.usage.log import LENGTH
 from ringserve.usage.runs import Account, read_accounts, write_accounts
+from ringserve.usage.spared import Key
 from ringserve.usage.tables import (
     HOUR_S,
     LARGEST,
@@ -72,8 +75,6 @@ _DATED = np.dtype([*RANGE.descr, ("at", "<f8"), ("layer", "<u4"), ("ring", "<u4"
 _FIRST_ARRAY_BYTE = 0x90
 """An entry of format 1 is an array in MessagePack, and a later one a map."""
 
-Key = tuple[bytes, int]
-"""Request and generation."""
 _Ranges = npt.NDArray[np.void]
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 
@@ -98,6 +99,7 @@ class _News(msgspec.Struct, gc=False):
     claims: list[Claim] = []
     settlements: list[Settlement] = []
     completion_id: str = ""
+    has_outlived: bool = False
 
 
 class Booking:
@@ -337,19 +339,28 @@ class Booking:
         db, keys = self._db, sorted(self._news)
         sql = "SELECT request, generation, details, began, latest FROM usage_requests WHERE request"
         stored = {row[:2]: row for row in db.among(sql, (request for request, _ in keys))}
+        aged = [key for key in keys if self._news[key].born <= self._expired]
+        aside = spared.read(db, aged)
+        absences = spared.absences(db) if aged else []
         filed: list[tuple[object, ...]] = []
         grown: list[tuple[object, ...]] = []
         for key in keys:
             news = self._news.pop(key)
             # Safeguard: a request's details are read back
             row = stored.get(key)
-            request = decode_request(row[2]) if row else Request(news.tenant, NEVER, 0)
+            details = row[2] if row else aside.get(key)
+            request = decode_request(details) if details else Request(news.tenant, NEVER, 0)
             # Safeguard: repeats that were set aside are recalled
             if request.has_shed:
                 read_repeats(db, key, request, {each[0] for each in news.ranges})
+            if is_aged := news.born <= self._expired:
+                is_spared = any(since <= news.born <= until for since, until in absences)
+                is_aged = not is_spared or bool(row and key in aside)
             # Safeguard: a report that is older than its details is not booked
-            if news.born <= self._expired and not self._drop_aged(key, request, news):
+            if is_aged and not self._drop_aged(key, request, news):
                 continue
+            if details and not row:
+                db.execute("DELETE FROM usage_spared WHERE request = ? AND generation = ?", key)
             request = self._apply(key, request, news)
             latest = last if (last := request.counts_until) > request.first + LONG_S else None
             keeps_dates = row and row[3] == request.first and row[4] == latest  # Indexes cost most.
@@ -389,21 +400,24 @@ class Booking:
         # Details that have been here since an attempt began have all that was booked of it.
         kept_since = min(self._expired, request.first - AHEAD_S)
         news.ranges = [r for r in news.ranges if r[3] > kept_since or request.attempt(r[0])]
-        if news.born <= kept_since and not (request.claims or request.first <= self._expired):
+        lacks_first = not (request.claims or request.first <= self._expired)
+        is_resend = bool(news.ranges) or any(claim[0] > kept_since for claim in news.claims)
+        if request.outlived_at or (news.born <= kept_since and lacks_first):
             news.claims, news.settlements = [], []
-            if request.first == NEVER:
-                news.ranges = []
+            news.has_outlived = True
         if len(news.ranges) + len(news.claims) < before:
             cause = "a node reported requests after their details had expired"
             add_gap(self._db, "", cause, key[1], news.first, news.latest)
-        return bool(news.ranges or news.claims)
+        return is_resend or bool(news.claims)
 
     def _apply(self, key: Key, request: Request, news: _News) -> Request:
         request.latest = max(request.latest, news.latest)
         if request.first < NEVER:
             # Safeguard: a request's earlier count is taken back
             self._count(request, key[1], news.first, -1)
-        request.first = min(request.first, news.first)
+        request.first, request.born = min(request.first, news.first), min(request.born, news.born)
+        if news.has_outlived:
+            request.outlived_at = min(request.outlived_at or NEVER, news.first)
         for each in news.ranges:
             request.learn(*each)
         for claim in news.claims:

@@ -7,11 +7,12 @@ A time passes through three steps before the details of earlier requests go.
 3. `cleared`: every run is booked through the time of that, so the hosts' rows are in as well.
 """
 
-from itertools import product
+import math
+from collections.abc import Collection
 
 from ringserve.protocol.usage import RESEND_S, SKEW_S
 from ringserve.system.sql import Database
-from ringserve.usage import gaps
+from ringserve.usage import gaps, spared
 from ringserve.usage.runs import awaited
 from ringserve.usage.tables import DAY_S, LONG_S, Head, update
 
@@ -34,6 +35,7 @@ def advance(db: Database, head: Head, now: float, *, is_full: bool = False) -> f
     that comes too late for its details then makes a gap.
     """
     was = head
+    spared.end_absences(db, math.inf if is_full else now - AWAITED_S)
     if head.confirmed_at > now + SKEW_S or head.horizon > max(now, head.expired):
         head = head._replace(horizon=0, confirmed=0, confirmed_at=0, cleared=0)  # A faster clock's.
     # A dead run's whole log is booked: the next run on its disk sends it before it says so.
@@ -60,6 +62,11 @@ def advance(db: Database, head: Head, now: float, *, is_full: bool = False) -> f
     return horizon
 
 
+def at_start(db: Database, head: Head, now: float) -> float:
+    """A loader's clock may be wrong at its start, and no gateway takes a horizon back."""
+    return head.horizon if 0 < head.horizon <= now else advance(db, head, now)
+
+
 def _past_the_excess(db: Database, head: Head) -> float:
     limits = db.execute("SELECT requests FROM usage_limits") or [(MAX_REQUESTS,)]
     if (excess := head.requests - limits[0][0]) <= 0:
@@ -76,10 +83,21 @@ def delete(db: Database, head: Head, most: int) -> bool:
         "WHERE began < ? AND (latest IS NULL OR latest < ?) ORDER BY began LIMIT ?",
         (head.cleared - LONG_S, head.cleared, most),
     )
-    if oldest:
-        for table, generation in product(("requests", "repeats"), {row[1] for row in oldest}):
-            sql = f"DELETE FROM usage_{table} WHERE generation = ? AND request"
-            db.among(sql, (row[0] for row in oldest if row[1] == generation), [generation])
-        expired = max(head.expired, *(row[2] for row in oldest))
+    if expiring := {(request, generation): end for request, generation, end in oldest}:
+        # Safeguard: a written-off run's details are set aside
+        kept = spared.set_aside(db, expiring)
+        _delete(db, "requests", expiring)
+        _delete(db, "repeats", expiring.keys() - kept)
+        expired = max(head.expired, *expiring.values())
         update(db, requests=head.requests - len(oldest), expired=expired)
-    return len(oldest) == most
+    if needless := spared.needless(db, most - len(oldest)):
+        _delete(db, "spared", needless)
+        _delete(db, "repeats", needless)
+        update(db)
+    return len(oldest) + len(needless) == most
+
+
+def _delete(db: Database, table: str, keys: Collection[spared.Key]) -> None:
+    for generation in {key[1] for key in keys}:
+        sql = f"DELETE FROM usage_{table} WHERE generation = ? AND request"
+        db.among(sql, (key[0] for key in keys if key[1] == generation), [generation])

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.system.sql import Database
+from ringserve.usage import final, spared
 from ringserve.usage.runs import Account, awaited, make_gap, write_accounts
 from ringserve.usage.tables import DAY_S, LARGEST, Head, update
 
@@ -119,10 +120,11 @@ def rewinds(db: Database) -> list[Gap]:
 
 
 def rewinds_about(db: Database, since: float | None, until: float | None) -> list[Gap]:
+    ends = [end for end in (since, until) if end is not None]
     return [
         replace(gap, until=min(gap.until, until or NEVER))
         for gap in rewinds(db)
-        if any(end is not None and gap.since < end <= gap.until for end in (since, until))
+        if any(gap.since < end <= gap.until and not final.predates(db, gap, end) for end in ends)
     ]
 
 
@@ -134,14 +136,16 @@ def accept(db: Database, head: Head, name: str, now: float) -> None:
             for spell in account.spells(gap):
                 if (spell.cause, spell.since, spell.until) not in listed:
                     put_loss(db, replace(spell, accepted=True))
+            spared.note_absence(db, head, account, gap)
             account.written_off_at = now
             account.write_offs += 1
             write_accounts(db, [account])
             return
     db.execute("UPDATE usage_losses SET accepted = 1 WHERE gap = ?", (name,))
     if any(gap.id == name for gap in rewinds(db)):
-        # The operator vouches for the present clock, so what was closed ahead of it never was.
-        update(db, closed=min(head.closed, now), upgraded=min(head.upgraded, now))
+        # The operator vouches for the present clock, so only an export stays closed ahead of it.
+        # Safeguard: accepting a clock reopens no export
+        update(db, closed=min(head.closed, max(now, final.last_end(db))))
     db.execute(
         "INSERT INTO usage_accepted VALUES (?, ?) ON CONFLICT (gap) DO UPDATE SET at = excluded.at",
         (name, now),

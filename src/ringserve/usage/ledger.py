@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 
 from ringserve.protocol.usage import NEVER, Booked, Gap, Run
 from ringserve.system.sql import Database
-from ringserve.usage import expiry, gaps, rewind, tables
+from ringserve.usage import absent, expiry, gaps, rewind, tables
 from ringserve.usage.booking import Arrival, Booking
 from ringserve.usage.runs import Account, read_accounts, write_accounts
 from ringserve.usage.tables import transaction, update
@@ -24,6 +24,8 @@ class Journaled:
     """The name of each one's model, and when it was saved."""
     recovered: float = 0
     """The time of the last recovery."""
+    named: tuple[absent.Node, ...] = ()
+    """The nodes that it named."""
 
 
 class Ledger:
@@ -39,7 +41,7 @@ class Ledger:
             # Safeguard: a ledger that is missing is noticed
             if is_missing and has_a_past:
                 gaps.note_loss(db, head, now)
-            return expiry.advance(db, head, now)
+            return expiry.at_start(db, head, now)
 
     def follow_clock(self, now: Callable[[], float]) -> tuple[float, list[Gap]]:
         """Return the latest time that a run is booked through, and the gaps that `status` names.
@@ -57,6 +59,8 @@ class Ledger:
             # Safeguard: a recovery is a gap
             if journaled.recovered not in (0, head.recovered):
                 gaps.note_loss(db, head, now)
+                # Safeguard: a node that is absent at a recovery is awaited
+                absent.stand_in(db, journaled.named, journaled.runs.values(), now)
                 update(db, recovered=journaled.recovered)
             accounts = read_accounts(db, journaled.runs)
             closed = min(head.closed, now)
@@ -71,6 +75,8 @@ class Ledger:
                 write_accounts(db, changed)
                 tables.put_generations(db, head, new)
                 update(db)
+            if journaled.named:
+                absent.note_returns(db)
         return [number for number, account in accounts.items() if account.is_settled]
 
     def _follow(self, account: Account, run: Run, closed: float) -> bool:

@@ -34,6 +34,8 @@ class Account(msgspec.Struct, array_like=True):
     """Periods were closed up to this time while it had no gap in them."""
     horizon: float = 0
     """A gateway has logged all that it ever will of the requests that were born before this."""
+    stands_in: bool = False
+    """See `absent`."""
 
     def note_work(self, at: float = 0) -> None:
         """After a loss of the journal, a run's log is older than the journal's word of it."""

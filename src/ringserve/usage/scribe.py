@@ -81,7 +81,6 @@ class Scribe:
         with suppress(OSError):  # The node must come up on a full disk, to say so.
             if role == "agent":
                 self._spares.refill(0)
-            streams.remove_abandoned(disk.memory)
 
     def _look_back(self) -> None:
         """Take what dead runs have left. What has to wait is tried again in each round."""

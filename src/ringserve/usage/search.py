@@ -18,7 +18,7 @@ from ringserve.protocol.fence import written_name
 from ringserve.protocol.usage import Answer, Gap, Line, Query
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage import gaps
+from ringserve.usage import final, gaps
 from ringserve.usage.accounting import (
     RANKED,
     REPEATED,
@@ -117,10 +117,6 @@ class Search:
             if head.expired and self._details_since <= head.expired:
                 cause = "the requests' details have expired"
                 self._gaps.append(make_gap("expired", cause, 0, head.expired))
-            if query.every_gap:
-                self._gaps += gaps.rewinds(db)
-            else:
-                self._gaps += gaps.rewinds_about(db, query.since, query.until)
             if older:
                 self._gaps = older.conclude(db, self._gaps)
 
@@ -141,15 +137,15 @@ class Search:
                 yield True
         else:
             ragged = [self._since] * (self._since % HOUR_S > 0)
-            ragged += [_hour(self._until)] * (self._until % HOUR_S > 0)
+            ragged += [max(self._since, _hour(self._until))] * (self._until % HOUR_S > 0)
             self._details_since = min(ragged, default=FOR_EVER)
             yield from self._read_range()
         yield True
 
     def _widen(self, expired: float) -> None:
-        if _hour(self._until) <= expired:
+        if max(self._since, _hour(self._until)) <= expired:
             self._until = -_hour(-self._until)
-        if self._since <= expired or _hour(self._until) <= expired:
+        if self._since <= expired:
             self._since = _hour(self._since)
 
     def _judge(self, head: Head) -> None:
@@ -160,7 +156,12 @@ class Search:
         since = max(self._since, saved[0][0] if saved else 0)
         until = min(self._until, through)
         is_closed = self._until <= head.closed
-        self._gaps = gaps.touching(db, head, number, since, until, is_closed=is_closed)
+        # Safeguard: a final period keeps its gaps
+        listed = final.listed(db, query)
+        if listed is None:
+            self._gaps = gaps.touching(db, head, number, since, until, is_closed=is_closed)
+        else:
+            self._gaps = listed
         if "stage" in query.by:  # Its lines have only rows.
             self._gaps = [gap for gap in self._gaps if gap.cause != gaps.NO_OUTCOMES]
         # Safeguard: no period closes unless the loader is sure of its store
@@ -187,6 +188,13 @@ class Search:
         if max(since, head.closed) < until and all(gap.accepted for gap in self._gaps):
             # Safeguard: a complete report closes its period
             update(db, closed=until)
+            is_closed = query.until is not None
+        if query.every_gap:
+            self._gaps += gaps.rewinds(db)
+        elif listed is None:
+            self._gaps += gaps.rewinds_about(db, query.since, query.until)
+            if is_closed and self._collected.is_sure and all(gap.accepted for gap in self._gaps):
+                final.keep(db, query, self._gaps)
 
     def _read_range(self) -> Iterator[bool]:
         low = min(-_hour(-self._since), self._until)

@@ -3,12 +3,11 @@
 - A request has a slot from its first token until its end is durably logged. Each count is written
   before its token leaves, so the next run can bill a killed gateway's streams exactly.
 - The file is in memory, so no disk can hold a token up. It exists only while a slot is in use.
+- Only the next run on the same state folder deletes a dead run's file, once it has logged it.
 """
 
-import fcntl
 import mmap
 import os
-import time
 from collections import deque
 from collections.abc import Iterator
 from contextlib import suppress
@@ -18,14 +17,12 @@ import msgspec
 from msgspec.structs import replace
 
 from ringserve.protocol.usage import Delivery
-from ringserve.usage import returns, witness
 
 SLOTS = 65_536
 SLOT_BYTES = 1024
 """It divides a page, so a kill cannot tear the write of a slot."""
 COUNTS_BYTES = 4 * SLOTS
 """The counts come first, and only they are mapped."""
-ABANDONED_S = 86_400
 
 
 def path_of(memory: Path, run: int) -> Path:
@@ -117,15 +114,3 @@ def left_in(path: Path) -> Iterator[Delivery]:
             has_begun = tokens or left.prompt_tokens
             result = "failed" if has_begun and left.result == "unknown" else left.result
             yield replace(left, completion_tokens=tokens, result=result)
-
-
-def remove_abandoned(memory: Path) -> None:
-    """Those of nodes that never came back. Should a gateway still come, it names a gap."""
-    prefixes = "ringserve-streams", returns.PREFIX, witness.PREFIX
-    for path in [path for prefix in prefixes for path in memory.glob(f"{prefix}-*")]:
-        with suppress(OSError):
-            found = path.lstat()
-            if found.st_uid == os.geteuid() and found.st_mtime < time.time() - ABANDONED_S:
-                with path.open("rb") as file:  # A write to a mapping may leave its time as it was.
-                    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    path.unlink()

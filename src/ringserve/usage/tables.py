@@ -13,8 +13,8 @@ from ringserve.system.sql import Database, StoreError
 from ringserve.usage.accounting import Attempt, Request
 
 VERSION = 8
-SAME_TABLES = 7
-"""Since this format, only fields have been added to the stored details."""
+SAME_HEAD = 7
+"""The first format that counts its commits."""
 HOUR_S = 3600
 DAY_S = 24 * HOUR_S
 LONG_S = 300
@@ -77,6 +77,13 @@ TABLES = {
         PRIMARY KEY (request, generation)""",
     "repeats": """request BYTEA, generation BIGINT, session BYTEA, attempt BYTEA,
         PRIMARY KEY (request, generation, session)""",
+    # These two are `spared`'s.
+    "absences": f"run BIGINT, since {TIME}, until {TIME}",
+    "spared": f"""request BYTEA, generation BIGINT, details BYTEA, latest {TIME},
+        PRIMARY KEY (request, generation)""",
+    # See `final`.
+    "final": f"until {TIME}, since {TIME}, scope TEXT, gaps BYTEA, "
+    "PRIMARY KEY (until, since, scope)",
     # The operator's limit, if there is one.
     "limits": "requests BIGINT",
 }
@@ -164,13 +171,11 @@ def lock(db: Database) -> Head:
         )
     if (version := rows[0][0]) > VERSION:
         raise StoreError(f"the ledger has format {version}, which needs a newer ringserve")
-    if version < SAME_TABLES:
+    if version < VERSION:
         from ringserve.migrate import ledger
 
         return ledger.upgrade(db, version)
-    if version < VERSION:
-        db.execute("UPDATE usage_ledger SET version = ?", (VERSION,))
-    return Head(VERSION, *rows[0][1:])
+    return Head(*rows[0])
 
 
 def update(db: Database, **changes: float) -> None:
@@ -184,7 +189,7 @@ def commits(db: Database) -> int:
     """It changes nothing, so a ledger that is missing or of an earlier format has none."""
     with db.transaction():
         rows = db.execute("SELECT * FROM usage_ledger") if db.has_table("usage_ledger") else []
-    return max((row[1] for row in rows if row[0] >= SAME_TABLES), default=0)
+    return max((row[1] for row in rows if row[0] >= SAME_HEAD), default=0)
 
 
 def _await_restore(db: Database) -> None:
@@ -208,6 +213,7 @@ def create(db: Database, head: Head) -> None:
     for name, columns in TABLES.items():
         if not db.has_table(f"usage_{name}"):
             db.execute(f"CREATE TABLE usage_{name} ({columns})")
+    db.execute("CREATE INDEX IF NOT EXISTS usage_spared_latest ON usage_spared (latest)")
     db.execute(f"INSERT INTO usage_ledger VALUES ({', '.join('?' * len(head))})", head)
 
 

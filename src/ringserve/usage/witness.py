@@ -5,7 +5,6 @@ copies each mark after it has written it, so a record that is behind its witness
 wherever the stage was killed. A witness that is short or missing only proves less.
 """
 
-import fcntl
 import mmap
 import os
 from collections.abc import Iterator
@@ -48,6 +47,5 @@ class Witness:
         """With no room in memory it stays as it is."""
         flags = os.O_RDWR | (0 if len(self.marks) else os.O_CREAT | os.O_EXCL)
         with suppress(OSError), open(os.open(self._path, flags, 0o600), "r+b") as file:
-            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # The mapping keeps it.
             os.posix_fallocate(file.fileno(), 0, entries * MARK.itemsize)
             self.marks = np.frombuffer(mmap.mmap(file.fileno(), 0), MARK)

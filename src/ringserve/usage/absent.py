@@ -1,0 +1,46 @@
+"""Awaits the nodes that a recovery has named, though the journal has lost their runs.
+
+Such a node may be serving behind a partition. An account stands in for it until it reports from a
+disk whose logs reach back to the recovery. Use this inside a `transaction`.
+"""
+
+from collections.abc import Iterable
+
+from ringserve.protocol.usage import NEVER, Run
+from ringserve.rows import tenant_id
+from ringserve.system.sql import Database
+from ringserve.usage.runs import Account, decode_account, read_accounts, write_accounts
+from ringserve.usage.tables import update
+
+Node = tuple[str, str]
+"""Role and name."""
+
+
+def stand_in(db: Database, named: Iterable[Node], runs: Iterable[Run], now: float) -> None:
+    awaited = {(run.role, run.name) for run in runs if run.idle_since == NEVER}
+    made_up = (Run(tenant_id(repr((node, now))), *node, now) for node in set(named) - awaited)
+    write_accounts(db, [Account(run, stands_in=True) for run in made_up])
+
+
+def note_returns(db: Database) -> None:
+    unsettled = read_accounts(db).values()
+    waiting = [each for each in unsettled if each.stands_in]
+    reported = {_node(each) for each in unsettled if each.through}
+    if not any(_node(each) in reported for each in waiting):
+        return
+    every = [decode_account(state) for (state,) in db.execute("SELECT state FROM usage_accounts")]
+    real: dict[Node, list[Account]] = {}
+    for each in every:
+        if not each.stands_in:
+            real.setdefault(_node(each), []).append(each)
+    for account in waiting:
+        own, since = real.get(_node(account), []), account.run.since
+        # A node sends its oldest log first, and each run that is known is awaited in its own name.
+        if any(each.through >= since for each in own) and any(a.run.since <= since for a in own):
+            account.whole = True
+            write_accounts(db, [account])
+            update(db)
+
+
+def _node(account: Account) -> Node:
+    return account.run.role, account.run.name

@@ -1,0 +1,120 @@
+"""Usage is awaited and billed, however long its node was away."""
+
+import os
+import time
+from pathlib import Path
+
+import httpx
+import pytest
+
+from ringserve.proof.local import wait_for
+from ringserve.proof.simulator.books import InMemory
+from ringserve.protocol.usage import Closed
+from tests.usage.bills import RING, ask, assert_billed
+from tests.usage.books import NOW, Books, ended
+from tests.usage.model import part
+
+
+def write_off_a_machine(books):
+    """Request 1 was running, 2 is known only to it, and 3 was resent elsewhere much later."""
+    books.begin("g2")
+    books.report("h6", part("solo", 0, (1, 1, 0, 8, NOW)))
+    books.deliver(ended(1, "unknown", tokens=1))
+    books.checkpoint(60)
+    books.silent = {"g", "h6"}
+    born = books.now
+    for number, began in (1, NOW), (2, born), (3, born):
+        books.report("h6", part("solo", 0, (number, number, 0, 10, began)))
+        books.deliver(ended(number, "completed", began=began))
+    books.checkpoint(60)
+    books.accept_all()
+    books.checkpoint(3480)
+    books.report("h1", part("east", 3, (3, 4, 0, 10, books.now)))
+    books.deliver(ended(3, "completed", began=books.now, born=born), node="g2")
+    books.pass_days(9)
+    assert books.head().expired > NOW + 3600 and books.size("spared") == 2
+
+
+def test_a_log_that_comes_after_its_details_have_expired_is_billed_once(books):
+    write_off_a_machine(books)
+    period = {"by": "tenant", "until": books.now}
+    exported = books.export(**period)
+    books.silent.clear()
+    books.checkpoint(1)
+    assert (books.bill(), books.gaps()) == ([(30, 9, 3)], "")
+    assert books.export(**period) == exported
+    books.expire()
+    assert books.size("spared") == books.size("absences") == 0
+
+
+@pytest.mark.parametrize("until", ["no log is that old", "the disk is full"])
+def test_details_are_not_set_aside_for_ever(until):
+    write_off_a_machine(books := Books(InMemory()))
+    if until == "the disk is full":
+        books.ledger.advance(books.now, is_full=True)
+    books.pass_days(1 if until == "the disk is full" else 27)
+    assert books.size("spared") == 0
+
+
+@pytest.mark.parametrize("returns_with", ["its log", "a new process", "an empty disk"])
+def test_a_node_that_was_absent_at_a_recovery_has_a_gap(returns_with):
+    books = Books(InMemory())
+    books.checkpoint(10)
+    books.silent.add("h6")
+    del books.journal[old := books.runs["h6"]]
+    books.named = ("agent", "h6"), ("gateway", "g")
+    books.lose_ledger()
+    books.checkpoint(10)
+    books.accept_loss()
+    books.checkpoint(10)
+    since = books.now
+    books.send(1)
+    books.checkpoint(10)
+    assert books.gaps(since=since, until=books.now) == "host h6 did not report"
+    if returns_with == "an empty disk":
+        books._unsent.clear()
+        books.restart("h6")
+        assert "h6 lost power or its disk" in books.gaps(since=since, until=books.now)
+        return
+    if returns_with == "a new process":
+        books.begin("h6")
+        books.report("h6", closed=(Closed(old, books.positions[old], whole=True),))
+    books.silent.clear()
+    books.checkpoint(10)
+    assert (books.bill(since=since), books.gaps(since=since)) == ([(10, 3, 1)], "")
+
+
+def test_a_gateway_that_is_away_during_a_recovery_is_awaited(cluster):
+    def causes():
+        return [g["cause"] for g in cluster.json("usage")["gap_details"] if not g["accepted"]]
+
+    cluster.up(cluster.plan(RING), "--gateways", 2)
+    got = ask(cluster, 3)
+    cluster.kill("gw1")
+    cluster.wipe("loader")
+    cluster.make_journal()
+    cluster.restart("loader")
+    cluster.recover()
+    assert "gateway gw1 did not report" in causes()
+    cluster.restart("gw1")
+    wait_for(lambda: len(causes()) == 1, "only the loss of the store to be left")
+    assert_billed(cluster, got, complete=False)
+
+
+def test_a_neighbour_leaves_a_crashed_gateway_s_counts_however_old_they_are(cluster):
+    cluster.up(cluster.plan(RING, stand_in={"batch_ms": 1}))
+    body = {"model": "m", "prompt": "Hi", "max_tokens": 5000, "ignore_eos": True, "stream": True}
+    url = f"{cluster.gateways[0]}/v1/completions"
+    with httpx.stream("POST", url, json=body, timeout=120, trust_env=False) as reply:
+        events = (line for line in reply.iter_lines() if line.startswith("data:"))
+        for _ in range(20):
+            next(events)
+        maps = cluster.node("gw1").process.memory_maps()
+        (counts,) = (Path(each.path) for each in maps if "ringserve-streams" in each.path)
+        cluster.kill("gw1")
+    os.utime(counts, (time.time() - 2 * 86_400,) * 2)
+    cluster.restart("h3")
+    wait_for(lambda: len(cluster.json("usage")["gaps"]) == 1, "h3 to report")
+    cluster.restart("gw1")
+    wait_for(lambda: cluster.json("usage")["complete"], "the gap to close")
+    assert cluster.json("usage", "--by", "tenant")["tenants"][0]["completion_tokens"] >= 20
