@@ -68,9 +68,7 @@ def test_a_key_that_the_store_lost_comes_back_from_its_gateway(cluster, start, h
     run.judge(may_fail=["store_unavailable"])
 
 
-def test_a_key_that_is_lost_with_the_store_and_its_gateway_is_new_once_that_is_forgotten(
-    cluster, start
-):
+def test_a_key_that_is_lost_with_the_store_and_its_gateway_comes_back_from_another(cluster, start):
     run = start(cluster.plan(EAST, **TABLES), "--gateways", 2)
     first = lose_the_store(cluster, run, "old")
     cluster.wipe("gw1")
@@ -86,7 +84,7 @@ def test_a_key_that_is_lost_with_the_store_and_its_gateway_is_new_once_that_is_f
     cluster.run("forget", "gateway", "gw1")
     await_keys(cluster, awaited=False)
     cluster.restart("gw1")
-    assert answer_of(run, first.body, "k").generation == 2
+    assert answer_of(run, first.body, "k").status == 410
 
 
 def test_a_gateway_that_has_restarted_learns_the_horizon_from_the_ledger(cluster, start):

@@ -42,7 +42,7 @@ class Core:
     def __init__(self):
         self.sure = True
         self.counts = []
-        self.state = SimpleNamespace(recoveries=(), gateways={"g1", "g2"})
+        self.state = SimpleNamespace(recoveries=(), gateways={"g1", "g2"}, sources={})
 
     def unix_time(self, now):
         return AT
@@ -378,7 +378,7 @@ def test_a_torn_log_loses_only_its_end_and_old_hours_go(tmp_path, monkeypatch):
         file.write(bytes(10))
     log.add(logged(2))
     assert list(log.newest_first()) == [logged(2), logged(1)]
-    much_later = time.time() + RETENTION_S + 7200
+    much_later = log.sure = max(time.time(), AT) + RETENTION_S + 7200
     monkeypatch.setattr(key_log, "time", SimpleNamespace(time=lambda: much_later))
     log.add(logged(3))
     assert list(log.newest_first()) == [logged(3)]

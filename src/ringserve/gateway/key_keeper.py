@@ -12,7 +12,7 @@ from typing import NoReturn
 
 from ringserve.gateway.key_log import KeyLog
 from ringserve.protocol.control import Bound, KeyPage, SendKeys
-from ringserve.protocol.keys import PAGE
+from ringserve.protocol.keys import PAGE, ForKeyLog
 
 MAX_WAITING = 65_536
 """Past this, keys are dropped. The core asks again, and refuses the request at its deadline."""
@@ -45,6 +45,11 @@ class KeyKeeper:
             self._waiting.append(key)
             self._due.set()
 
+    def hear(self, news: ForKeyLog) -> None:
+        self._log.sure = news.sure
+        for key in news.copies:
+            self.keep(key)  # It answers no question here, so the core ignores it.
+
     def send_page(self, send: Send, order: SendKeys) -> None:
         self._wanted = send, order
         self._due.set()
@@ -60,8 +65,11 @@ class KeyKeeper:
                 with suppress(OSError):  # The first key tries again, and reports a failure.
                     await asyncio.to_thread(self._log.begin, self._first_term)
             if to_log := [key for key in keys if key.generation]:
-                # Safeguard: a key is logged before its answer leaves
-                await asyncio.to_thread(self._log.add, *to_log)
+                try:
+                    # Safeguard: a key is logged before its answer leaves
+                    await asyncio.to_thread(self._log.add, *to_log)
+                except OSError:  # As with a stalled disk, these requests end in a refusal.
+                    keys = [key for key in keys if not key.generation]
             for key in keys:
                 bound(key)
             if wanted:

@@ -2,6 +2,7 @@
 
 Every call blocks. Keys are not synced: the copy is there for the loss of another machine's disk.
 The log also says in which term it was begun, so that one on a new disk does not pass for the whole.
+Nor does one that has an empty file `HOUR.hole`, which says that the disk had no room for some keys.
 """
 
 import logging
@@ -22,6 +23,7 @@ ENTRY = struct.Struct("<16sQ16sdQQ")
 """The fields of `Bound`, less its question."""
 SUFFIX = ".v3"
 SUFFIXES = (".v1", ".v2", SUFFIX)
+HOLE = ".hole"
 BEGUN = "begun"
 HOUR_S = 3600
 log = logging.getLogger(__name__)
@@ -29,8 +31,11 @@ log = logging.getLogger(__name__)
 
 class KeyLog:
     def __init__(self, state_dir: Path) -> None:
+        self.sure = 0.0
+        """The store's time. A file goes only once that and this machine's clock both say so."""
         self._folder = state_dir / "keys"
         self._hour = 0
+        self._expired_hour = 0
         self._failing = False
         self._term = math.inf
 
@@ -44,7 +49,10 @@ class KeyLog:
             draft.rename(self._folder)
 
     def begun_in(self) -> float:
-        """The term. It is infinite if there is no log, or if that file of it is damaged."""
+        """The term. It is infinite if the log is missing, has a hole, or that file is damaged."""
+        # Safeguard: a key log with a hole ends no wait
+        if self._files(HOLE):
+            return math.inf
         try:
             return float((self._folder / BEGUN).read_bytes())
         except FileNotFoundError:
@@ -53,11 +61,15 @@ class KeyLog:
             return math.inf
 
     def add(self, *keys: Bound) -> None:
+        """Raise `OSError` if the disk takes neither the keys nor a note of their lack."""
         entries = [ENTRY.pack(*astuple(key)[1:]) for key in keys]
+        hour = int(max(time.time(), *(key.at for key in keys)) // HOUR_S)
         try:
-            if (hour := int(time.time() // HOUR_S)) > self._hour:
+            if hour > self._hour:
                 self.begin(self._term)
-                self._turn_to(hour)
+                # The clock may have been set back.
+                self._hour = max([hour, *(begun for begun, _ in self._files(*SUFFIXES))])
+            self._expire()
             with open(self._folder / f"{self._hour}{SUFFIX}", "ab") as file:
                 if torn := file.tell() % ENTRY.size:
                     file.truncate(file.tell() - torn)
@@ -67,12 +79,14 @@ class KeyLog:
                 log.warning("this gateway keeps no copy of new idempotency keys: %s", error)
             self._failing = True
             self._hour = 0
+            if self._folder.exists():
+                (self._folder / f"{hour}{HOLE}").touch()
         else:
             self._failing = False
 
     def newest_first(self) -> Iterator[Bound]:
         """Raise `OSError` at a file that cannot be read, since the rest is not the whole log."""
-        for _, path in self._files()[::-1]:
+        for _, path in self._files(*SUFFIXES)[::-1]:
             entry, to_key = _format_of(path)
             with suppress(FileNotFoundError), path.open("rb") as file:  # It may have just expired.
                 end = path.stat().st_size // entry.size
@@ -83,17 +97,19 @@ class KeyLog:
                     yield from (to_key(*fields) for fields in reversed(entries))
                     end = start
 
-    def _files(self) -> list[tuple[int, Path]]:
+    def _files(self, *suffixes: str) -> list[tuple[int, Path]]:
         found = self._folder.iterdir() if self._folder.exists() else ()
-        paths = (path for path in found if path.suffix in SUFFIXES)
+        paths = (path for path in found if path.suffix in suffixes)
         return sorted((int(path.stem), path) for path in paths if path.stem.isdecimal())
 
-    def _turn_to(self, hour: int) -> None:
-        self._hour = hour
-        for begun, path in self._files():
-            self._hour = max(self._hour, begun)  # The clock may have been set back.
-            if (hour - begun - 1) * HOUR_S >= RETENTION_S:
-                path.unlink()
+    def _expire(self) -> None:
+        # Safeguard: a gateway's clock alone expires no key
+        hour = int((min(time.time(), self.sure) - RETENTION_S) // HOUR_S)
+        if hour != self._expired_hour:
+            for begun, path in self._files(HOLE, *SUFFIXES):
+                if begun < hour:
+                    path.unlink()
+            self._expired_hour = hour
 
 
 def _format_of(path: Path) -> tuple[struct.Struct, Callable[..., Bound]]:

@@ -67,6 +67,7 @@ from ringserve.protocol.control import (
     Verify,
 )
 from ringserve.protocol.handshake import Identity
+from ringserve.protocol.keys import ForKeyLog
 from ringserve.protocol.link import Link, cause_of, dial, keep_dialling, stay_linked, try_dials
 from ringserve.protocol.marks import Marked
 from ringserve.protocol.memo import ASK_FIRST_S, Memos
@@ -92,7 +93,7 @@ FLUSH_S = 2.0
 """How long a gateway that is leaving waits for its last words to be sent."""
 
 _FROM_HEAD: Decoder[HeadToGateway] = Decoder(HeadToGateway)
-_FromLoader = LoaderToGateway | Marked | SendKeys | Verify | Shares
+_FromLoader = LoaderToGateway | Marked | ForKeyLog | SendKeys | Verify | Shares
 FROM_LOADER: Decoder[_FromLoader] = Decoder(_FromLoader)
 log = logging.getLogger(__name__)
 
@@ -136,6 +137,7 @@ class Shell:
         if connections < MAX_CONNECTIONS:
             log.warning("the file limit of %d allows only %d connections", files, connections)
         self._reporter = Reporter(identity, settings.state_dir)
+        self._reporter.store_mark = settings.state.store_mark
         self._bills = Bills(self._book, self._reporter.streams.count)
         self._reporter.running = lambda: self._bills.running(self._core.answers.running())
         self._reporter.heard_horizon = self._core.heard_horizon
@@ -343,6 +345,8 @@ class Shell:
                 self._memos.heard(message, clock.now())
                 if isinstance(message, Bound):
                     self._keeper.keep(message)
+                elif isinstance(message, ForKeyLog):
+                    self._keeper.hear(message)
                 elif isinstance(message, Marked):
                     self._settings.state.keep_mark(message.mark)
                 elif isinstance(message, SendKeys):

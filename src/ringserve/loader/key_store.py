@@ -65,7 +65,7 @@ class Keys:
         self.returns = Returns()
         self._database = Database(location, "keys")
         self._clock = SureClock(clock.now(), 0)
-        self._sure = 0.0
+        self.sure = 0.0
 
     def open(self, unix_time: float) -> None:
         """Make or migrate the tables, and read how far the store has got."""
@@ -80,8 +80,8 @@ class Keys:
                 raise StoreError(HALF_RESTORED)
             self._check_term()
             returned = database.execute("SELECT gateway FROM keys_returned")
-        self._sure, self.commits, recovered_at, until = max(rows)
-        self._clock = SureClock(clock.now(), self._sure)
+        self.sure, self.commits, recovered_at, until = max(rows)
+        self._clock = SureClock(clock.now(), self.sure)
         self.returns = Returns(recovered_at, until, frozenset(name for (name,) in returned))
 
     def lacks_logs(self, gateways: Collection[str], unix_time: float) -> list[str]:
@@ -92,7 +92,7 @@ class Keys:
     def begin_recovery(self, recovered_at: float, unix_time: float) -> None:
         """Want every gateway's log again."""
         with self._commit(unix_time):
-            returns = Returns(recovered_at, self._sure + RETENTION_S)
+            returns = Returns(recovered_at, self.sure + RETENTION_S)
             sql = "UPDATE keys_clock SET recovered_at = ?, recovered_until = ?"
             self._database.execute(sql, (recovered_at, returns.until))
             self._database.execute("DELETE FROM keys_returned")
@@ -140,10 +140,10 @@ class Keys:
     def _commit(self, unix_time: float) -> Iterator[None]:
         database = self._database
         with database.transaction():
-            self._sure = self._clock.read(clock.now(), unix_time)
+            self.sure = self._clock.read(clock.now(), unix_time)
             # This write also makes the commit wait for a replica, which may lack a found key.
             # Safeguard: a key that is found also waits for the replica
-            database.execute("UPDATE keys_clock SET sure = ?, commits = commits + 1", (self._sure,))
+            database.execute("UPDATE keys_clock SET sure = ?, commits = commits + 1", (self.sure,))
             [(commits,)] = database.execute("SELECT COALESCE(MAX(commits), 0) FROM keys_clock")
             # Safeguard: a store of keys that went back binds nothing
             if commits <= self.commits:
@@ -162,12 +162,12 @@ class Keys:
 
     def _expire(self) -> None:
         # A log may be dated by a slower clock than the store's, so its keys get a whole new day.
-        if self._sure >= self.returns.until:
+        if self.sure >= self.returns.until:
             self._database.execute(
                 "DELETE FROM keys WHERE request IN"
                 " (SELECT request FROM keys WHERE bound_at < ? ORDER BY bound_at LIMIT ?)",
                 # Safeguard: a key is kept for a day
-                (self._sure - RETENTION_S, 2 * PAGE),
+                (self.sure - RETENTION_S, 2 * PAGE),
             )
 
     def _read(self, requests: Iterable[bytes]) -> dict[bytes, Bound]:

@@ -9,13 +9,15 @@ from functools import partial
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
+from msgspec.structs import replace
+
 from ringserve.loader.core import Loader
 from ringserve.loader.key_store import Keys
 from ringserve.loader.records import Recovery
 from ringserve.loader.review import listed
-from ringserve.protocol.control import SILENT_S, Bind, KeyPage, SendKeys
+from ringserve.protocol.control import SILENT_S, Bind, Bound, KeyPage, SendKeys
 from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.keys import PAGE, RETENTION_S, ends_whole_log
+from ringserve.protocol.keys import PAGE, RETENTION_S, ForKeyLog, ends_whole_log
 from ringserve.protocol.link import Link
 from ringserve.protocol.marks import Marked
 from ringserve.protocol.operator import Problem
@@ -180,13 +182,32 @@ class KeyService:
         self._error = ""
         if not self._core.sure:
             return
+        by_link: dict[Link, list[Bound]] = {link: [] for _, _, link in batch}
+        for (_, _, link), bound in zip(batch, answers, strict=True):
+            by_link[link] += [bound] if bound else []
         marked = Marked(self._core.signed_mark())
-        for link in dict.fromkeys(link for _, _, link in batch):
+        for link, keys in by_link.items():
+            copies = [replace(key, question=0) for key in keys if key.generation]
+            # Safeguard: a second gateway logs each key
+            if copies and (second := self._second(link)):
+                second.send(marked)
+                second.send(ForKeyLog(self._keys.sure, copies))
             # Safeguard: a key comes with its mark
             link.send(marked)
-        for (_, _, link), bound in zip(batch, answers, strict=True):
-            if bound:
-                link.send(bound)
+            link.send(ForKeyLog(self._keys.sure, []))
+            for key in keys:
+                link.send(key)
+
+    def _second(self, first: Link) -> Link | None:
+        """The next gateway by name, on another machine if there is one."""
+        sources, name = self._core.state.sources, first.peer.name
+
+        def rank(link: Link) -> tuple[bool, bool, str]:
+            other = link.peer.name
+            is_beside = sources.get(("gateway", other)) == sources.get(("gateway", name))
+            return is_beside, other < name, other
+
+        return min((each for each in self._asked_for if each is not first), key=rank, default=None)
 
     async def _call(self, worker: Worker, transaction: Callable[[float], T]) -> T:
         result = await worker.call(partial(transaction, self._unix_time()))

@@ -40,6 +40,9 @@ class Word(Struct, frozen=True, tag=True):
     """Both processes read one clock."""
     announced: int
     to_announce: int
+    term: int
+    witnesses: int
+    """So many nodes must store a mark, for any majority to have it. Or all that are in touch."""
     journaled: Journaled | None
     """None if it is as in the word before."""
 
@@ -68,9 +71,11 @@ class Answers:
             self._told,
             Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named)),
         )
+        nodes = core.fleet.nodes.values()
         return Word(
             core.sure, bool(state.halted), state.highest_generation > 0, core.runs_known_at,
-            core.unix_time(0), core.announced, to_announce,
+            core.unix_time(0), core.announced, to_announce, core.term,
+            min((len(state.agents) + len(state.gateways) + 1) // 2, sum(map(len, nodes))),
             None if told == self._told else self._told,
         )  # fmt: skip
 

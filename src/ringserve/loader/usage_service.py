@@ -84,6 +84,7 @@ class _Node:
     told_at: float = 0
     asked: float = 0
     collected: float = 0
+    witnessed: tuple[int, int] = (0, 0)
     has_backlog: bool = True
     free_since: float = -math.inf
     """When its last message was answered. Until then it can send no other."""
@@ -283,6 +284,9 @@ class LedgerService:
         if isinstance(message, wire.Trouble):
             node.trouble = message
             return
+        if isinstance(message, wire.Witness):
+            node.witnessed = max(node.witnessed, (message.term, message.commits))
+            return
         node.free_since = math.inf
         if isinstance(message, wire.Offer):
             booked = await self._positions(message.runs)
@@ -446,17 +450,34 @@ class LedgerService:
                     await asyncio.wait_for(link.drain(), QUIET_S)
                 except TimeoutError:
                     raise LinkError("the command has stopped reading") from None
+        answer = search.answer()
         if collected.is_sure:  # Otherwise no period closes.
-            await self._announce()
-        return search.answer()
+            commits = await self._announce()
+            # Safeguard: a final period waits for its mark to be stored
+            if query.until is not None and all(gap.accepted for gap in answer.gaps):
+                await self._await_witnesses((self._loader.word.term, commits))
+        return answer
 
-    async def _announce(self) -> None:
+    async def _await_witnesses(self, mark: tuple[int, int]) -> None:
+        asked: set[_Node] = set()
+
+        def is_stored(word: Word) -> bool:
+            for node in set(self._nodes.values()) - asked:
+                node.link.send(wire.Witness(*mark))
+                asked.add(node)
+            return len({node.name for node in asked if node.witnessed >= mark}) >= word.witnesses
+
+        if not await self._wait_for(is_stored):
+            raise StoreError("too few nodes can note that this is final; see `ringserve status`")
+
+    async def _announce(self) -> int:
         """Otherwise a ledger from before a period closed could be put back with no halt."""
         loader = self._loader
         commits = await loader.announce()
         await self._wait_for(lambda word: word.announced >= commits or not word.sure)
         if loader.word.announced < commits:
             raise StoreError("it cannot tell the nodes of this report; see `ringserve status`")
+        return commits
 
     async def _is_sure(self, through: float) -> bool:
         """Whether the journal has every run that began before that time, and has lost nothing."""

@@ -6,10 +6,13 @@
 - A store cannot tell a key that it has lost from a new one. So each gateway logs a `Bound` before
   the first token leaves, and sends its whole log after a recovery. Until every gateway that the
   operator named has done so, the store answers only for keys that it knows. A log that was begun
-  after the recovery is on a new disk, and does not count.
+  after the recovery is on a new disk, and does not count. Nor does one with a hole.
+- The loader also sends each key to a second gateway, in case the first is lost with the store.
 """
 
 import math
+
+from msgspec import Struct
 
 from ringserve.protocol.control import Bind, Bound, KeyPage
 
@@ -17,6 +20,15 @@ RETENTION_S = 24 * 3600
 """A key is kept for at least this long. After that, it may name a new request."""
 PAGE = 1000
 """The most keys in one `KeyPage`."""
+
+
+class ForKeyLog(Struct, frozen=True, tag=True):
+    """From the loader to a gateway."""
+
+    sure: float
+    """The time on the store's `SureClock`."""
+    copies: list[Bound]
+    """Keys under which other gateways are about to answer."""
 
 
 def birth_at(unix_time: float) -> int:

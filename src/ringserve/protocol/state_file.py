@@ -50,6 +50,9 @@ class StateFile:
         self._due = asyncio.Event()
         self._mark_path = state_dir / "mark.json"
         self._mark_due = asyncio.Event()
+        self._mark_awaited = asyncio.Event()
+        self._mark_written = asyncio.Event()
+        self._written = Mark(0, 0)
         self.mark: Mark | None = None
         """A file that is missing or damaged is no mark."""
         with suppress(OSError, ValueError, msgspec.DecodeError):
@@ -71,13 +74,26 @@ class StateFile:
         while True:
             await self._mark_due.wait()
             self._mark_due.clear()
-            data = msgspec.json.encode(self.mark)
+            data = msgspec.json.encode(mark := self.mark or self._written)
             try:
                 # Safeguard: a node stores its mark
                 await asyncio.to_thread(write_durably, self._mark_path, data)
             except OSError:  # The usage log tells of a disk's trouble.
                 self._mark_due.set()
-            await asyncio.sleep(MARK_GAP_S)
+            else:
+                self._written = mark
+                self._mark_written.set()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(MARK_GAP_S):
+                    await self._mark_awaited.wait()
+            self._mark_awaited.clear()
+
+    async def store_mark(self, term: int, ledger: int) -> None:
+        """Return once the disk has a mark of this term, with so many of the ledger's commits."""
+        while self._written.term != term or self._written.ledger < ledger:
+            self._mark_awaited.set()
+            self._mark_written.clear()
+            await self._mark_written.wait()
 
     async def run(self, stored: Callable[[Assignment, str], None]) -> NoReturn:
         """Write on a thread, so that a slow disk delays nothing. `stored` hears of every try."""

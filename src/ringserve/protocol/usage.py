@@ -201,6 +201,13 @@ class Collect(Struct, frozen=True, tag=True):
     """A gateway admits no resend that was born before this. None until the ledger is open."""
 
 
+class Witness(Struct, frozen=True, tag=True):
+    """A node sends it back once its disk has a mark with so many of the ledger's commits."""
+
+    term: int
+    commits: int
+
+
 class Trouble(Struct, frozen=True, tag=True):
     """What is wrong with the node's disk, if anything. Repeated as a sign of life."""
 
@@ -265,7 +272,7 @@ class Unanswerable(Struct, frozen=True, tag=True):
     reason: str
 
 
-NodeToLedger = Offer | Report | Trouble
+NodeToLedger = Offer | Report | Trouble | Witness
 OperatorToLedger = Query | Keep | Accept | Backup
 LedgerToNode = Booked | Collect
 LedgerToOperator = Lines | Answer | Piece | Unanswerable

@@ -8,7 +8,7 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -22,7 +22,15 @@ from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.redial import stay_with_loader
-from ringserve.protocol.usage import RESEND_S, Collect, Delivery, LedgerToNode, Offer, Trouble
+from ringserve.protocol.usage import (
+    RESEND_S,
+    Collect,
+    Delivery,
+    LedgerToNode,
+    Offer,
+    Trouble,
+    Witness,
+)
 from ringserve.system import clock
 from ringserve.system.worker import Worker
 from ringserve.usage.log import Disk
@@ -42,7 +50,7 @@ FLUSH_S = 2.0
 MAX_WAITING = 200_000
 """Deliveries that may wait for a stalled disk. Any more are lost, and the ledger names a gap."""
 REAL_DISK = Disk()
-DECODER = msgspec.msgpack.Decoder(LedgerToNode)
+DECODER = msgspec.msgpack.Decoder(LedgerToNode | Witness)
 
 log = logging.getLogger(__name__)
 
@@ -53,6 +61,8 @@ class Reporter:
         """Gives what a gateway has passed on so far, for each request that is under way."""
         self.heard_horizon: Callable[[float], None] = lambda horizon: None
         """From this call on, a gateway opens no session for a resend born before that time."""
+        self.store_mark: Callable[[int, int], Awaitable[None]] = lambda *mark: asyncio.sleep(0)
+        """See `StateFile.store_mark`."""
         self._identity = identity
         self._scribe = Scribe(state_dir, identity.role, identity.name, identity.incarnation, disk)
         self.streams = Streams(path_of(disk.memory, identity.incarnation))
@@ -216,9 +226,14 @@ class Reporter:
         link.send(Offer((*self._scribe.log.ends, self._identity.incarnation)))
         self._link = link
         sending = asyncio.create_task(self._send(link, replies))
+        witnessing: set[asyncio.Task[None]] = set()
         try:
             while True:
                 message = await link.receive(DECODER)
+                if isinstance(message, Witness):
+                    witnessing.add(task := asyncio.create_task(self._witness(link, message)))
+                    task.add_done_callback(witnessing.discard)
+                    continue
                 if not isinstance(message, Collect):
                     replies.put_nowait(message.positions)
                     continue
@@ -235,7 +250,12 @@ class Reporter:
             self._asked = 0
             # The next loader's clock may be behind, and this would pass for an answer to it.
             self._writer.begin(partial(setattr, self._scribe, "collected", 0.0))
-            sending.cancel()
+            for task in sending, *witnessing:
+                task.cancel()
+
+    async def _witness(self, link: Link, asked: Witness) -> None:
+        await self.store_mark(asked.term, asked.commits)
+        link.send(asked)
 
     async def _send(self, link: Link, replies: asyncio.Queue[dict[int, int]]) -> NoReturn:
         """One report is under way at a time."""

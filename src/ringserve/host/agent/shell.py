@@ -81,6 +81,7 @@ async def run(
     state = StateFile(state_dir, identity.cluster.id)
     core = AgentCore(identity.name, identity.incarnation, state.read())
     reporter = Reporter(identity, state_dir)
+    reporter.store_mark = state.store_mark
     async with asyncio.TaskGroup() as tasks:
         shell = Shell(identity, address, core, state, tasks, children, reporter, courier, inherited)
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, shell.restart)

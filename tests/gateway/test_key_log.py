@@ -1,0 +1,72 @@
+"""A gateway's log of keys is whole, or says that it is not."""
+
+import asyncio
+import math
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+
+from ringserve.gateway import key_log
+from ringserve.gateway.key_keeper import KeyKeeper
+from ringserve.protocol.control import Bound
+from ringserve.protocol.keys import RETENTION_S
+from tests.usage.world import full, until
+
+NOW, TERM, OFF_S = 1.8e9, 7, 2 * RETENTION_S
+
+
+def key(number, at=NOW, generation=1):
+    return Bound(0, bytes(16), generation, number.to_bytes(16), at)
+
+
+@pytest.fixture
+def log(tmp_path):
+    (log := key_log.KeyLog(tmp_path)).begin(TERM)
+    return log
+
+
+@pytest.fixture
+def add(log, monkeypatch):
+    def add(number, here_s=0, store_s=0):
+        monkeypatch.setattr(key_log, "time", SimpleNamespace(time=lambda: NOW + here_s))
+        log.sure = NOW + store_s
+        log.add(key(number, log.sure))
+
+    return add
+
+
+CLOCKS = {"fast here": (OFF_S, 0), "slow here": (-OFF_S, 0), "fast store": (0, OFF_S)}
+
+
+@pytest.mark.parametrize("off_s", CLOCKS.values(), ids=CLOCKS)
+def test_no_one_clock_deletes_a_key(log, add, off_s):
+    for number, clocks in enumerate(sorted([(0, 0), off_s])):
+        add(number, *clocks)
+    assert len(list(log.newest_first())) == 2
+
+
+def test_a_log_that_had_no_room_for_a_key_is_not_whole_for_a_day(log, add, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(key_log, "open", full, raising=False)
+        add(1)
+    add(2)
+    assert key_log.KeyLog(tmp_path).begun_in() == math.inf
+    add(3, OFF_S, OFF_S)
+    assert log.begun_in() == TERM
+
+
+def test_no_answer_leaves_under_a_key_whose_lack_cannot_even_be_noted(log, monkeypatch):
+    monkeypatch.setattr(key_log, "open", full, raising=False)
+    monkeypatch.setattr(Path, "touch", full)
+
+    async def main():
+        keeper, heard = KeyKeeper(log), []
+        keeper.keep(key(1))
+        keeper.keep(key(2, generation=0))
+        running = asyncio.create_task(keeper.run(heard.append))
+        await until(lambda: heard)
+        running.cancel()
+        return heard
+
+    assert asyncio.run(main()) == [key(2, generation=0)]

@@ -1,0 +1,32 @@
+"""A store that goes back right after an export must be noticed, so the nodes hear of it first."""
+
+import json
+import sqlite3
+import time
+from contextlib import closing, suppress
+
+from ringserve.proof.local import wait_for
+from tests.usage.bills import RING, ask
+
+
+def block(path):
+    with suppress(FileExistsError):  # Its node has just written it again.
+        path.unlink(missing_ok=True)
+        path.mkdir()
+    return path.is_dir()
+
+
+def test_no_period_is_final_until_half_of_the_nodes_have_stored_its_mark(cluster):
+    cluster.up(cluster.plan(RING))
+    ask(cluster, 3)
+    marks = [cluster.node(name).state_dir / "mark.json" for name in ("h1", "h2", "h3", "gw1")]
+    for path in marks[1:]:
+        wait_for(lambda path=path: block(path), "a folder to take the mark's place")
+    export = "usage", "--require-complete", "--until", time.time()
+    refused = cluster.run(*export, check=False)
+    assert (refused.returncode, refused.stdout) == (1, "") and "too few nodes" in refused.stderr
+    marks[1].rmdir()
+    with closing(sqlite3.connect(cluster.node("loader").state_dir / "ledger.sqlite")) as ledger:
+        [(commits,)] = ledger.execute("SELECT commits FROM usage_ledger")
+    cluster.run(*export)
+    assert all(json.loads(path.read_text())["ledger"] >= commits for path in marks[:2])
