@@ -3,6 +3,7 @@
 import sqlite3
 from contextlib import closing
 
+import httpx
 import pytest
 from msgspec.structs import replace
 
@@ -11,6 +12,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle
 from tests.faults.scenario import BRISK, EAST, completion
+from tests.usage.bills import serves
 
 TABLES = {"stand_in": BRISK, "limits": {"queue_s": 1}}
 
@@ -85,6 +87,32 @@ def test_a_key_that_is_lost_with_the_store_and_its_gateway_comes_back_from_anoth
     await_keys(cluster, awaited=False)
     cluster.restart("gw1")
     assert answer_of(run, first.body, "k").status == 410
+
+
+@pytest.mark.xfail(strict=True, reason="only a second gateway keeps a third copy of a key")
+def test_a_lone_gateway_s_key_gets_no_second_answer_when_both_disks_are_lost(cluster):
+    def send():
+        url, key = f"{cluster.gateways[0]}/v1/completions", {"Idempotency-Key": "k"}
+        body = {"model": "m", "prompt": "Hi", "max_tokens": 2}
+        wait_for(lambda: serves(cluster), "the gateway")
+        while (
+            reply := httpx.post(url, json=body, headers=key, timeout=120, trust_env=False)
+        ).status_code == 503:
+            pass
+        return reply.json().get("id")
+
+    cluster.up(cluster.plan(EAST, **TABLES))
+    old_disk = cluster.copy_disk("loader")
+    first = send()
+    cluster.wipe("gw1")
+    cluster.wipe("loader", old_disk)
+    cluster.run("recover", "--restored", "--state-dir", cluster.node("loader").state_dir)
+    cluster.restart("loader")
+    cluster.recover()
+    cluster.run("forget", "gateway", "gw1")
+    await_keys(cluster, awaited=False)
+    cluster.restart("gw1")
+    assert send() in (first, None)
 
 
 def test_a_gateway_that_has_restarted_learns_the_horizon_from_the_ledger(cluster, start):

@@ -118,3 +118,34 @@ def test_a_neighbour_leaves_a_crashed_gateway_s_counts_however_old_they_are(clus
     cluster.restart("gw1")
     wait_for(lambda: cluster.json("usage")["complete"], "the gap to close")
     assert cluster.json("usage", "--by", "tenant")["tenants"][0]["completion_tokens"] >= 20
+
+
+@pytest.mark.xfail(strict=True, reason="only the details of the accepted gap's time are set aside")
+def test_what_a_node_serves_after_it_was_written_off_is_billed_however_late():
+    books = Books(InMemory())
+    books.silent = {"g", "h6"}
+    books.begin("g2")
+    books.checkpoint(60)
+    books.accept_all()
+    books.checkpoint(3600)
+    books.send(1)
+    books.deliver(ended(2, "completed", "other", began=books.now), node="g2")
+    books.checkpoint(9 * 86_400)
+    books.expire()
+    books.silent.clear()
+    books.checkpoint(1)
+    assert books.bill() == [(10, 3, 1)]
+
+
+@pytest.mark.xfail(strict=True, reason="no node knows what a lost ledger had exported")
+def test_an_export_that_only_a_lost_ledger_knew_is_never_complete_with_other_lines():
+    books = Books(InMemory())
+    books.send(1)
+    books.checkpoint(10)
+    end = books.now
+    exported = books.bill(until=end)
+    books.silent.add("h6")
+    books.lose_ledger()
+    books.checkpoint(10)
+    books.accept_all()
+    assert books.bill(until=end) == exported or books.gaps(until=end)
