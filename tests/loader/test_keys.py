@@ -18,7 +18,7 @@ from ringserve.loader import keys
 from ringserve.loader.keys import KeyService
 from ringserve.protocol.control import SILENT_S, Bind, Bound, KeyPage, SendKeys
 from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.keys import PAGE, RETENTION_S
+from ringserve.protocol.keys import PAGE, RETENTION_S, ForKeyLog
 from ringserve.protocol.marks import Mark, Marked
 from ringserve.system import clock
 from tests.loader.world import World, plan
@@ -317,7 +317,7 @@ def test_a_gateway_that_has_been_told_of_a_key_halts_a_store_that_lacks_it(tmp_p
 
     asyncio.run(main())
     sent = [call.args[0] for call in link.send.call_args_list]
-    assert list(map(type, sent)) == [Marked, Bound]
+    assert list(map(type, sent)) == [Marked, ForKeyLog, Bound]
     world["g1"].mark = sent[0].mark
     world.restart()
     world.core.counted("keys", 0)

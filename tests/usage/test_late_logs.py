@@ -31,7 +31,8 @@ def write_off_a_machine(books):
     books.checkpoint(3480)
     books.report("h1", part("east", 3, (3, 4, 0, 10, books.now)))
     books.deliver(ended(3, "completed", began=books.now, born=born), node="g2")
-    books.pass_days(9)
+    books.checkpoint(9 * 86_400)
+    books.expire()
     assert books.head().expired > NOW + 3600 and books.size("spared") == 2
 
 
