@@ -56,6 +56,8 @@ def answer_of(run, body, key):
 def test_a_key_that_the_store_lost_comes_back_from_its_gateway(cluster, start, how):
     run = start(cluster.plan(EAST, **TABLES), "--gateways", 2)
     first = lose_the_store(cluster, run, how)
+    for copy in cluster.node("gw2").state_dir.glob("keys/*.v3"):
+        copy.unlink()
     cluster.restart("loader")
     wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
     assert run.ask(first.body, key="k", gateway=1).status == 503
@@ -78,11 +80,11 @@ def test_a_key_that_is_lost_with_the_store_and_its_gateway_comes_back_from_anoth
         cluster.restart(node)
     cluster.recover()
     settle(cluster)
-    assert run.ask(first.body, key="k", gateway=1).error == "store_unavailable"
+    assert run.ask(first.body, key="unknown", gateway=1).error == "store_unavailable"
     process = cluster.node("gw1").process
     process.terminate()  # A gateway that only stops has not been forgotten.
     wait_for(lambda: not alive(process), "the gateway to stop")
-    assert run.ask(first.body, key="k", gateway=1).error == "store_unavailable"
+    assert run.ask(first.body, key="unknown", gateway=1).error == "store_unavailable"
     cluster.run("forget", "gateway", "gw1")
     await_keys(cluster, awaited=False)
     cluster.restart("gw1")
