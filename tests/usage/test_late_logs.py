@@ -136,17 +136,3 @@ def test_what_a_node_serves_after_it_was_written_off_is_billed_however_late():
     books.silent.clear()
     books.checkpoint(1)
     assert books.bill() == [(10, 3, 1)]
-
-
-@pytest.mark.xfail(strict=True, reason="no node knows what a lost ledger had exported")
-def test_an_export_that_only_a_lost_ledger_knew_is_never_complete_with_other_lines():
-    books = Books(InMemory())
-    books.send(1)
-    books.checkpoint(10)
-    end = books.now
-    exported = books.bill(until=end)
-    books.silent.add("h6")
-    books.lose_ledger()
-    books.checkpoint(10)
-    books.accept_all()
-    assert books.bill(until=end) == exported or books.gaps(until=end)

@@ -30,3 +30,33 @@ def test_no_period_is_final_until_half_of_the_nodes_have_stored_its_mark(cluster
         [(commits,)] = ledger.execute("SELECT commits FROM usage_ledger")
     cluster.run(*export)
     assert all(json.loads(path.read_text())["ledger"] >= commits for path in marks[:2])
+
+
+def test_a_rebuilt_ledger_repeats_an_export_or_calls_it_incomplete(cluster):
+    def export(*period):
+        return cluster.run("usage", "--by", "tenant", "--require-complete", *period, check=False)
+
+    def accept_all():
+        gaps = [gap["id"] for gap in cluster.json("usage")["gap_details"] if not gap["accepted"]]
+        for gap in gaps:
+            cluster.run("usage", "--accept", gap, check=False)
+        return not gaps
+
+    cluster.up(cluster.plan(RING))
+    idle = "--until", time.time()
+    ask(cluster, 3)
+    busy = "--until", time.time()
+    first = export(*idle).stdout
+    assert first and export(*busy).stdout
+    cluster.run("usage")
+    for node in "loader", "gw1", "h1":  # Only they know of tokens.
+        cluster.wipe(node)
+    cluster.make_journal()
+    for node in "loader", "gw1", "h1":
+        cluster.restart(node)
+    wait_for(cluster.all_joined, "the nodes to join")
+    cluster.recover("--plan", cluster.plan(RING).path)
+    wait_for(accept_all, "every gap to be accepted")
+    assert export(*idle).stdout == first
+    again = export(*busy)
+    assert (again.returncode, again.stdout) == (1, "") and "other counts" in again.stderr

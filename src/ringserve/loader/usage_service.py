@@ -455,15 +455,15 @@ class LedgerService:
             commits = await self._announce()
             # Safeguard: a final period waits for its mark to be stored
             if query.until is not None and all(gap.accepted for gap in answer.gaps):
-                await self._await_witnesses((self._loader.word.term, commits))
+                await self._await_witnesses((self._loader.word.term, commits), search.export())
         return answer
 
-    async def _await_witnesses(self, mark: tuple[int, int]) -> None:
+    async def _await_witnesses(self, mark: tuple[int, int], export: wire.Export) -> None:
         asked: set[_Node] = set()
 
         def is_stored(word: Word) -> bool:
             for node in set(self._nodes.values()) - asked:
-                node.link.send(wire.Witness(*mark))
+                node.link.send(wire.Witness(*mark, export))
                 asked.add(node)
             return len({node.name for node in asked if node.witnessed >= mark}) >= word.witnesses
 

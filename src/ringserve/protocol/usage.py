@@ -137,6 +137,10 @@ class Closed(Struct, frozen=True, array_like=True):
 Rings = tuple[tuple[RingId, Ring], ...]
 
 
+Export = tuple[Number, Number]
+"""Hashes of a final period's query, and of its lines."""
+
+
 class Entry(Struct, frozen=True, omit_defaults=True):
     at: Time
     """On the loader's clock, or 0 before the node has heard from one."""
@@ -159,6 +163,8 @@ class Entry(Struct, frozen=True, omit_defaults=True):
     """The name of the model of each generation in `rings`."""
     gateways: tuple[tuple[Number, Name, Time], ...] = ()
     """The run, name and start of each `Unjournaled` gateway, before it has a session here."""
+    exports: tuple[Export, ...] = ()
+    """For a ledger that is rebuilt from the logs to check itself against."""
 
 
 class Offer(Struct, frozen=True, tag=True):
@@ -206,6 +212,8 @@ class Witness(Struct, frozen=True, tag=True):
 
     term: int
     commits: int
+    export: Export
+    """The node logs this first."""
 
 
 class Trouble(Struct, frozen=True, tag=True):

@@ -37,7 +37,7 @@ from ringserve.protocol.usage import (
 )
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage import spared
+from ringserve.usage import final, spared
 from ringserve.usage.accounting import Claim, Counts, Request, Settlement, claim_of
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.gaps import add_gap
@@ -194,6 +194,8 @@ class Booking:
         for number, name, since in entry.gateways if arrival.role == "agent" else ():
             gateway = self._account(Arrival("gateway", name, now, arrival.report), number)
             gateway.run = replace(gateway.run, since=min(gateway.run.since, since, now))
+        for export in entry.exports:
+            final.note_export(self._db, export)
         if entry.models:
             put_generations(self._db, self._head, [(*each, 0) for each in entry.models])
         if is_old or not all(part.has_outcomes for part in entry.parts):

@@ -1,12 +1,13 @@
 """Remembers each period that was reported complete, with the accepted gaps that it listed.
 
 Nothing is booked into such a period, so no later doubt, such as a wrong clock's, is about it.
+The nodes log a hash of each, so a ledger that has lost one can tell if it now gives other lines.
 Use this inside a `transaction`.
 """
 
 import msgspec
 
-from ringserve.protocol.usage import NEVER, Gap, Query
+from ringserve.protocol.usage import NEVER, Export, Gap, Query
 from ringserve.system.sql import Database
 from ringserve.usage.tables import update
 
@@ -36,6 +37,15 @@ def keep_unknown(db: Database, until: float) -> None:
     """An earlier release may have exported any period that ends by this time."""
     sql = "INSERT INTO usage_final VALUES (?, 0, '', NULL) ON CONFLICT DO NOTHING"
     db.execute(sql, (until,))
+
+
+def note_export(db: Database, export: Export) -> None:
+    db.execute("INSERT INTO usage_digests VALUES (?, ?) ON CONFLICT DO NOTHING", export)
+
+
+def has_changed(db: Database, export: Export) -> bool:
+    rows = db.execute("SELECT lines FROM usage_digests WHERE query = ?", export[:1])
+    return bool(rows) and all(lines != export[1] for (lines,) in rows)
 
 
 def last_end(db: Database) -> float:

@@ -254,6 +254,7 @@ class Reporter:
                 task.cancel()
 
     async def _witness(self, link: Link, asked: Witness) -> None:
+        await self._writer.call(partial(self._scribe.witness, asked.export))
         await self.store_mark(asked.term, asked.commits)
         link.send(asked)
 

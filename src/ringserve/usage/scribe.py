@@ -24,7 +24,7 @@ from msgspec.structs import replace
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Ring
-from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Report, Rings, Trouble
+from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Export, Report, Rings, Trouble
 from ringserve.usage import record, returns, streams, witness
 from ringserve.usage.log import HARMLESS, Disk, Log
 from ringserve.usage.record import Label
@@ -169,6 +169,9 @@ class Scribe:
         """Have the ledger await a gateway's run. The one before it may have closed its own log."""
         # Safeguard: a head logs a gateway that is not journaled
         self._append(Entry(0, gateways=((run, name, since),)))
+
+    def witness(self, export: Export) -> None:
+        self._append(Entry(0, exports=(export,)))
 
     def assigned(self, assignment: Assignment) -> None:
         """Describe each placement that may have rows here, for the ledger to name their hosts."""

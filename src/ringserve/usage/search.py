@@ -13,9 +13,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
+import msgspec
+from xxhash import xxh3_64, xxh3_64_intdigest
+
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import written_name
-from ringserve.protocol.usage import Answer, Gap, Line, Query
+from ringserve.protocol.usage import Answer, Export, Gap, Line, Query
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
 from ringserve.usage import final, gaps
@@ -53,7 +56,7 @@ FOR_EVER = 3600.0 * 2**29
 
 UNSURE = "the loader cannot tell whether its store has lost anything; see `ringserve status`"
 CHANGED = "this was once reported complete with other counts, which the ledger no longer has"
-"""Only of a period that a release before 0.8.0 exported, and then rebuilt."""
+"""Only in a ledger that was lost. It cannot be accepted."""
 
 _OWN = tenant_id(OWN_TENANT)
 _Group = tuple[int, int, str, int]
@@ -83,6 +86,7 @@ class Search:
         self._gaps: list[Gap] = []
         self._models: dict[int, str] = {}
         self._names_models = True
+        self._hash = xxh3_64()
         self._details_since = FOR_EVER
         """The earliest time that is counted from details, and not from totals."""
 
@@ -110,6 +114,8 @@ class Search:
                     sql = "SELECT tenant, name FROM usage_tenants WHERE since < ?"
                     self._names = dict(db.execute(sql, (self._until,)))
                     lines = self._lines()
+                if query.until is not None:
+                    self._hash.update(b"".join(map(msgspec.msgpack.encode, lines)))
                 if older:
                     older.add(lines, self.answer())
             yield lines
@@ -117,8 +123,17 @@ class Search:
             if head.expired and self._details_since <= head.expired:
                 cause = "the requests' details have expired"
                 self._gaps.append(make_gap("expired", cause, 0, head.expired))
+            is_rebuilt = any(gap.cause == gaps.LOST for gap in self._gaps)
+            is_whole = all(gap.accepted for gap in self._gaps)
+            # Safeguard: a rebuilt ledger gives no other export
+            if is_rebuilt and is_whole and final.has_changed(db, self.export()):
+                self._gaps.append(make_gap(self.export(), CHANGED, self._since, self._until))
             if older:
                 self._gaps = older.conclude(db, self._gaps)
+
+    def export(self) -> Export:
+        asked = xxh3_64_intdigest(msgspec.msgpack.encode(self._query))
+        return asked >> 1, self._hash.intdigest() >> 1
 
     def answer(self) -> Answer:
         since = None if self._query.since is None else self._since

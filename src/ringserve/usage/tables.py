@@ -81,7 +81,8 @@ TABLES = {
     "absences": f"run BIGINT, since {TIME}, until {TIME}",
     "spared": f"""request BYTEA, generation BIGINT, details BYTEA, latest {TIME},
         PRIMARY KEY (request, generation)""",
-    # See `final`.
+    # And these two are `final`'s.
+    "digests": "query BIGINT, lines BIGINT, PRIMARY KEY (query, lines)",
     "final": f"until {TIME}, since {TIME}, scope TEXT, gaps BYTEA, "
     "PRIMARY KEY (until, since, scope)",
     # The operator's limit, if there is one.
