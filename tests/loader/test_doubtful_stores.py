@@ -106,6 +106,7 @@ def test_a_condition_during_a_halt_is_judged_by_what_is_live(world):
     world.load(plan("b"))
     world.restore(copy)
     world.run(3)
+    assert [row.generation for row in world.status().loads if row.state == "serving"] == [2]
     assert "is 2, not 1" in why(world.recover(if_generation=1, start_empty=True))
     assert "is 2, not 0" in why(world.ask(op.Forget("agent", "h9", if_generation=0)))
     assert "is 2, not 0" in why(world.ask(op.Unload(2, if_generation=0)))

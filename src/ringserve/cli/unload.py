@@ -6,7 +6,7 @@ from contextlib import suppress
 from ringserve.cli import changes
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import say
-from ringserve.protocol.operator import Fetched, GetLoad, Unload, Unloaded
+from ringserve.protocol.operator import Fetched, GetLoad, GetStatus, Status, Unload, Unloaded
 from ringserve.system.errors import RingserveError
 
 
@@ -21,5 +21,9 @@ def run(args: argparse.Namespace) -> None:
     if not args.json:
         # Any number can be retired, so a mistyped one would pass for a stopped model.
         with suppress(RingserveError):
-            if Client(args.cluster).call(GetLoad(args.generation), Fetched).load is None:
+            client = Client(args.cluster)
+            if client.call(GetLoad(args.generation), Fetched).load:
+                return
+            # A halted journal may have lost that load.
+            if all(each.kind != "halted" for each in client.call(GetStatus(), Status).problems):
                 say(f"note: no recent load had the number {args.generation}")

@@ -320,6 +320,7 @@ class Loader:
         if self.state.halted:
             kept = (problem for problem in problems if problem.kind in _NOT_OF_LOADS)
             problems = marks.halted(self.state), *kept
+            status = replace(status, loads=recovery.known_loads(self._review, status.loads))
             # A halted loader refuses to accept a gap, so it does not ask for that.
             of_usage = [problem for problem in of_usage if problem.kind != "usage_gap"]
         elif not (self.sure or self.listening):

@@ -67,6 +67,16 @@ def forget(review: Review, request: operator.Forget) -> operator.Done:
     return operator.Done()
 
 
+def known_loads(review: Review, rows: tuple[operator.LoadRow, ...]) -> tuple[operator.LoadRow, ...]:
+    """The journal's rows for `status`, and those of the live loads that it has lost."""
+    newest = _newest(review)
+    found = {row.generation: row for row in rows}
+    for live in adoption.standing_of(newest[1]).live if newest else ():
+        if not review.state.tombstones.covers_generation(live.generation):
+            found[live.generation] = live.row()
+    return tuple(found[generation] for generation in sorted(found))
+
+
 def _guard(review: Review, change: operator.Change, of_generation: int = 0) -> None:
     """A halted journal may be old, so `if_generation` is judged by what the nodes hold."""
     if review.state.halted and change.if_generation is not None:
