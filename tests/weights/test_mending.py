@@ -3,8 +3,8 @@
 import asyncio
 import base64
 import shutil
-import socket
 import subprocess
+import threading
 from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
@@ -22,9 +22,9 @@ from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
 from ringserve.protocol.plan.file import make_manifest
-from ringserve.protocol.weights import Share, Shares
+from ringserve.protocol.weights import Route, Share, Shares
 from ringserve.weights.arrival import Arrival
-from ringserve.weights.choices import Stored, to_prune
+from ringserve.weights.choices import Choices, Search, Stored, Supplier, to_prune
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.messages import Setup
 from tests.backends.models import tiny_model
@@ -37,26 +37,38 @@ web = couriers.web
 EAST = ring("east", "h1 h2", 12)
 
 
-@pytest.mark.parametrize("fault", ["dropped", "refused"])
 @in_a_loop
-async def test_hosts_ahead_with_no_access_hold_nobody_up(tmp_path, web, fault):
-    write_model(web.folder / "v7", 200, 7)
-    pin, layers = pinned(web.folder / "v7"), range(200)
-    with socket.socket() as firewall:
-        firewall.bind(("127.0.0.1", 0))
-        if fault == "dropped":
-            firewall.listen()
-        blocked = f"http://127.0.0.1:{firewall.getsockname()[1]}/v7"
+async def test_hosts_ahead_with_no_access_hold_nobody_up(tmp_path, web):
+    """Their requests hang, and in the end fail. The host behind must not wait to hear of that."""
+    pin, layers, over = web.pin, range(4), threading.Event()
+    with Web(web.folder) as firewall:
+        firewall.admits = lambda request: over.wait(15)
+        blocked = {"private_url": f"{firewall.url}/v7", "limit_s": 10}
         async with some_hosts(tmp_path) as hosts:
-            hosts.tell("a", web.model, pin, layers, private_url=blocked, limit_s=10)
-            hosts.tell("b", web.model, pin, layers, private_url=blocked, limit_s=10, ahead="a")
+            hosts.tell("a", web.model, pin, layers, **blocked)
+            hosts.tell("b", web.model, pin, layers, **blocked, ahead="a")
             hosts.tell("c", web.model, pin, layers, limit_s=10, ahead="ba")
-            stock, errors = hosts.couriers["c"].stock, set()
+            stock = hosts.couriers["c"].stock
             while stock.orders:
-                errors |= {stock.status[0].error} - {""}
-                assert len(errors) <= (10 if fault == "refused" else 0), "it waits for each piece"
+                assert not stock.status[0].error
                 await asyncio.sleep(0.02)
+        over.set()
     assert not lacks(tmp_path / stock.folder(web.model, pin, layers), pin, layers)
+
+
+def test_a_host_that_lives_off_those_behind_it_is_not_waited_for(tmp_path):
+    write_model(tmp_path, 1, 7)
+    pin = pinned(tmp_path)
+    piece = pin.inventory.pieces[0]
+    routes = {piece.audience: Route(1, ("a",), ("c",))}
+    choices = Choices(Share(1, "s3://bucket/v7", pin, frozenset([0]), routes))
+    choices.worked(0)
+    choices.round_failed(Search(piece), 1)
+    choices.worked(20)
+    choices.fed(piece, Supplier("host", "c"), 20)
+    assert choices.idle_s(20) == 20
+    choices.fed(piece, Supplier("host", "a"), 19)
+    assert choices.idle_s(20) == 1
 
 
 @pytest.mark.parametrize("name", [CONFIG, WEIGHTS, INDEX])

@@ -105,6 +105,12 @@ def test_two_releases_with_equal_times_and_sizes_do_not_pass_for_one(tmp_path, w
         assert pinned_by_command(plan(web.url)) == read_plan(plan(web.folder))[1].bare
 
 
+def test_mirrors_that_disagree_only_on_times_are_one_source(tmp_path, web, plan):
+    web.folder, times = release(tmp_path / "v1"), count()
+    web.etag = lambda path: next(times)
+    assert pinned_by_command(plan(web.url)) == read_plan(plan(web.folder))[1].bare
+
+
 def test_a_folder_that_is_rewritten_meanwhile_is_refused(tmp_path, plan, monkeypatch):
     old, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
 
@@ -123,6 +129,15 @@ def test_damage_in_the_cache_is_not_pinned(tmp_path, web, plan, etag):
     _, pin = read_plan(plan(web.url))
     tune(tmp_path / pin.inventory.copy, pin, whole=False, at=LONG_AGO)
     assert pinned_by_command(plan(web.url)) == pin.bare
+
+
+def test_damage_in_the_cache_of_a_bucket_is_not_pinned(tmp_path, web, plan, monkeypatch):
+    release(tmp_path / "v1")
+    web.etag = by_content
+    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
+    _, pin = read_plan(path := plan(f"s3://{ACCESS_KEY}:{SECRET_KEY}@v1"))
+    tune(tmp_path / pin.inventory.copy, pin, whole=False, at=LONG_AGO)
+    assert pinned_by_command(path) == pin.bare
 
 
 def test_damage_in_the_hubs_cache_is_mended_or_named(tmp_path, hub, plan, monkeypatch):

@@ -143,9 +143,9 @@ class _Download:
         return None
 
     def _is_current(self, name: str, receipt: Receipt | None) -> bool:
-        version = self._version(name)
-        if not (receipt and version and version == receipt.version):
-            return not (receipt or version)
+        now = self._version(name)
+        if not (receipt and now and (version := receipt.version).may_equal(now)):
+            return not (receipt or now)
         if version.names_content:
             return True
         if version.may_be_hash and version.etag in likely_etags(self._files / name):

@@ -76,6 +76,10 @@ class Version(Struct, frozen=True):
         """Other bytes would have another ETag, however that is computed."""
         return self.in_bucket and self.may_be_hash
 
+    def may_equal(self, other: "Version") -> bool:
+        """Mirrors behind one name may give the same bytes different times."""
+        return self.size == other.size and (self.etag == other.etag or not self.may_be_hash)
+
 
 def is_url(text: str) -> bool:
     """One with a password counts even if its scheme is mistyped, or an error would quote it."""
@@ -201,7 +205,7 @@ class Source:
     def chunks(
         self, name: str, offset: int, size: int, version: Version | None = None
     ) -> Iterator[bytes]:
-        """Part of a file, which must be of that version if one is given."""
+        """Part of a file, which must not differ from the version if one is given."""
         end = offset + size
 
         def rest() -> Iterator[bytes]:
@@ -210,7 +214,7 @@ class Source:
                 return
             is_whole = version and end - offset == version.size
             found = self._store.get(name, options={} if is_whole else {"range": (offset, end)})
-            if version and self._version(found.meta) != version:
+            if version and not version.may_equal(self._version(found.meta)):
                 raise ChangedError(f"{self.url}/{name}")
             for data in found.stream(CHUNK_BYTES):
                 offset += len(data)
