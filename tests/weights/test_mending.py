@@ -225,3 +225,19 @@ def test_a_standby_that_cannot_store_the_model_fails_no_reload(cluster, tmp_path
         plan = replace(cluster.plan(east, model=f"{web.url}/v2", stand_in=BRISK), model=model)
         assert cluster.load(plan).generation == 2
         wait_for(lambda: "standby_unfit" in cluster.problems(), "the standby to be named")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the command cannot reach the folder, and hosts with the pinned bytes fetch nothing",
+)
+def test_a_stale_manifest_of_a_folder_that_only_a_host_has_is_refused(cluster, tmp_path):
+    apart(cluster, tmp_path)
+    write_model(tmp_path / "v2", 12, 2)
+    plan = cluster.plan(EAST, model=tmp_path / "v2", stand_in=BRISK)
+    (manifest := tmp_path / "v2.json").write_text(make_manifest(plan.path).encode())
+    folder = plan.model.rename(tmp_path / "h5" / "v2")
+    cluster.run("load", plan.path, "--manifest", manifest)
+    write_model(folder, 12, 3)
+    assert cluster.run("load", plan.path, "--manifest", manifest, check=False).returncode == 1
