@@ -435,16 +435,24 @@ def test_a_format_is_as_its_standard_has_it(name, right, wrong):
         assert takes(matcher, json.dumps(text)) == (text in right), text
 
 
-@pytest.mark.parametrize(
-    ("schema", "barred", "taken"),
+each_spelling = pytest.mark.parametrize(
+    ("schema", "rare", "usual"),
     [
         ({"required": ["a"]}, '{"note": 1, "a": 2}', '{"a": 2, "note": 1}'),
         (WHOLE, "1.0", "1"),
     ],
 )
-def test_a_valid_value_may_have_to_be_spelled_another_way(schema, barred, taken):
-    assert json.loads(barred) == json.loads(taken)
-    assert takes(compiled(schema), taken) and not takes(compiled(schema), barred)
+
+
+@each_spelling
+def test_a_valid_value_may_be_spelled_in_the_usual_way(schema, rare, usual):
+    assert json.loads(rare) == json.loads(usual) and takes(compiled(schema), usual)
+
+
+@pytest.mark.xfail(strict=True, reason="a grammar takes only the usual spellings")
+@each_spelling
+def test_a_valid_value_may_be_spelled_in_any_way(schema, rare, usual):
+    assert takes(compiled(schema), rare)
 
 
 @pytest.mark.parametrize("sign", [1, -1])
@@ -522,10 +530,11 @@ def meets_a_dead_end(start, text):
     return matcher.is_error()
 
 
-def test_a_part_that_nothing_fits_fails_the_answer_after_hundreds_that_need_a_check():
+@pytest.mark.xfail(strict=True, reason="the search for such parts is bounded")
+def test_a_part_that_nothing_fits_is_left_out_after_hundreds_that_need_a_check():
     sound = {f"k{n}": TEXT | {"pattern": "^x+$", "maxLength": n + 1} for n in range(400)}
     properties = sound | {"abc": TEXT | {"pattern": "^x$", "minLength": 2}}
-    assert meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
+    assert not meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
 
 
 NUMBER = {"type": "number"}

@@ -189,8 +189,8 @@ def test_hundreds_of_different_ranges_fit_one_schema():
     assert takes(matcher, json.dumps({"k7": 7.25, "k500": 100.01}))
 
 
-@pytest.mark.parametrize(
-    ("schema", "barred", "taken"),
+each_spelling = pytest.mark.parametrize(
+    ("schema", "rare", "usual"),
     [
         ({"minimum": 1, "maximum": 1000}, "0.5e2", "50"),
         ({"minimum": 0}, "1e100", "10e99"),
@@ -200,10 +200,17 @@ def test_hundreds_of_different_ranges_fit_one_schema():
         ({"maximum": 15}, "1.50e1", "15"),
     ],
 )
-def test_a_valid_number_may_have_to_be_spelled_another_way(schema, barred, taken):
-    matcher = compiled(NUMBER | schema)
-    assert Fraction(barred) == Fraction(taken)
-    assert takes(matcher, taken) and not takes(matcher, barred)
+
+
+@each_spelling
+def test_a_valid_number_may_be_spelled_in_the_usual_way(schema, rare, usual):
+    assert Fraction(rare) == Fraction(usual) and takes(compiled(NUMBER | schema), usual)
+
+
+@pytest.mark.xfail(strict=True, reason="a grammar takes only the usual spellings")
+@each_spelling
+def test_a_valid_number_may_be_spelled_in_any_way(schema, rare, usual):
+    assert takes(compiled(NUMBER | schema), rare)
 
 
 def test_a_multiple_has_at_most_40_digits():
@@ -211,7 +218,7 @@ def test_a_multiple_has_at_most_40_digits():
     assert takes(matcher, "5" * 40) and not takes(matcher, "5" * 41)
 
 
-@pytest.mark.parametrize(
+each_long_number = pytest.mark.parametrize(
     ("bounds", "start"),
     [
         ({"minimum": 0, "maximum": 1}, "8.5"),
@@ -220,10 +227,19 @@ def test_a_multiple_has_at_most_40_digits():
         ({"maximum": 1}, "1."),
     ],
 )
-def test_a_number_may_run_on_while_it_can_still_be_valid_but_ends_only_if_it_is(bounds, start):
+
+
+@each_long_number
+def test_a_long_number_ends_only_if_it_is_valid(bounds, start):
     matcher, text = compiled(NUMBER | bounds), start + "0" * 500
     assert takes(matcher, text) == is_valid(NUMBER | bounds, text)
-    assert matcher.try_consume_tokens(list(text.encode())) == len(text)
+
+
+@pytest.mark.xfail(strict=True, reason="more digits or an exponent could still make it valid")
+@each_long_number
+def test_a_number_cannot_run_on_for_ever(bounds, start):
+    data = list((start + "0" * 500).encode())
+    assert compiled(NUMBER | bounds).try_consume_tokens(data) < len(data)
 
 
 @pytest.mark.parametrize(
@@ -238,8 +254,14 @@ def test_a_step_with_many_digits_over_a_wide_range_is_refused_by_name(schema):
         text_of(schema)
 
 
-@pytest.mark.parametrize("has_long_tokens", [False, True])
-def test_a_step_that_is_too_costly_for_a_vocabulary_fails_the_answer(has_long_tokens):
+@pytest.mark.parametrize(
+    "has_long_tokens",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="its masks cost too much")),
+    ],
+)
+def test_a_step_that_is_let_in_works_with_any_vocabulary(has_long_tokens):
     texts = [bytes([byte]) for byte in range(256)]
     texts += [b"%0*d" % (n, i) for n in (2, 3) for i in range(10**n) if has_long_tokens]
     tokenizer = LLTokenizer(TokenizerWrapper(llg._Tokens(texts)))
@@ -247,4 +269,4 @@ def test_a_step_that_is_too_costly_for_a_vocabulary_fails_the_answer(has_long_to
     for byte in b"24691.34":
         matcher.compute_bitmask()
         matcher.consume_token(byte)
-    assert (matcher.is_error(), matcher.is_accepting()) == (has_long_tokens, not has_long_tokens)
+    assert (matcher.is_error(), matcher.is_accepting()) == (False, True)
