@@ -111,3 +111,8 @@ def test_a_malformed_call_comes_whole_through_anthropic_s_stream(gateway):
         said = stream.get_final_message()
     assert said.content[0].input == {"invalid_json": "{'city': 'Oslo'}"}
     assert said.stop_reason == "max_tokens"
+
+
+def test_a_missing_field_is_named(gateway):
+    reply = httpx.post(f"{gateway}/detokenize", json={}, timeout=None)
+    assert (reply.status_code, reply.json()["error"]["param"]) == (400, "tokens")

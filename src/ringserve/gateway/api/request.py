@@ -265,6 +265,7 @@ def reading(data: bytes | bytearray) -> Iterator[bytes | bytearray]:
         yield data.removeprefix(BOM_UTF8)
     except msgspec.ValidationError as error:
         path = re.search(r"`\$\.(.*)`$", str(error))
+        path = path or re.search(r"missing required field `(.*)`$", str(error))
         raise ApiError("invalid_value", str(error), param=path and path[1]) from None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
         raise ApiError("invalid_json", f"the body is not JSON in UTF-8: {error}") from None
