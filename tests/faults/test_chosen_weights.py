@@ -1,5 +1,6 @@
 """On real processes, the weights and the plan that answer are those that the operator chose."""
 
+from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from tests.faults.scenario import BRISK, completion
 
@@ -70,3 +71,19 @@ def test_a_load_after_a_replace_puts_the_stages_where_its_plan_says(cluster, sta
     cluster.run("replace", "h1", "--with", "h2")
     cluster.load(first)
     assert [stage.host for stage in cluster.stages()] == ["h1"]
+
+
+def test_an_amendment_that_another_overtakes_fails(cluster, start):
+    start(first := plan(cluster, 1, EAST))
+    adding = cluster.spawn(cluster.argv("load", plan(cluster, 1, EAST, TYPO), "--amend"))
+    wait_for(lambda: len(cluster.json("status")["rings"]) == 2, "the added ring")
+    cluster.load(first, "--amend")
+    assert "has another plan now" in adding.communicate()[1] and adding.returncode == 1
+
+
+def test_a_canary_hides_no_outage_from_check_or_status(cluster, start):
+    start(plan(cluster, 1, EAST), "--spare-hosts", "h2")
+    cluster.load(plan(cluster, 2, WEST), "--hold")
+    assert cluster.json("check", plan(cluster, 3, EAST, reload={"strategy": "swap"}))["outage"]
+    cluster.run("drain", "--host", "h1", "--force")
+    assert cluster.run("status", "--check", check=False).returncode == 4

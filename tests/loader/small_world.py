@@ -126,6 +126,9 @@ class Checks:
     def stuck(self, seen, why):
         self.refused.add(seen)
 
+    def switched_off(self, seen):
+        self.refused.add(seen)
+
     def failed(self, generation, ring=None):
         mine = (each for each in self.refused if each.generation == generation)
         return generation == self.late and (ring in self.refused if ring else any(mine))
@@ -268,10 +271,9 @@ def check_room(before, after, swaps):
 def check_rest(world):
     """Nothing more happens unless a person or a machine does something."""
     want, good = world.intent.want, world.intent.good
-    if world.intent.pending:
-        # Its command has failed, and has said that the load waits for `undrain`.
-        assert all(map(world.is_drained, want.plan.rings)), "a change neither settles nor fails"
-    elif good and world.can_start(good.release) and not any(map(world.answers, world.rings)):
+    assert not world.intent.pending, "a change neither settles nor fails"
+    assert not world.intent.canary_before, "a canary's amendment neither settles nor fails"
+    if good and world.can_start(good.release) and not any(map(world.answers, world.rings)):
         could = [r for r in good.plan.rings if world.is_up(r) and not world.is_drained(r)]
         assert not could, "nothing answers, though a good ring could"
     if want and not (world.down or world.drained) and world.can_start(want.release):

@@ -59,12 +59,13 @@ def test_changes_that_cancel_out_leave_no_one_waiting(world):
 @pytest.mark.parametrize("strategy", ["overlap", "swap"])
 def test_a_load_onto_drained_hosts_alone_says_so_at_once_and_replaces_nothing(world, strategy):
     world.ask(op.Drain(hosts=("h5",)))
-    world.save(plan("b", {"north": "h1 h5"}, strategy=strategy))
-    assert "only ring north, drained" in world.ask(op.Wait(2), within_s=1).message
+    new = plan("b", {"north": "h1 h5"}, strategy=strategy)
+    assert "every ring of the plan is drained" in why(world.ask(op.Save(99, new, PIN), within_s=1))
     world.run(100)
     assert world.routes() >= BOTH
     world.ask(op.Undrain(hosts=("h5",)))
-    assert world.ask(op.Wait(2)) == op.Settled(2)
+    world.run(5)
+    assert world.routes() == BOTH and world.load(new) == op.Settled(2)
 
 
 def test_a_load_says_so_when_every_ring_old_and_new_is_drained(world):

@@ -81,3 +81,42 @@ def test_an_undrain_can_be_repeated_after_its_ring_has_left_the_plan(world):
     world.load(plan("a", PAIR))
     assert [world.ask(op.Undrain(rings=("west",))) for _ in range(2)] == [op.Done()] * 2
     assert "has no ring typo" in why(world.ask(op.Undrain(rings=("typo",))))
+
+
+def test_an_amendment_passes_the_password_on():
+    world = loaded("a")
+    world.ask(op.Amend(plan("a", EAST), PIN, private_url="right"))
+    assert world.core._review.private_urls == {"a": "right"}
+
+
+def test_an_amendment_that_another_overtakes_fails():
+    world, wider = loaded("a"), plan("a", EAST | {"west": "h2"})
+    world["h2"].slow_starts.add("a")
+    world.ask(op.Amend(wider, PIN))
+    waiting = world.begin(op.Wait(1, plan=wider))
+    world.ask(op.Amend(other := plan("a", EAST, drain_s=9), PIN))
+    assert "has another plan now" in why(world.answer(waiting))
+    assert world.ask(op.Wait(1, plan=other)) == op.Settled(1)
+
+
+def test_a_repeated_amendment_waits_for_the_answers_on_the_old_host():
+    world = loaded("a", PAIR)
+    world["h1"].busy = True
+    for _ in range(2):
+        assert world.ask(op.Amend(plan("a", MOVED), PIN), 3) is None
+
+
+def test_a_replace_that_an_unload_overtakes_is_in_the_history():
+    world = loaded("a", PAIR)
+    world["h3"].slow_models.add("a")
+    replacing = world.begin(op.Replace("h2", "h3", reason="on loan"))
+    world.run(1)
+    world.ask(op.Unload(1))
+    assert world.answer(replacing) == op.Done()
+    assert world.ask(op.GetHistory()).events[-1].reason == "on loan"
+
+
+def test_a_replace_that_fails_for_one_ring_names_those_that_have_moved():
+    world = loaded("a", {"east": "h1", "west": "h2 h1"}, place_s=5)
+    world["h2"].unreachable.add("h3")
+    assert "already moved: ring east" in why(world.ask(op.Replace("h1", "h3")))

@@ -441,7 +441,7 @@ class World:
     def load(self, plan, **options):
         saved = self.save(plan, **options)
         failed = isinstance(saved, operator.Failure)
-        return saved if failed else self.ask(operator.Wait(saved.generation))
+        return saved if failed else self.ask(operator.Wait(saved.generation, plan=plan))
 
     def roll_back(self, generation=0, **options):
         return self.ask(operator.Rollback(next(self._numbers), generation, **options))

@@ -101,17 +101,17 @@ def main() -> None:
     parser.add_argument("--version", action="version", version=__version__)
     commands = parser.add_subparsers(metavar="COMMAND", required=True)
     for name, summary in COMMANDS.items():
-        command = commands.add_parser(name, help=summary, description=summary)
-        if sys.argv[1:2] == [name]:
-            module = importlib.import_module(f"{__name__}.{name.replace('-', '_')}")
-            module.add_arguments(command)
-            command.set_defaults(run=module.run)
+        commands.add_parser(name, help=summary, description=summary)
     word = sys.argv[1] if sys.argv[1:] else "--help"
     if word not in COMMANDS and not word.startswith("-"):
         parser.error(f"unknown command {word!r}; {suggestion(word, COMMANDS)}")
     # A command puts in `known_so_far` what the JSON of an error should have besides.
     args = argparse.Namespace(known_so_far={}, give_up_s=None)
     try:
+        if command := commands.choices.get(word):  # Ctrl-C may come during the slow import.
+            module = importlib.import_module(f"{__name__}.{word.replace('-', '_')}")
+            module.add_arguments(command)
+            command.set_defaults(run=module.run)
         _parse(parser, sys.argv[1:] or [word], args)
         if args.give_up_s:
             signal.signal(signal.SIGALRM, _time_out)

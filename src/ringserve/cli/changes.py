@@ -64,7 +64,7 @@ def add_plan(parser: argparse.ArgumentParser) -> None:
         "--manifest",
         type=Path,
         metavar="FILE",
-        help="take the model's digests from this output of `plan manifest`, and read no weights",
+        help="take the model's digests from this output of `plan manifest`, and need no weights",
     )
     parser.add_argument(
         "--keep-hosts",
@@ -107,12 +107,18 @@ def on_given_hosts(
 
 
 def running_load(
-    client: Client, plan: Plan, which: Literal["newest", "today"], *, replace: bool
+    client: Client,
+    plan: Plan,
+    which: Literal["newest", "today"],
+    *,
+    replace: bool,
+    pin: Pin | None = None,
 ) -> Fetched:
     """Of the plan's model, or else of the only one, if the plan is to replace that."""
-    fetched = client.call(GetLoad(which, plan.name), Fetched)
+    compared = (plan, pin) if pin else None
+    fetched = client.call(GetLoad(which, plan.name, compared), Fetched)
     if fetched.load is None and replace and len(fetched.models) == 1:
-        fetched = client.call(GetLoad(which, fetched.models[0]), Fetched)
+        fetched = client.call(GetLoad(which, fetched.models[0], compared), Fetched)
     return fetched
 
 
@@ -201,7 +207,9 @@ def held_generation(client: Client, args: argparse.Namespace, action: str) -> in
     raise RingserveError("no load is held; `ringserve load PLAN --hold 5%` starts a canary")
 
 
-def see_through(client: Client, args: argparse.Namespace, saved: Saved, done: str) -> None:
+def see_through(
+    client: Client, args: argparse.Namespace, saved: Saved, done: str, plan: Plan | None = None
+) -> None:
     """Report a change that is saved, and unless told not to, wait until it has taken effect."""
     result: dict[str, object] = {"generation": saved.generation}
     name = f"generation {saved.generation}"
@@ -215,7 +223,7 @@ def see_through(client: Client, args: argparse.Namespace, saved: Saved, done: st
         return
     say("; ".join((f"{name} {done}", *saved.notes)))
     try:
-        settled = client.call(Wait(saved.generation), Settled)
+        settled = client.call(Wait(saved.generation, plan=plan), Settled)
     except KeyboardInterrupt:
         say(f"stopped waiting, but {name} goes on: `ringserve status` follows it")
         raise

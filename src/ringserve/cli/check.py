@@ -99,7 +99,7 @@ def run(args: argparse.Namespace) -> None:
     needs = memory.needs(plan, footprints, checked.memory if checked else {})
     error = _obstacles(checked, _shortfall(needs, plan, pin, comparison)) if checked else ""
     error = error or comparison.misfit
-    if comparison.differences and (comparison.outage_cause or not error):
+    if comparison.outage_cause or (comparison.differences and not error):
         cause = comparison.outage_cause
         lines.append(f"Loading it means an OUTAGE: {cause}." if cause else "No outage is expected.")
     lines += comparison.advice
@@ -171,7 +171,7 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
     except RingserveError as error:  # A host's folder has no operator's credential.
         return Comparison(f"Not compared with the running plan: {error}", outage=None)
     try:
-        found = changes.running_load(client, plan, "newest", replace=replace)
+        found = changes.running_load(client, plan, "newest", replace=replace, pin=pin)
         # With --replace, the loader chooses which of them ends.
         names = () if replace else (name for name in found.models if name != plan.name)
         others = [client.call(GetLoad("newest", name), Fetched).load for name in names]
@@ -191,14 +191,14 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
         for ring in load.plan.rings
         if (placement := load.placements.get(ring.name))
     ]
-    if not differences or (plan, pin.bare) == (found.written, load.pin.bare):
+    if found.joins:
         summary = f"It is the same as generation {load.generation}, which `load` would join."
         return Comparison(summary, load.generation, advice=moves)
-    cause = diff.outage(load.plan, plan)
+    cause = diff.outage(load.plan, plan, stops_all=found.stops_all)
     summary = f"Compared with generation {load.generation}:"
     comparison = Comparison(summary, load.generation, differences, bool(cause), cause)
     comparison.misfit = _misfit(plan, pin, load, others)
-    if diff.swap_stops_all(load.plan, plan):
+    if found.stops_all:
         comparison.outage_s = SWITCH_S
         limit = "" if plan.reload.drain_s is None else f", at most {plan.reload.drain_s:g} s"
         comparison.advice.append(

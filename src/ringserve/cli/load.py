@@ -44,7 +44,8 @@ def run(args: argparse.Namespace) -> None:
     client = Client(args.cluster, patient=True)
     signed = changes.signature(args)
     if args.amend:
-        saved = client.call(Amend(plan, pin, not args.no_wait, args.beside, **signed), Saved)
+        amend = Amend(plan, pin, not args.no_wait, args.beside, private_url(args.plan), **signed)
+        saved = client.call(amend, Saved)
         done = "is amended"
     else:
         save = changes.new_save(client, plan, pin, signed, force=args.force, share=args.hold)
@@ -53,4 +54,4 @@ def run(args: argparse.Namespace) -> None:
         done = "is saved"
     if saved.joined:
         done = "already has this plan and these weights"
-    changes.see_through(client, args, saved, done)
+    changes.see_through(client, args, saved, done, plan)

@@ -69,8 +69,10 @@ def amend(
         changed |= _change_all_but_hosts(review, request, live, plan)
         for ring, hosts in moving:
             placements.begin(review, request, ring, hosts)
+        if request.private_url:
+            review.private_urls[plan.model] = request.private_url
         loads.try_again(review, live, changed=changed)
-    follows_moves = request.wait and (moving or begun)
+    follows_moves = request.wait and (moving or begun or not changed)
     unmoved = [ring for ring, _ in moving]
     if follows_moves and (progress := placements.follow(review, unmoved, live.rings.values())):
         return progress
@@ -98,6 +100,8 @@ def _checked(
                 f"an amendment cannot change the stages of ring {ring.name}, but for their hosts; "
                 "give the changed ring a new name, or make a new load"
             )
+    if not {ring.name for ring in plan.rings} <= live.standing().keys():
+        loads.check_undrained(review, live.lineage, plan)
     if not request.beside:
         models.check_hosts(state, plan, live.lineage, "pass --beside to serve both there")
     return plan, notes

@@ -56,6 +56,10 @@ class Checks:
             why += f": {trouble(load.fleet, load.ring(ring))}"
         load.wait(why, "stuck", ring.id)
 
+    def switched_off(self, ring: Seen) -> None:
+        load = self.loads[ring.generation]
+        load.errors.setdefault(None, f"{only_drained(load.live)} and switched off")
+
     def failed(self, generation: int, ring: Seen | None = None) -> bool:
         errors = self.loads[generation].errors
         return ring.id in errors if ring else bool(errors)
@@ -69,6 +73,11 @@ def _stopped(state: State, target: Target) -> bool:
     latest = {ring.name: ring for ring in load.rings.values()} if load else {}
     rings = (latest[name] for name in target.ring_names if name in latest)
     return any(ring.served and ring.state > RingState.SERVING for ring in rings)
+
+
+def only_drained(live: LiveLoad) -> str:
+    names = listed("ring", [ring.name for ring in live.planned()])
+    return f"it has only {names}, drained for maintenance"
 
 
 def can_fail(state: State, live: LiveLoad) -> bool:

@@ -28,7 +28,7 @@ def handle(
         case operator.Unload():
             return loads.unload(review, request)
         case operator.GetLoad():
-            return loads.fetch(review.state, request)
+            return loads.fetch(review, request)
         case operator.Drain():
             return maintenance.drain(review, request, link, begun)
         case operator.Undrain():

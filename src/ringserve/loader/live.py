@@ -119,6 +119,8 @@ class LiveLoad(Struct):
     """Why its latest amendment did not settle."""
     restores: int = 0
     """If it or its amendment failed after disturbing service: the generation that came back."""
+    stopped_at: float = 0
+    """When it got its `outcome`, in Unix time."""
 
     @property
     def generation(self) -> int:

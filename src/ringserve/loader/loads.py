@@ -20,6 +20,7 @@ from ringserve.loader.state import State
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Change, Failure, Progress, Saved, Settled, Unloaded
+from ringserve.protocol.plan.diff import swap_stops_all
 from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.parse import check_depth
 from ringserve.protocol.plan.schema import Plan
@@ -98,6 +99,7 @@ def examine(
         raise RingserveError(
             "no load is serving that a canary could be held beside; see `ringserve status`"
         )
+    check_undrained(review, lineage, plan)
     generations.check_limits(state, lineage, plan, request.pin)
     running = state.answering(lineage) if plan.reload.strategy == "overlap" else []
     # A model that is in a reload counts once, since the load can wait for that to end.
@@ -111,6 +113,16 @@ def check_rings(plan: Plan) -> None:
     # A record that broke this would fail every replay.
     if not (0 < len(names) == len(plan.rings) and all(ring.stages for ring in plan.rings)):
         raise RingserveError("a plan needs rings, each with stages and a name of its own")
+
+
+def check_undrained(review: Review, lineage: int, plan: Plan) -> None:
+    """A plan that can answer nobody must not take the place of one that can."""
+    rings = review.state.rings(lineage)
+    in_use = (ring for ring in map(review.see, rings) if not (ring.held or ring.drained))
+    if not review.undrained(plan).rings and any(r.state <= RingState.SERVING for r in in_use):
+        raise RingserveError(
+            "every ring of the plan is drained for maintenance; `ringserve undrain` first"
+        )
 
 
 def check_store(review: Review) -> None:
@@ -337,6 +349,8 @@ def wait(
     past = state.past.get(generation)
     if load and load.undone and not (load.failed or request.goes_back):
         return Failure(f"generation {generation}: {load.undone}", load.restores)
+    if load and request.plan and _is_overtaken(review, load, request.plan):
+        return Failure(f"generation {generation} has another plan now; see `ringserve history`")
     if load and state.is_wanted(load):
         outlook = outlooks.get(generation, Outlook())
         if outlook.error:
@@ -350,6 +364,15 @@ def wait(
     if stopping and review.waited("failed", generation) < UNLOAD_WAIT_S:
         return Progress("stopping its stages")
     return Failure(_ending(state, generation), load.restores if load else 0)
+
+
+def _is_overtaken(review: Review, load: LiveLoad, plan: Plan) -> bool:
+    """Whether an amendment has replaced the plan. A move since then only gets a note."""
+    own = [t for t in review.state.intent(load).wanted() if t.generation == load.generation]
+    target = own[0] if own else load.target
+    if not (own or load.complete) or plan == target.written:
+        return False
+    return not sameness.has_plan(review, load.lineage, target, plan)
 
 
 def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progress:
@@ -464,8 +487,9 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
     return Unloaded(generation, tuple(sorted(unconfirmed | lost_machines)))
 
 
-def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
+def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
     """With several models live and none named, there is no load, and the caller picks a model."""
+    state = review.state
     names = models.live(state)
     load, target = None, None
     if isinstance(request.which, int):
@@ -484,4 +508,10 @@ def fetch(state: State, request: operator.GetLoad) -> operator.Fetched:
     target = target or load.target
     moved = {ring.name: ring.id.placement for ring in load.planned() if ring.id.placement}
     fetched = replace(load.load, plan=target.plan, placements=moved)
-    return operator.Fetched(fetched, tuple(names), target.written)
+    if request.compared is None:
+        return operator.Fetched(fetched, tuple(names))
+    plan, pin = request.compared
+    joins = sameness.repeated(review, load.lineage, plan, pin) is load
+    answering = (ring.ring for ring in review.answering(load.lineage))
+    stops_all = swap_stops_all(answering, review.undrained(plan))
+    return operator.Fetched(fetched, tuple(names), joins, stops_all)

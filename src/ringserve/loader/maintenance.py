@@ -58,7 +58,7 @@ def _concerned(state: State, request: operator.Drain | operator.Undrain) -> list
 def _relied_on(review: Review, lineage: int) -> set[RingId]:
     """The model's rings that answer. With none, those that are to: after a pause, or in a swap."""
     state = review.state
-    answering = {ring.id for ring in state.answering(lineage) if review.fleet.healthy(ring)}
+    answering = {ring.id for ring in review.answering(lineage)}
     coming = (ring for ring in map(review.see, state.rings(lineage)) if not ring.held)
     return answering or {r.id for r in coming if r.state <= RingState.SERVING and not r.drained}
 
@@ -194,12 +194,6 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
         _, plan, notes, _ = loads.examine(review, save)
     except RingserveError as error:
         refusal = str(error)
-    resting = review.state.rests
-    planned = [
-        LiveRing(RingId(0, 0, ring.name), ring, ring.hosts, plan.name, 0) for ring in plan.rings
-    ]
-    if all(map(resting, planned)) and not all(map(resting, review.state.rings())):
-        refusal = "every ring of the plan is drained for maintenance; `ringserve undrain` first"
     findings = preflight.ask(review, link, plan, request.pin, weights=True, speeds=True)
     hosts = [host for ring in plan.rings for host in ring.hosts]
     standbys = dict.fromkeys(h for ring in plan.rings for h in ring.standby if h not in hosts)

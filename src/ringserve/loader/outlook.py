@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from itertools import pairwise
 
 from ringserve.loader import moves, records, trials
-from ringserve.loader.checks import LoadChecks
+from ringserve.loader.checks import LoadChecks, only_drained
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.progress import progress
 from ringserve.loader.retirement import MEMO_S, unfenced_gateways, witnesses
@@ -32,11 +32,9 @@ def outlook(checks: LoadChecks) -> Outlook:
     dead = [ring for ring in rings if review.see(ring).dead]
     going = _going(state, live)
     drained = all(map(state.rests, rings))
-    if drained and (dead == rings or any(review.see(ring).in_service for ring in going)):
-        names = listed("ring", [ring.name for ring in rings])
-        return Outlook(
-            error=f"it has only {names}, drained for maintenance, and waits for `ringserve undrain`"
-        )
+    is_held_up = drained and (dead == rings or any(review.see(ring).in_service for ring in going))
+    if is_held_up and not checks.can_fail:
+        return Outlook(error=f"{only_drained(live)}, and waits for `ringserve undrain`")
     serving = [ring for ring in rings if ring.state == RingState.SERVING]
     _await_rings(checks, [ring for ring in rings if ring not in dead] or rings, going)
     if serving and not (going or state.intent(live).pending):
@@ -53,7 +51,9 @@ def outlook(checks: LoadChecks) -> Outlook:
     if checks.waits or checks.error:
         count = f"{len(serving)} of {len(rings)} rings serve"
         text = "; ".join([count, *checks.waits[:1]])
-        return Outlook(text, checks.error, load=progress(checks, going) if under_way else None)
+        # While the change can fail, only the reconciler may say that it has, and it then ends it.
+        error = "" if checks.can_fail else checks.error
+        return Outlook(text, error, load=progress(checks, going) if under_way else None)
     missing = tuple(ring.name for ring in dead)
     unconfirmed = tuple(sorted(_hosts_with_leftovers(state, live)))
     notes = _notes(review, live)

@@ -4,11 +4,12 @@ A plan file outlives the moves that were made since it was written. So a plan th
 host never puts stages there in silence: the answer says so, or the plan is refused.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
 from ringserve.loader import models, moves, records
+from ringserve.loader.generations import note
 from ringserve.loader.intent import Intent
 from ringserve.loader.live import LiveRing
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
@@ -133,12 +134,15 @@ def begin(review: Review, change: Change, ring: LiveRing, hosts: tuple[str, ...]
         review.journal.write(replace(move, replaces=replaces))
 
 
-def follow(review: Review, unmoved: list[LiveRing], among: Iterable[LiveRing]) -> Progress | None:
+def follow(
+    review: Review, unmoved: list[LiveRing], among: Iterable[LiveRing], moved: Sequence[str] = ()
+) -> Progress | None:
     """Say what an operator's moves wait for, or raise the reason why one was called off."""
     for ring in unmoved:
         if ring.move is None or ring.move.automatic:
             why = ring.called_off or "another change has come between; run the command again"
             others = "; other rings' moves go on" if any(each.move for each in unmoved) else ""
+            others += f"; already moved: {listed('ring', moved)}" if moved else ""
             raise RingserveError(f"{ring.id} did not move: {why}{others}")
     for ring in unmoved:
         return Progress(f"{ring.id}: {review.move_progress.get(ring.id, 'moving')}")
@@ -158,7 +162,8 @@ def replace_host(
     unmoved = [ring for ring in state.rings() if old in ring.hosts] + arriving
     # Once a ring has moved, the freed host may come back into it at once, as its standby.
     hosts_now = {ring.id.unplaced: ring.ring.stage_hosts for ring in unmoved}
-    at_first = hosts_now | review.first(("replace", link), hosts_now)
+    concerned = review.first(("replace", link), hosts_now)
+    at_first = hosts_now | concerned
     unmoved = [ring for ring in unmoved if at_first[ring.id.unplaced] == ring.ring.stage_hosts]
     if not begun:
         models.guard(state, request)
@@ -187,7 +192,8 @@ def replace_host(
     if not request.wait:
         return Done()
     leaving = (ring for ring in state.rings() if old in ring.all_hosts)
-    if progress := follow(review, unmoved, leaving):
+    moved = [r.name for r in state.rings() if r.id.unplaced in concerned and old not in r.hosts]
+    if progress := follow(review, unmoved, leaving, moved):
         return progress
     for ring in state.rings():
         if new in ring.hosts and ring.state >= RingState.SERVING and not review.fleet.healthy(ring):
@@ -200,4 +206,9 @@ def replace_host(
     if stopping and review.waited("request", link, "stop") < STOP_S:
         return Progress(f"waiting for {listed('host', [old])} to stop its stages")
     unconfirmed = f"not yet confirmed by {old}: its stages serve nothing, and stop at next contact"
-    return review.routed(state.retired_at) or Done(unconfirmed if old in state.leftovers else "")
+    if waiting := review.routed(state.retired_at):
+        return waiting
+    if concerned and not any(ring.id.unplaced in concerned for ring in state.rings()):
+        # No move may have been recorded, though the model's ways back now name the new host.
+        note(review, request, "replace", None, f"{old} by {new}, in rings that have ended since")
+    return Done(unconfirmed if old in state.leftovers else "")

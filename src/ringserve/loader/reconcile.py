@@ -32,6 +32,9 @@ class Checks(Protocol):
     def stuck(self, ring: Seen, why: str) -> None:
         """It waits for something that only an operator or a repair can change."""
 
+    def switched_off(self, ring: Seen) -> None:
+        """Like every ring of its load it is drained and dead, which is an error at once."""
+
     def failed(self, generation: int, ring: Seen | None = None) -> bool:
         """A question about it has met an error or its deadline."""
 
@@ -200,6 +203,10 @@ class _Rollout:
             return True  # It takes nothing from clients, as when all rings are drained.
         for ring in self.undrained:
             self.checks.stuck(ring, "it is all that would be left, and does not answer")
+        if not self.undrained and all(ring.dead for ring in self.own):
+            self.checks.switched_off(self.own[0])
+        elif not self.undrained and any(ring.in_service for ring in self.old):
+            self.checks.stuck(self.own[0], "it is drained, and waits for `ringserve undrain`")
         return False
 
     def _canary_rings(self) -> list[Seen]:

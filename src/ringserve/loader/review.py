@@ -150,6 +150,15 @@ class Review:
             placed=self.placed(ring),
         )  # fmt: skip
 
+    def answering(self, lineage: int) -> list[LiveRing]:
+        """The rings that can answer any new request now. With none, the model is down."""
+        return list(filter(self.fleet.healthy, self.state.answering(lineage)))
+
+    def undrained(self, plan: Plan) -> Plan:
+        """The plan without the rings that would be drained for maintenance."""
+        rings = (LiveRing(RingId(0, 0, r.name), r, r.hosts, plan.name, 0) for r in plan.rings)
+        return replace(plan, rings=tuple(each.ring for each in rings if not self.state.rests(each)))
+
     def placed(self, ring: LiveRing) -> Placed:
         load = self.state.live[ring.id.generation].load
         return Placed(ring.ring, load.pin, load.plan.limits)

@@ -195,7 +195,7 @@ class State(Struct):
             case records.LoadStopped():
                 live = self.live[record.generation]
                 live.outcome, live.failed = record.outcome, record.failed
-                live.restores = record.restores
+                live.restores, live.stopped_at = record.restores, entry.at
             case records.AmendmentUndone():
                 live = self.live[record.generation]
                 live.undone, live.restores = record.why, record.restores

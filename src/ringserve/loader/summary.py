@@ -12,7 +12,7 @@ from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.outlook import Outlook
 from ringserve.loader.review import Review, listed, place, trouble
 from ringserve.loader.state import State
-from ringserve.protocol.control import SILENT_S, RingState
+from ringserve.protocol.control import BY_LOADER, SILENT_S, RingState
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.operator import (
     Activity,
@@ -30,7 +30,7 @@ MOVES_SHOWN = 5
 AFTERMATH_S = 120
 """A ring that recovers within this long of a move is taken to be finishing that move."""
 FAILURE_SHOWN_S = 3600
-"""For how long a model's latest load gets a note if it failed and left nothing."""
+"""For how long an operator's latest load of a model gets a note if it failed and left nothing."""
 
 
 def history(state: State) -> History:
@@ -235,15 +235,23 @@ def _lingering(state: State, fleet: Fleet) -> Iterator[StageRow]:
                 )
 
 
+def _may_be_off(state: State) -> frozenset[str]:
+    used = {host for ring in state.rings() for host in ring.hosts}
+    needed = {host for ring in state.rings() if not state.rests(ring) for host in ring.hosts}
+    return state.resting_hosts | (used - needed)
+
+
 def _nodes(state: State, fleet: Fleet) -> Iterator[NodeRow]:
+    may_be_off = _may_be_off(state)
     for role, name in sorted(state.nodes()):
         address = state.roster(role)[name]
         drained = role == "agent" and name in state.resting_hosts
         if node := fleet.nodes[role].get(name):
             work = node.requests, node.held, node.device_bytes, node.host_bytes, node.devices
-            yield NodeRow(role, name, address, True, node.hello.software, drained, *work)
+            row = NodeRow(role, name, address, True, node.hello.software, drained, *work)
         else:
-            yield NodeRow(role, name, address, False, drained=drained)
+            row = NodeRow(role, name, address, False, drained=drained)
+        yield replace(row, may_be_off=role == "agent" and name in may_be_off)
 
 
 def _load_problems(review: Review, outlooks: dict[int, Outlook]) -> Iterator[Problem]:
@@ -274,12 +282,15 @@ def _load_problems(review: Review, outlooks: dict[int, Outlook]) -> Iterator[Pro
 
 
 def _why_none_answers(review: Review, lineage: int) -> str:
-    rings = list(map(review.see, review.state.rings(lineage)))
+    if review.answering(lineage):
+        return ""
+    seen = list(map(review.see, review.state.rings(lineage)))
+    rings = [ring for ring in seen if not ring.held]
     serving = [ring for ring in rings if ring.state == RingState.SERVING]
-    healthy = {r.id for r in review.state.rings(lineage) if review.fleet.healthy(r)}
-    if any(ring.id in healthy and not ring.drained for ring in serving):
-        only_held = all(ring.held for ring in serving)
-        return "only a held load serves, and only its share; promote it" if only_held else ""
+    if not serving and any(
+        r.state == RingState.SERVING and r.healthy and not r.drained for r in seen
+    ):
+        return "only a held load serves, and only its share; promote it"
     why = "every serving ring is broken or drained"
     if not serving:
         starting = any(ring.state < RingState.SERVING for ring in rings)
@@ -293,8 +304,9 @@ def _notes(review: Review) -> Iterator[Problem]:
     """A change that was undone, and left nothing behind, harms no client."""
     state = review.state
     loads = sorted((state.recent | state.live).items())
-    for latest in {load.model: load for _, load in loads}.values():
-        is_fresh = review.journal.unix_time - latest.load.saved_at < FAILURE_SHOWN_S
+    for latest in {load.model: load for _, load in loads if load.load.by != BY_LOADER}.values():
+        failed_at = max(latest.stopped_at, latest.load.saved_at)
+        is_fresh = review.journal.unix_time - failed_at < FAILURE_SHOWN_S
         if latest.failed and is_fresh and latest.generation not in state.live:
             yield _failure(latest)
     for live in state.live.values():
@@ -313,9 +325,9 @@ def _node_problems(review: Review) -> Iterator[Problem]:
     state = review.state
     fleet = review.fleet
     used = dict.fromkeys(host for ring in state.rings() for host in ring.hosts)
-    needed = {host for ring in state.rings() if not state.rests(ring) for host in ring.hosts}
+    may_be_off = _may_be_off(state)
     for host in fleet.silent(used | dict.fromkeys(state.leftovers)):
-        if host in state.resting_hosts or (host in used and host not in needed):
+        if host in may_be_off:
             continue
         known = host in state.agents
         text = f"no contact with host {host}" if known else f"no agent has joined as host {host}"

@@ -73,6 +73,7 @@ class Amend(Change, frozen=True):
     wait: bool = True
     """Answer only once the stages that change their host have moved."""
     beside: bool = False
+    private_url: str = ""
 
 
 class Replace(Change, frozen=True):
@@ -104,6 +105,8 @@ class Wait(Struct, frozen=True, tag=True):
     generation: int
     goes_back: bool = False
     """Wait for it as the way back from a failure, which may be that of its own amendment."""
+    plan: Plan | None = None
+    """Fail if another amendment takes the place of this one, which the command has asked for."""
 
 
 class Settled(Struct, frozen=True, tag=True):
@@ -244,6 +247,8 @@ class GetLoad(Struct, frozen=True, tag=True):
     """A generation, the newest load that is wanted, what a rollback loads by default, or the load
     whose rings settled last."""
     model: str = ""
+    compared: tuple[Plan, Pin] | None = None
+    """Also say what a load of these would do to that model now."""
 
 
 class Fetched(Struct, frozen=True, tag=True):
@@ -251,8 +256,10 @@ class Fetched(Struct, frozen=True, tag=True):
     """None if there is no such load."""
     models: tuple[str, ...] = ()
     """The live ones, oldest first."""
-    written: Plan | None = None
-    """The load's plan as the operator wrote it, before any of its stages moved."""
+    joins: bool = False
+    """A load of what is compared would only repeat the newest one."""
+    stops_all: bool = False
+    """It would be a swap that stops every ring which answers."""
 
 
 class GetOffer(Struct, frozen=True, tag=True):
@@ -432,6 +439,8 @@ class NodeRow(Struct, frozen=True):
     host_bytes: int = 0
     """Staged weights and mirrors in an agent's host memory, likewise."""
     devices: tuple[DeviceStatus, ...] = ()
+    may_be_off: bool = False
+    """The host is drained, or every ring that it has is."""
 
 
 class Event(Struct, frozen=True):

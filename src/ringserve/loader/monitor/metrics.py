@@ -61,7 +61,7 @@ STAGE: Gauges[StageRow] = {
 }
 NODE: Gauges[NodeRow] = {
     "connected": ("1 while the loader hears from the node.", lambda node: node.connected),
-    "drained": ("1 while it is out for maintenance.", lambda node: node.drained),
+    "drained": ("1 while it is out for maintenance.", lambda node: node.drained or node.may_be_off),
     "device_bytes": ("What its fullest device holds.", lambda node: node.device_bytes),
     "host_bytes": ("Staged weights, mirrors and host caches.", lambda node: node.host_bytes),
 }

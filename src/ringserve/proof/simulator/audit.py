@@ -1,7 +1,12 @@
-"""Checks that a loader, which skips work that nothing calls for, decides as if it did all of it."""
+"""Checks that a loader, which skips work that nothing calls for, decides as if it did all of it.
+
+It also has the answers to commands judged: see `outcomes`.
+"""
 
 from ringserve.loader.assignments import Assignments, differs
 from ringserve.loader.core import Loader
+from ringserve.proof.simulator import outcomes
+from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Settled, Wait
 
 
 class AuditedLoader(Loader):
@@ -30,6 +35,15 @@ class AuditedLoader(Loader):
         """Judges keep samples, so an audit must not ask them."""
         if not self._is_auditing:
             super()._judge_hosts()
+
+    def _handle(self, link: int, request: OperatorToLoader, begun: bool) -> LoaderToOperator:
+        answer = super()._handle(link, request, begun)
+        if isinstance(request, Wait) and request.plan:
+            if isinstance(answer, Settled):
+                outcomes.require_in_force(self.state, request.plan, answer)
+            elif isinstance(answer, Failure):
+                outcomes.require_over(self.state, request.plan, request.generation)
+        return answer
 
     def _act(self) -> None:
         sequence, had_records = self.state.sequence, bool(self._journal.unassigned)

@@ -1,7 +1,7 @@
 """Operators who load, amend, hold, roll back, drain and unload, over one another."""
 
 from collections.abc import Callable
-from functools import cache
+from functools import cache, partial
 from itertools import pairwise
 from pathlib import Path
 
@@ -135,10 +135,10 @@ class Operator(Process):
         usual = self._usual_hosts.setdefault((ring, index), host)
         return usual if self._site.sizes and self.world.chance(0.8) else host
 
-    def load(self, plan: Plan, *, hold: bool = False) -> None:
+    def load(self, plan: Plan, *, hold: bool = False, force: bool = True) -> None:
         share = 0.5 if hold else None
         pin = replace(_pin(Path(plan.model)), sizes=self._site.sizes or UNSET)
-        save = say.Save(self._load_id(), plan, pin, True, share, self._at_least(), beside=True)
+        save = say.Save(self._load_id(), plan, pin, force, share, self._at_least(), beside=True)
         self._save(replace(save, replaces=self._site.renames), plan)
 
     def roll_back(self) -> None:
@@ -183,6 +183,9 @@ class Operator(Process):
                 plan = plan if written else self._with_own_hosts(plan)
                 note(plan, answer.generation, answer)
                 wait(plan, answer.generation, held=load.share is not None)
+            elif written and isinstance(answer, say.Saved):
+                self.world.reached["load joined"] += answer.joined
+                self.ask(say.Wait(answer.generation, plan=written))
             elif load:  # It was saved, and its store was lost before the answer came.
                 note(written or load.plan, None, answer)
 
@@ -193,7 +196,7 @@ class Operator(Process):
                     serves = isinstance(answer, say.Settled)
                     self.later(world.random.uniform(0, 5), lambda: decide(plan, number, serves))
 
-            self.ask(say.Wait(number), ended)
+            self.ask(say.Wait(number, plan=written), ended)
 
         def decide(plan: Plan, number: int, serves: bool) -> None:
             def promoted(answer: say.Answer) -> None:
@@ -286,8 +289,19 @@ class Operator(Process):
         self.insist(say.Undrain((host,)), ended)
 
     def amend(self) -> None:
-        """Take rings from a model's newest load, and add one, often under a name that it had."""
+        """Take rings from a model's newest load, and add one, often under a name that it had.
+
+        A limit changes too. Some operators then load the plan from before, or the amended one.
+        """
         random = self.world.random
+
+        def saved(before: Plan, plan: Plan, answer: say.Answer) -> None:
+            if isinstance(answer, say.Saved):
+                self.ask(say.Wait(answer.generation, plan=plan), partial(ended, [before, plan]))
+
+        def ended(plans: list[Plan], _: say.Answer) -> None:
+            if self.world.chance(0.3):
+                self.load(random.choice(plans), force=False)
 
         def found(answer: say.Answer) -> None:
             if isinstance(answer, say.Fetched) and (load := answer.load):
@@ -295,8 +309,10 @@ class Operator(Process):
                 kept = random.sample(rings, random.randint(0, min(2, len(rings))))
                 free = [name for name in RING_NAMES if all(ring.name != name for ring in kept)]
                 added = [self._ring(random.choice(free))] * (not kept or self.world.chance(0.6))
-                plan = replace(load.plan, rings=(*kept, *added))
+                limits = replace(load.plan.limits, sessions=load.plan.limits.sessions + 1)
+                plan = replace(load.plan, rings=(*kept, *added), limits=limits)
                 self.amended.add(load.generation)
-                self.ask(say.Amend(plan, load.pin, beside=True, if_generation=load.generation))
+                amend = say.Amend(plan, load.pin, beside=True, if_generation=load.generation)
+                self.ask(amend, partial(saved, load.plan, plan))
 
         self.ask(say.GetLoad("newest", random.choice(self._site.names)), found)

@@ -87,6 +87,7 @@ class Rollbacks:
                 if state <= RingState.SERVING:
                     self._world.require(number >= rollback, f"{record}, after rollback {rollback}")
                 if state == RingState.SERVING:
+                    self._require_whole_canary(record)
                     self._has_served.add(number)
             case records.LoadCompleted(number) if number in self._loads:
                 self._owed[self._model(number)] = number
@@ -98,6 +99,21 @@ class Rollbacks:
             case records.Noted(event) if event.action == "unload" and event.generation:
                 for generation in event.generation, *self._rejected_with(event.generation):
                     self._unload(generation)
+
+    def _require_whole_canary(self, moved: records.RingsMoved) -> None:
+        """One that began with only some of its rings could fail with its share taken already."""
+        number = moved.generation
+        if self._loads[number].share is None or number in self._has_served:
+            return
+        state = self._cluster.store.state()
+        if (
+            (live := state.live.get(number))
+            and live.held
+            and number not in self._cluster.operator.amended
+        ):
+            reload, rings = live.load.plan.reload, [r for r in live.planned() if not state.rests(r)]
+            due = min(reload.rings_at_a_time or len(rings), len(rings) - reload.dead_rings)
+            self._world.require(len(moved.rings) >= due, f"a canary begins with only {moved}")
 
     def _require_ring_or_way_back(self, failure: records.LoadStopped) -> None:
         """A later load would hide the gap by the time that the cluster has settled."""

@@ -1,6 +1,6 @@
 """How a plan differs from the running one, and what loading it would mean."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
 from msgspec.structs import asdict, replace
@@ -51,18 +51,18 @@ def differences(old: Plan, old_pin: Pin, new: Plan, new_pin: Pin) -> Iterator[st
         yield "the rings are in another order"
 
 
-def outage(old: Plan, new: Plan) -> str:
+def outage(old: Plan, new: Plan, *, stops_all: bool) -> str:
     """Why clients would be refused if `new` were loaded over `old`, or empty text."""
     if new.name != old.name:
         return f"clients that ask for {old.name!r} are refused once it is retired"
-    if swap_stops_all(old, new):
+    if stops_all:
         return "swap must stop every running ring to make room for its first step"
     return ""
 
 
-def swap_stops_all(old: Plan, new: Plan) -> bool:
+def swap_stops_all(answering: Iterable[Ring], new: Plan) -> bool:
     first = {host for ring in new.rings[: new.reload.rings_at_a_time or 1] for host in ring.hosts}
-    return new.reload.strategy == "swap" and all(first & set(ring.hosts) for ring in old.rings)
+    return new.reload.strategy == "swap" and all(first & set(ring.hosts) for ring in answering)
 
 
 def only_hosts_differ(old: Plan, new: Plan) -> bool:
