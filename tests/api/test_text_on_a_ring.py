@@ -1,6 +1,10 @@
 """What the official clients get from a scripted model on real processes."""
 
 import json
+import shutil
+import subprocess
+import sys
+from pathlib import Path
 
 import anthropic
 import httpx
@@ -116,3 +120,34 @@ def test_a_malformed_call_comes_whole_through_anthropic_s_stream(gateway):
 def test_a_missing_field_is_named(gateway):
     reply = httpx.post(f"{gateway}/detokenize", json={}, timeout=None)
     assert (reply.status_code, reply.json()["error"]["param"]) == (400, "tokens")
+
+
+def test_openai_s_stream_helper_counts_each_log_probability_once(gateway):
+    body = {"model": "m", "messages": HI, "n": 2, "logprobs": True, "temperature": 0}
+    body["extra_body"] = {"chat_template_kwargs": {"cue": "<late>"}}
+    with openai.OpenAI(base_url=f"{gateway}/v1", api_key="none", max_retries=0) as client:
+        whole = client.chat.completions.create(**body)
+        with client.chat.completions.stream(**body) as stream:
+            streamed = stream.get_final_completion()
+    for one, other in zip(whole.choices, streamed.choices, strict=True):
+        assert [e.token for e in one.logprobs.content] == [e.token for e in other.logprobs.content]
+
+
+GATHER = """
+import OpenAI from "openai";
+const client = new OpenAI({ baseURL: process.argv[1], apiKey: "none" });
+const stream = client.chat.completions.stream(JSON.parse(process.argv[2]));
+process.stdout.write((await stream.finalMessage()).reasoning_content);
+"""
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it overwrites the fields that it does not know"
+)
+def test_the_stream_helper_for_node_gathers_all_the_thinking(gateway):
+    if not (shutil.which("node") and Path(sys.prefix, "node_modules/openai").exists()):
+        pytest.skip("needs Node.js and its openai package")
+    body = {"model": "m", "messages": HI, "temperature": 0}
+    body["chat_template_kwargs"] = {"cue": "<first>"}
+    argv = ["node", "--input-type=module", "-e", GATHER, f"{gateway}/v1", json.dumps(body)]
+    assert subprocess.check_output(argv, cwd=sys.prefix, text=True) == "".join(SCRIPTS[4][2:5])

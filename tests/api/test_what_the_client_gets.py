@@ -246,3 +246,14 @@ def test_a_model_that_begins_its_json_with_a_space_is_not_steered_to_a_call(tmp_
 def test_thinking_that_follows_some_text_comes_back_apart(tmp_path):
     model = scripted(tmp_path, ["<:>", "Well.", "<think>", "Hm.", "</think>", "12"])
     assert choice(model)["message"].get("reasoning") == "Hm."
+
+
+def test_a_call_that_a_stop_string_cuts_at_its_marker_is_said_to_be_cut(tmp_path):
+    answer = Model(tmp_path, "hermes").answer("<tool_call>", Finish.STOP_STRING)
+    assert answer == ("", "<tool_call>", [], True)
+
+
+@pytest.mark.xfail(strict=True, reason="the stage spells each special token that a stop names")
+def test_a_stop_string_that_never_matches_changes_nothing(tmp_path):
+    model = scripted(tmp_path, ["<:>", "Yes.", "<|turn|>", " Bye."], special=["<|turn|>"])
+    assert choice(model, stop="<|turn|>user")["message"]["content"] == "Yes. Bye."

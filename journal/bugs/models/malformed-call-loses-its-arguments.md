@@ -1,6 +1,7 @@
 # A malformed call was returned as sound, with no arguments
 
 Found by an independent tester, a model: part `models`, script `malformed-call-loses-its-arguments.py`.
+Another, of part `clients`, found more cases: `early-brace-drops-arguments.py` and `malformed-second-call-passes.py`.
 
 **How it showed.** `{"name": "delete_rows", "args": {"where": ...}}` became `delete_rows()`.
 

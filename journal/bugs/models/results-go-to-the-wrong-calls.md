@@ -1,6 +1,7 @@
 # A chat gave tool results to the wrong calls
 
 Found by an independent tester, a model: part `models`, script `chat-swaps-tool-results.py`.
+Another, of part `clients`, found more cases: `lone-result-goes-to-first-call.py`.
 
 **How it showed.** With results sent as they finished, "Ann owes 900" and "Bob owes 900" had one prompt.
 

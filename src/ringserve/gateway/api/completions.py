@@ -119,6 +119,11 @@ class ChatEncoder(ChoiceEncoder):
     WHOLE = "chat.completion"
     _has_calls = False
 
+    def chunk(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
+        # OpenAI's stream helpers count the log probabilities of a choice's first chunk twice.
+        role = super().chunk([], tokens, b"") if notes and not self._begun else b""
+        return role + super().chunk(events, tokens, notes)
+
     def _delta(self, events: list[Event]) -> bytes:
         if self._begun and len(events) == 1 and type(only := events[0]) is Content:
             return b'"delta":{"content":%b}' % encode(only.text)  # Nearly every chunk is such.

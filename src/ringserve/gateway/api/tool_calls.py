@@ -142,6 +142,8 @@ class CallParser:
         return joined(events)
 
     def _end(self, finish: int) -> None:
+        if finish == Finish.STOP_STRING and self._read in (self._before_call, self._in_name):
+            self._malformed |= self._is_marked
         if self._read == self._after_arguments:
             self._spoil()
         elif self._read == self._in_object:
