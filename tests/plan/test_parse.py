@@ -104,7 +104,7 @@ def test_a_plan_as_people_type_it_equals_the_clean_one(folder, old, new):
         ('"5-11"', '"5-99999999"', "over the limit"),
         ('"5-11"', '"5-9"', "stage 2: the model has 12 layers (0-11), so layers 10-11 are missing"),
         ('"5-11"', '"5-12"', "stage 2: it ends at layer 12, but the model has 12 layers"),
-        ('"5-11"', "5-11", "line 19, column 28): '{ host = \"h1\", layers = 5-11 },'"),
+        ('"5-11"', "5-11", "(at line 19, column 28)"),
         ('layers = "4', 'layer = "4', "stage 1: unknown key 'layer'; did you mean 'layers'?"),
         ('host = "h2", ', "", "ring east, stage 1: 'host' is missing"),
         ("stages =", "stage =", "ring east: unknown key 'stage'; did you mean 'stages'?"),

@@ -8,13 +8,17 @@ from setproctitle import setproctitle
 
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import write_durably
+from ringserve.system.secrecy import HIDDEN, PASSWORD_SETTING, may_hold_secret
 
 INVALID = (
     "the store is not a valid PostgreSQL URL; in a password, write @ as %40, / as %2F and % as %25"
 )
-HIDDEN = "(hidden)"
-_SECRET = re.compile(r"://[^/]*:.*@|password\s*=", re.DOTALL)
-_MAY_HOLD_AT = ("user", "password", "sslpassword")
+MISPLACED = (
+    "the store's password is inside another setting; put a space before `password=`, or in a URL "
+    "a ? before the first setting and & before each other"
+)
+_PASSWORDS = ("password", "sslpassword")
+_MAY_HOLD_AT = ("user", *_PASSWORDS)
 """In any other setting, a bare @ may be where a password was meant to end."""
 
 
@@ -39,6 +43,8 @@ def settings(url: str) -> dict[str, str]:
         or not re.fullmatch(r"[\d,]*", str(found.get("port", "")))
     ):
         raise RingserveError(INVALID)
+    if any(PASSWORD_SETTING.search(str(found[name])) for name in found.keys() - _PASSWORDS):
+        raise RingserveError(MISPLACED)
     return {name: str(value) for name, value in found.items()}
 
 
@@ -52,6 +58,8 @@ def read(given: str) -> str:
         why = "it is empty"
     except OSError as error:
         why = error.strerror or ""
+    if may_hold_secret(given):
+        raise RingserveError(f"cannot read the store's URL: {why}; put @ only before a file's name")
     raise RingserveError(f"cannot read the store's URL from {given[1:]}: {why}")
 
 
@@ -63,7 +71,7 @@ def in_file(url: str, folder: Path) -> str:
 
 def from_command_line(given: str) -> str:
     """The same, checked. From now on `ps` does not show a URL that may hold a password."""
-    if _SECRET.search(given):
+    if may_hold_secret(given):
         setproctitle(" ".join(word.replace(given, HIDDEN) for word in sys.orig_argv))
     settings(url := read(given))
     return url
@@ -71,7 +79,7 @@ def from_command_line(given: str) -> str:
 
 def without_passwords(message: str) -> str:
     """An error may quote the command line, where a URL may be in the wrong place."""
-    for word in filter(_SECRET.search, sys.argv):
+    for word in filter(may_hold_secret, sys.argv):
         value = word.partition("=")[2] if word.startswith("--") else word
         for form in (value, repr(value)[1:-1], str(Path(value))):
             message = message.replace(form, HIDDEN)

@@ -1,6 +1,5 @@
 """Turns a plan's TOML into a `Plan`, or says which ring, stage or setting is wrong, and why."""
 
-import re
 import tomllib
 from collections.abc import Mapping
 from typing import Any, Literal, TypeVar, get_args, get_origin
@@ -52,9 +51,8 @@ def parse_toml(text: str) -> dict[str, Any]:
     except RecursionError:
         raise PlanError("not valid TOML: it is nested too deeply") from None
     except ValueError as error:
-        line = re.search(r"at line (\d+)", str(error))
-        quoted = f": {shown(text.split(chr(10))[int(line[1]) - 1].strip())}" if line else ""
-        raise PlanError(f"not valid TOML: {error}{quoted}") from None
+        # The error has the line's number. The line itself may hold a secret.
+        raise PlanError(f"not valid TOML: {error}") from None
 
 
 def parse_plan(document: Mapping[str, Any]) -> Plan:

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from ringserve.system.errors import RingserveError
+from ringserve.system.secrecy import HIDDEN, may_hold_secret
 
 MAX_LAYER = 65_535
 MAX_SHOWN_CHARACTERS = 80
@@ -22,10 +23,12 @@ class PlanError(RingserveError):
 
 
 def shown(value: object) -> str:
-    """A value as a message quotes it: short, and with control characters escaped."""
+    """A value as a message quotes it: short, with no secret, and control characters escaped."""
     if isinstance(value, dict | list):
         return "a table" if isinstance(value, dict) else "a list"
     text = repr(value)
+    if may_hold_secret(text):
+        return HIDDEN
     return text if len(text) <= MAX_SHOWN_CHARACTERS else text[:MAX_SHOWN_CHARACTERS] + "..."
 
 
