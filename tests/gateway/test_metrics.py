@@ -48,7 +48,9 @@ def scrape(rig, access, peer, key, host="x"):
         ("192.0.2.1", "a", False, {"ann"}),
         ("192.0.2.1", "o", False, {"ann", "bob"}),
         ("192.0.2.1", "o", True, {"ann", "bob"}),
-        ("::ffff:127.0.0.1", "", False, {"ann", "bob"}),
+        ("::ffff:127.0.0.1", "", False, set()),
+        ("127.0.0.1", "a", False, {"ann"}),
+        ("127.0.0.1", "o", False, {"ann", "bob"}),
     ],
 )
 def test_who_may_read_the_metrics_and_which_tenants_they_see(tmp_path, peer, key, public, tenants):
@@ -88,6 +90,10 @@ def test_a_canary_s_latency_and_errors_are_apart():
         *((host, b"200") for host in ("localhost:8000", "127.0.0.1:8000", "[::1]:8000")),
         *((host, b"401") for host in ("rebound.example:8000", "127.0.0.1.example")),
         ("localhost\r\nX-Forwarded-For: 192.0.2.1", b"401"),
+        *(
+            (f"localhost\r\n{name}: x", b"401")
+            for name in ("X-Real-IP", "Via", "X-Forwarded-Proto")
+        ),
     ],
 )
 def test_loopback_opens_the_metrics_to_no_web_page_or_proxy(tmp_path, host, status):

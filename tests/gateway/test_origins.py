@@ -26,9 +26,10 @@ def test_what_is_no_safe_origin_is_refused_by_name(typed):
 
 
 @pytest.mark.parametrize("origin", [b"http://a.example", b"https://a.example.org", b"null"])
-def test_another_origin_can_read_nothing_and_without_keys_can_send_nothing(origin):
+def test_another_origin_can_send_nothing(origin):
     with_keys = Origins(["https://a.example"], keys=True)
-    assert ALLOWED not in with_keys.headers(origin, preflight=False)
+    with pytest.raises(ApiError):
+        with_keys.headers(origin, preflight=False)
     with pytest.raises(ApiError):
         with_keys.headers(origin, preflight=True)
     with pytest.raises(ApiError):
@@ -45,4 +46,5 @@ def test_any_origin_may_be_allowed_with_keys():
 def test_a_page_on_localhost_may_use_a_gateway_with_no_keys(preflight):
     headers = Origins(keys=False).headers(b"http://localhost:3000", preflight=preflight)
     assert ALLOWED + b": http://localhost:3000\r\n" in headers
-    assert ALLOWED not in Origins(keys=True).headers(b"http://localhost:3000", preflight=False)
+    with pytest.raises(ApiError):
+        Origins(keys=True).headers(b"http://localhost:3000", preflight=False)

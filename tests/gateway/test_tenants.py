@@ -60,6 +60,23 @@ def test_a_half_saved_or_missing_file_changes_nothing(tmp_path):
         keys.tenant(b"Bearer old")
 
 
+def test_a_half_saved_table_gives_no_key_without_its_limits(tmp_path):
+    keys, path = keys_from(tmp_path, b'a = "k"'), tmp_path / "keys.toml"
+    for number in range(3 * SETTLED_LOOKS):
+        path.write_text(f'a = "k"\nn{number} = "n"\n[b]\nkey = "b"\n' + number % 2 * "sessions = 1")
+        keys.refresh()
+        with pytest.raises(ApiError):
+            keys.tenant(b"Bearer b")
+
+
+def test_a_broken_file_that_keeps_changing_is_a_problem(tmp_path):
+    keys = keys_from(tmp_path, b'a = "k"')
+    for number in range(SETTLED_LOOKS):
+        (tmp_path / "keys.toml").write_text(f"a =\n# {number}")
+        keys.refresh()
+    assert "line 1" in keys.status.problem
+
+
 def test_no_error_ends_the_rereading_of_a_file():
     errors, again = [RecursionError()], threading.Event()
 

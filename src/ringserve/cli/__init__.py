@@ -92,6 +92,8 @@ def _parse(parser: argparse.ArgumentParser, words: list[str], args: argparse.Nam
 def main() -> None:
     # BLAS threads would cost every node memory, and make forking stages unsafe.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    # Or a child Python would import from the working directory, which may be a model's folder.
+    os.environ["PYTHONSAFEPATH"] = "1"
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")
     parser = _Parser(

@@ -15,11 +15,12 @@ from urllib.parse import urlsplit
 
 from ringserve.cli import options
 from ringserve.cli.terminal import say, show_result
+from ringserve.gateway.tenants import first_keys
 from ringserve.proof import history, levels, timeline
 from ringserve.proof.check import Slack, Verdict, check
 from ringserve.proof.check.verdict import PROMISES
 from ringserve.proof.drill import SOAK_BOUNDS, Drill
-from ringserve.proof.history import Event, LoadCommand
+from ringserve.proof.history import Event, Exchange, LoadCommand
 from ringserve.proof.local import LocalCluster
 from ringserve.proof.mix import Mix
 from ringserve.proof.plans import ring
@@ -27,8 +28,7 @@ from ringserve.proof.processes import stages_on_this_machine
 from ringserve.proof.schedule import KINDS, Strike
 from ringserve.proof.traffic import Traffic
 from ringserve.proof.watch import Watch
-from ringserve.protocol.plan.file import read_file, read_plan
-from ringserve.protocol.plan.parse import parse_toml
+from ringserve.protocol.plan.file import read_plan
 from ringserve.system import store_url
 from ringserve.system.errors import OptionError, RingserveError
 from ringserve.usage.expiry import MIN_RETENTION_S, RETENTION_S
@@ -137,8 +137,7 @@ def _record_traffic(args: argparse.Namespace) -> None:
         raise OptionError("--traffic needs --name, the model name that the plan gives")
     if wrong := [url for url in args.traffic if urlsplit(url).scheme != "http"]:
         raise OptionError(f"{wrong[0]!r} is not a gateway's URL, such as http://HOST:8000")
-    keys = parse_toml(read_file(args.api_keys)) if args.api_keys else {}
-    keys = {tenant: key[0] if isinstance(key, list) else key for tenant, key in keys.items()}
+    keys = first_keys(args.api_keys) if args.api_keys else {}
     events: list[Event] = []
     out = _out(args)
     with closing(
@@ -149,6 +148,10 @@ def _record_traffic(args: argparse.Namespace) -> None:
         with suppress(KeyboardInterrupt):
             traffic.finish()
     _save(args, out, events)
+    if refused := sum(isinstance(each, Exchange) and each.status == 401 for each in events):
+        raise RingserveError(
+            f"{refused:,} requests got 401 and tested nothing; give --api-keys the gateways' file"
+        )
 
 
 def _with_models(events: list[Event], models: list[str]) -> list[Event]:

@@ -93,7 +93,8 @@ def add_model_root(parser: argparse.ArgumentParser) -> None:
 
 
 def state_dir(args: argparse.Namespace, role: str) -> Path:
-    """Create and return the node's state folder."""
+    """Create and return the node's state folder. What the node writes from now on is private."""
+    os.umask(os.umask(0o077) | 0o027)  # The folder may be there already, and open to all.
     folder = Path(args.state_dir or args.cluster / f"{role}-{args.name}").resolve()
     make_folder(folder)
     return folder

@@ -2,8 +2,8 @@
 
 - A page can read an answer only if the operator has named its origin, or if it is on localhost and
   there are no API keys.
-- With no API keys, a request from any other site's page is refused outright. A browser sends simple
-  requests without asking first, so any page that the operator visits could otherwise use the model.
+- A request from any other site's page is refused outright, since a browser sends simple requests
+  without asking first.
 """
 
 import re
@@ -36,7 +36,7 @@ class Origins:
             allowed = ANY.encode() if self._any else origin
             return b"%bAccess-Control-Allow-Origin: %b\r\n%b" % (vary, allowed, _EXPOSED)
         is_site = origin.startswith((b"http:", b"https:", b"null"))
-        if preflight or (is_site and not self._keys):
+        if preflight or is_site:
             message = "a web page may use this gateway only if --allow-origin names its origin"
             raise ApiError("origin_not_allowed", message)
         return vary

@@ -61,6 +61,10 @@ REPEATS = 4
 """What an answer repeats of its request is held by the request, its encoder and two events."""
 FREE_HEAD_BYTES = 1024
 """A small request for a page costs no budget, so probes are answered under any load."""
+STRANGERS_BYTES = 32 << 20
+"""What requests that have shown no key may hold. It is apart from the tenants' budget."""
+USUAL_HEAD_BYTES = 8 << 10
+"""Each connection may hold this much of an unfinished head, whatever strangers hold."""
 LOGPROB_BYTES = 80
 USUAL_TOKENS = 4096
 MOST_LOGPROBS = 700_000
@@ -79,6 +83,7 @@ PAGES = (MODELS, HEALTH, LIVE, METRICS)
 _STRING = re.compile(rb'"(?:[^"\\]++|\\.)*+"')
 _NO_SITE = re.compile(rb"([^.:]*|[0-9.]+|\[.*\]|[^:]*\.localhost)(:[0-9]*)?")
 """A `Host` that is an address, or a name that public DNS cannot give to a web page."""
+_PROXY_HEADERS = (b"forwarded", b"x-forwarded-", b"x-real-ip", b"via")
 
 log = logging.getLogger(__name__)
 
@@ -115,6 +120,7 @@ class Site:
         self._clients: dict[int, Reply] = {}
         self._numbers = itertools.count(1)
         self._memory = Budget(BUDGET_BYTES)
+        self._strangers = Budget(STRANGERS_BYTES)
         self._busy_connections = Budget(max_connections)
         self.parse_pool = ParsePool()
         self._memo = Memo()
@@ -167,6 +173,8 @@ class Site:
         authorization = _authorization(exchange.headers)
         if self._keys is None:
             exchange.tenant = ANYONE
+        elif _has_body(exchange):
+            exchange.tenant = self._keys.tenant(authorization)
         elif open_metrics and authorization:
             with suppress(ApiError):
                 exchange.tenant = self._keys.tenant(authorization)
@@ -184,8 +192,15 @@ class Site:
             self.charge(exchange, exchange.head_bytes)
 
     def charge(self, exchange: Exchange, size: int) -> None:
-        self._memory.take(exchange.tenant, size)
+        is_in_head = not exchange.method
+        if is_in_head and exchange.charged_bytes + size <= USUAL_HEAD_BYTES:
+            self._strangers.add(exchange.tenant, size)
+        else:
+            self._budget(exchange).take(exchange.tenant, size)
         exchange.charged_bytes += size
+
+    def _budget(self, exchange: Exchange) -> Budget:
+        return self._memory if exchange.tenant else self._strangers
 
     def _hold(self, exchange: Exchange, request_bytes: int, response_bytes: int) -> bool:
         """Charge an answer for the most that has waited. Return whether its tenant had room."""
@@ -202,7 +217,7 @@ class Site:
             self._explain(_entry(exchange, path))
 
     def _release(self, exchange: Exchange) -> None:
-        self._memory.give_back(exchange.tenant, exchange.charged_bytes)
+        self._budget(exchange).give_back(exchange.tenant, exchange.charged_bytes)
         self._busy_connections.give_back(exchange.tenant, exchange.seated)
         exchange.charged_bytes = 0
         exchange.seated = False
@@ -349,7 +364,7 @@ class Site:
         elif exchange.target in POSTS:
             self._post(connection, exchange)
         elif exchange.target == METRICS:
-            connection.respond(200, METRICS_TYPE, self._metrics(connection, exchange))
+            connection.respond(200, METRICS_TYPE, self._metrics(exchange))
         elif _is_health(exchange.target) and not self._is_healthy(exchange.target):
             # A balancer's probe is no request, so this counts as no error.
             _send_error(connection, ApiError("no_ring", "no ring can answer now"))
@@ -443,11 +458,12 @@ class Site:
         work = partial(job.answer, tokenizer, generation.context_tokens)
         self.parse_pool.add(exchange.tenant, exchange, work, partial(done, generation.number))
 
-    def _metrics(self, connection: Connection, exchange: Exchange) -> bytes:
+    def _metrics(self, exchange: Exchange) -> bytes:
         keys, tenant = self._keys, exchange.tenant
-        sees_all = keys is None or tenant in keys.monitors or _is_local(connection, exchange)
-        only = None if sees_all else tenant
-        return metrics.render(self._core, len(self.connections), self._memory.used, only)
+        # Loopback earns no more, since a proxy there need not say that it is one.
+        only = None if keys is None or tenant in keys.monitors else tenant
+        held_bytes = self._memory.used + self._strangers.used
+        return metrics.render(self._core, len(self.connections), held_bytes, only)
 
     def _is_healthy(self, path: bytes) -> bool:
         return self._core.healthy if path == HEALTH else self._core.serves(_name_in(path, HEALTH))
@@ -486,6 +502,11 @@ def _authorization(headers: dict[bytes, bytes]) -> bytes:
     """Anthropic's clients send their key as `x-api-key`."""
     key = headers.get(b"x-api-key")
     return headers.get(b"authorization") or (b"Bearer " + key if key else b"")
+
+
+def _has_body(exchange: Exchange) -> bool:
+    headers = exchange.headers
+    return b"transfer-encoding" in headers or float(headers.get(b"content-length", 0)) > 0
 
 
 def _entry(exchange: Exchange, path: bytes) -> Entry:
@@ -585,7 +606,7 @@ def _is_local(connection: Connection, exchange: Exchange) -> bool:
     is_ours = (
         _NO_SITE.fullmatch(host) or host.split(b":")[0] == socket.gethostname().lower().encode()
     )
-    if not is_ours or b"x-forwarded-for" in headers or b"forwarded" in headers:
+    if not is_ours or any(name.startswith(_PROXY_HEADERS) for name in headers):
         return False
     peer = connection.transport.get_extra_info("peername")
     # A listener on both families shows an IPv4 peer as a mapped address.

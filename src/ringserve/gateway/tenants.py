@@ -1,7 +1,9 @@
 """Who a client is, and how much of the gateway and of each ring it may have.
 
-- The keys file is judged by its content alone, once that is steady. One that is missing, broken or
-  blank, as a failed command leaves it, changes nothing. Any other is obeyed.
+- The keys file is judged by its content alone. One that is missing, broken or blank, as a failed
+  command leaves it, changes nothing.
+- A half-saved file may be valid, so a change counts once it is steady. Each key and each tenant's
+  settings are judged apart, so that changes to other lines cannot put a revocation off.
 - No error quotes the file. A key may stand anywhere in a broken one, even as a name.
 - The more of the gateway's memory or connections is in use, the less one tenant may hold. So a
   flood is refused while there is still room for other tenants.
@@ -11,21 +13,23 @@ import logging
 import re
 import tomllib
 from codecs import BOM_UTF8
-from collections import Counter
+from collections import Counter, deque
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from hashlib import sha256
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
+from msgspec.structs import replace
 
 from ringserve.gateway.api.errors import ApiError
 from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.sessions import Share
 from ringserve.system.errors import RingserveError
-from ringserve.system.files import Watch
+from ringserve.system.files import SETTLED_LOOKS
 
 ANYONE = "default"
 """The tenant of every request when there are no API keys."""
@@ -34,7 +38,12 @@ REQUEST_BYTES = 8 << 10
 """What a request is charged besides its own bytes."""
 GREED = 4
 """A tenant may hold this many times what is free. So one alone leaves a fifth for the others."""
+MAX_NAME_BYTES = 512
+"""A stream's bill, with its tenant's name, must fit a slot of `usage.streams`."""
 _ADVICE = 'write tenant = "key"'
+
+K = TypeVar("K")
+V = TypeVar("V")
 
 log = logging.getLogger(__name__)
 
@@ -50,6 +59,18 @@ class Tenant(Struct, frozen=True):
     monitor: bool = False
     """Its key may read every tenant's lines of the metrics."""
 
+    @property
+    def keys(self) -> list[Any]:
+        return self.key if isinstance(self.key, list) else [self.key]
+
+
+@dataclass(frozen=True)
+class _Reading:
+    tenants: dict[bytes, str]
+    """By the hash of each key."""
+    settings: dict[str, Tenant]
+    """Without the keys."""
+
 
 class ApiKeys:
     """A TOML file with `tenant = "key"` lines, or a table for each tenant: see `Tenant`."""
@@ -58,12 +79,18 @@ class ApiKeys:
         self._path = path
         self._is_a_file = path.is_file()
         """A pipe has its keys only once, and would then read as empty."""
-        self._take(data := self._read())
-        self._watch = Watch(data, "API keys")
+        self._data = _read(path)
+        self._found: _Reading | str = (first := _reading(path, self._data))
+        """What `_data` says, or what is wrong with it."""
+        self._looks = deque([first], SETTLED_LOOKS)
+        """The latest that found a valid file."""
+        self._failed_looks = 0
+        self._problem = ""
+        self._take(first)
 
     @property
     def status(self) -> KeysFile:
-        return KeysFile(self._digest, len(self._tenants), self._watch.problem)
+        return KeysFile(self._digest, len(self._tenants), self._problem)
 
     def tenant(self, authorization: bytes) -> str:
         scheme, _, key = authorization.strip().partition(b" ")
@@ -78,31 +105,42 @@ class ApiKeys:
         """Call every `files.LOOK_S`. This blocks, and may run beside the other methods."""
         if not self._is_a_file:
             return
-        data, problem = None, None
+        found = self._look()
+        if isinstance(found, str):
+            self._failed_looks += 1
+            if self._failed_looks >= SETTLED_LOOKS and found != self._problem:
+                log.error("keeping the old API keys: %s", found)
+                self._problem = found
+            return
+        self._failed_looks, self._problem = 0, ""
+        self._looks.append(found)
+        if self._looks[0] is self._in_force:
+            return
+        if all(each is found for each in self._looks):
+            self._take(found)
+            return
+        settings = _steady(self._in_force.settings, [each.settings for each in self._looks])
+        tenants = _steady(self._tenants, [each.tenants for each in self._looks])
+        steady = _Reading({key: who for key, who in tenants.items() if who in settings}, settings)
+        if steady != self._in_force:
+            self._take(steady)
+
+    def _look(self) -> _Reading | str:
         try:
-            data = self._read()
+            data = _read(self._path)
         except RingserveError as error:
-            problem = str(error)
+            return str(error)
+        if data != self._data:
+            try:
+                self._found = _reading(self._path, data)
+            except RingserveError as error:
+                self._found = str(error)
+            self._data = data
+        return self._found
 
-        def take() -> None:
-            if data is None:
-                raise RingserveError(problem)
-            self._take(data)
-
-        self._watch.look(data, take)
-
-    def _read(self) -> bytes:
-        try:
-            return self._path.read_bytes()
-        except OSError as error:
-            raise RingserveError(f"cannot read the API keys: {error}") from error
-
-    def _take(self, data: bytes) -> None:
-        try:
-            entries, tenants = _parse(data)
-        except _BrokenError as error:
-            where = f"{self._path}, line {error.line}" if error.line else self._path
-            raise RingserveError(f"{where}: {error.why}") from None
+    def _take(self, reading: _Reading) -> None:
+        self._in_force = reading
+        entries, tenants = reading.settings, reading.tenants
         self.monitors = {tenant for tenant, entry in entries.items() if entry.monitor}
         self.shares = {
             tenant: Share(entry.weight, entry.sessions or 0, entry.cache_rows or 0)
@@ -112,6 +150,40 @@ class ApiKeys:
         in_force = sorted(tenants.items()), self.shares, self.monitors
         self._digest = sha256(msgspec.msgpack.encode(in_force, order="sorted")).digest()
         log.log(logging.INFO if tenants else logging.WARNING, "read %d API keys", len(tenants))
+
+
+def first_keys(path: Path) -> dict[str, str]:
+    """One key for each tenant that has any, for a client to send."""
+    entries, _ = _parse_file(path, _read(path))
+    return {tenant: entry.keys[0].strip() for tenant, entry in entries.items() if entry.keys}
+
+
+def _steady(in_force: Mapping[K, V], looks: Sequence[Mapping[K, V]]) -> dict[K, V]:
+    """What is in force, changed wherever all the looks agree."""
+    kept = {name: old for name, old in in_force.items() if any(name in each for each in looks)}
+    return kept | {
+        name: new for name, new in looks[0].items() if all(each.get(name) == new for each in looks)
+    }
+
+
+def _read(path: Path) -> bytes:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        raise RingserveError(f"cannot read the API keys: {error}") from error
+
+
+def _reading(path: Path, data: bytes) -> _Reading:
+    entries, tenants = _parse_file(path, data)
+    return _Reading(tenants, {name: replace(entry, key=None) for name, entry in entries.items()})
+
+
+def _parse_file(path: Path, data: bytes) -> tuple[dict[str, Tenant], dict[bytes, str]]:
+    try:
+        return _parse(data)
+    except _BrokenError as error:
+        where = f"{path}, line {error.line}" if error.line else path
+        raise RingserveError(f"{where}: {error.why}") from None
 
 
 @dataclass
@@ -129,7 +201,7 @@ def _parse(data: bytes) -> tuple[dict[str, Tenant], dict[bytes, str]]:
     entries = {tenant: _entry(text, tenant, value) for tenant, value in table.items()}
     tenants: dict[bytes, str] = {}
     for tenant, entry in entries.items():
-        for key in entry.key if isinstance(entry.key, list) else [entry.key]:
+        for key in entry.keys:
             if not isinstance(key, str) or not re.fullmatch(r"[!-~]+", key.strip()):
                 why = "a key must be quoted ASCII with no spaces"
             elif tenants.setdefault(sha256(key.strip().encode()).digest(), tenant) != tenant:
@@ -156,6 +228,9 @@ def _decode(data: bytes) -> tuple[str, dict[str, Any]]:
 def _entry(text: str, tenant: str, value: object) -> Tenant:
     if tenant in ("", OWN_TENANT):
         raise _BrokenError(f"a tenant cannot be named {tenant!r}", _line_of(text, tenant))
+    if len(tenant.encode()) > MAX_NAME_BYTES:
+        why = f"a tenant's name may have at most {MAX_NAME_BYTES} bytes"
+        raise _BrokenError(why, _line_of(text, tenant))
     fields = value if isinstance(value, dict) else {"key": value}
     for name, setting in fields.items():
         if name not in Tenant.__struct_fields__:

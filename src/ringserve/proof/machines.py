@@ -173,7 +173,7 @@ class Network:
         )
         # The bridge now hears this machine only on the tap, so it must be told where to answer.
         _batch("bridge", f"fdb replace {self._mac(machine)} dev {port} master static sticky")
-        argv = [sys.executable, "-m", "ringserve.proof.delay_line", tap, str(seconds)]
+        argv = [sys.executable, "-P", "-m", "ringserve.proof.delay_line", tap, str(seconds)]
         line = subprocess.Popen(argv, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self._delay_lines.append(line)
         assert line.stdout
