@@ -49,3 +49,28 @@ def test_a_gateway_that_comes_back_elsewhere_with_its_own_disk_holds_no_load_up(
     world.hang_up("g1")
     world["g1"].incarnation = world["g1"].port = 2
     assert world.load(plan("b", {"east": "h2"})) == Settled(2)
+
+
+@pytest.mark.parametrize(
+    ("name", "when"),
+    [
+        ("h1", "forgotten"),
+        *((name, when) for name in ("h1", "g2") for when in ("halt", "recovered")),
+    ],
+)
+def test_a_new_machine_silences_nothing_though_the_journal_has_no_address_for_its_name(name, when):
+    world = World("h1 h2" if when == "forgotten" else "h1 h2 h3", "g1 g2")
+    world.load(ON_H1)
+    world.set_up(False, "h1", "g2")
+    world.restart() if when == "forgotten" else world.lose_journal()
+    world.run(6)
+    if when != "halt":
+        assert (
+            world.ask(Forget("agent", name)) if when == "forgotten" else world.recover()
+        ) == Done()
+    world.run(1)
+    world.nodes[name] = Node(world[name].role, name, incarnation=2, port=2)
+    world.run(1)
+    if when == "halt":
+        assert world.recover() == Done()
+    assert "needs word from gateway g2" in why(world.load(plan("b", {"east": "h2"}, drain_s=3)))

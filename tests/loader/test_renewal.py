@@ -102,3 +102,14 @@ def test_an_amendment_that_is_under_way_keeps_its_way_back(upgrade):
     world["h2"].crashing_models.add("a")
     world.run(3)
     assert serving(world) == {("a", "h1")}
+
+
+def test_a_canary_that_had_served_waits_for_a_host_that_is_upgraded_late(upgrade):
+    world = loaded("a")
+    world.load(plan("b", {"east": "h2"}), share=0.5)
+    world["h2"].up = False
+    upgrade(world)
+    world.run(80)
+    world["h2"].up = True
+    world.run(3)
+    assert serving(world) == {("a", "h1"), ("b", "h2")}

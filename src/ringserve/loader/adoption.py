@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from ringserve.loader import intent as intents
 from ringserve.loader import records
+from ringserve.loader.fleet import Fleet
 from ringserve.loader.intent import Intent
 from ringserve.loader.journal import Journal
 from ringserve.loader.live import Standing
@@ -55,6 +56,18 @@ def adopt(journal: Journal, known: Assignment) -> None:
         if state.tombstones.covers_generation(live.generation) and live.lineage in wishes:
             wishes[live.lineage] = intents.unload(wishes[live.lineage], live.generation)
     journal.write(records.Adopted(replace(standing, intents=wishes)))
+
+
+def note_strangers(journal: Journal, fleet: Fleet) -> None:
+    """A node that joined the halt with no memory may not be the machine that the rings knew."""
+    state = journal.state
+    memories = [node.known for node in fleet.gateways.values() if node.known]
+    for (role, name), remembers in fleet.heard.items():
+        rosters = (known.agents if role == "agent" else known.gateways for known in memories)
+        address = state.roster(role).get(name)
+        if address and not remembers and any(name in roster for roster in rosters):
+            source = state.sources.get((role, name), "")
+            journal.write(records.NodeJoined(role, name, address, True, source))
 
 
 def drop_doubts(journal: Journal, *, start_empty: bool) -> None:

@@ -84,7 +84,8 @@ def can_fail(state: State, live: LiveLoad) -> bool:
     """Whether an error ends the change. If not, only its command fails, and it is retried."""
     intent = state.intent(live)
     if live.held:
-        return bool(intent.canary_before) or not live.within(RingState.SERVING)
+        has_served = live.within(RingState.SERVING) or live.generation == intent.renewed_canary
+        return bool(intent.canary_before) or not has_served
     return intent.pending
 
 

@@ -580,6 +580,7 @@ class Loader:
             return operator.Done()
         term, know_more = self.marks.term_of_recovery(), self.marks.hosts_know_more()
         recovery.recover(self._review, request, self._name, term, hosts_know_more=know_more)
+        adoption.note_strangers(self._journal, self.fleet)
         self.marks.begin_again()
         self.announced = self._to_announce = 0
         self._shown_marks = True

@@ -51,6 +51,8 @@ class Intent(Struct, frozen=True):
     """No older generation of this model takes a new request."""
     canary_before: Target | None = None
     """While an amendment changes the rings of a canary that serves: where its failure leads."""
+    renewed_canary: int = 0
+    """The new number of a canary that served before an upgrade. The loader keeps trying it."""
 
     @property
     def pending(self) -> bool:

@@ -111,7 +111,8 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
             if target is intent.want and intent.pending:
                 return _fall_back(intent, rings, checks)
             serves = rollout.within(RingState.SERVING) or rollout.old
-            if target is intent.canary and (intent.canary_before or not serves):
+            has_served = serves or target.generation == intent.renewed_canary
+            if target is intent.canary and (intent.canary_before or not has_served):
                 return FailCanary()
         if step:
             return step

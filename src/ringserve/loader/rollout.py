@@ -13,7 +13,7 @@ from ringserve.loader.intent import Intent, Target
 from ringserve.loader.outlook import Outlook, outlook
 from ringserve.loader.reconcile import Add, Advance, FailCanary, FallBack, Step, reconcile
 from ringserve.loader.review import Review
-from ringserve.protocol.control import BY_LOADER
+from ringserve.protocol.control import BY_LOADER, RingState
 from ringserve.protocol.operator import Change
 
 
@@ -96,6 +96,9 @@ def _renew(review: Review, lineage: int) -> None:
             why = f"generation {live.generation} again, under this release's rules"
             number = _save_again(review, lineage, live.target, why, share=live.load.share)
             moved = intents.renumber(state.intents[lineage], live.generation, number)
+            has_served = live.within(RingState.SERVING) or moved.renewed_canary == live.generation
+            if live.held and has_served:
+                moved = replace(moved, renewed_canary=number)
             review.journal.intend(lineage, moved)
         review.journal.retire_generations(live.generation, live.generation)
 

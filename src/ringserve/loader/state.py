@@ -348,12 +348,13 @@ class State(Struct):
 
     def _join(self, record: records.NodeJoined) -> None:
         before = self.roster(record.role).get(record.name)
-        if before and (before != record.address or record.stranger):
-            if record.role == "agent":
-                # Safeguard: a name that moves is noted
-                self._note_new_machine(record.name)
-            if record.stranger:
-                self._note_stray(record.role, record.name)
+        # A name that a recovery has enrolled has no address, and one that was forgotten no entry.
+        has_moved = record.stranger or (before and before != record.address)
+        if has_moved and record.role == "agent":
+            # Safeguard: a name that moves is noted
+            self._note_new_machine(record.name)
+        if record.stranger and before is not None:
+            self._note_stray(record.role, record.name)
         if record.role == "gateway":
             self.gateways_away -= {record.name}
             self.gateways_stopped.pop(record.name, None)

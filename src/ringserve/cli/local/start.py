@@ -125,8 +125,11 @@ async def load_or_resume(
     memory.plan = ""  # If this load is interrupted, the last plan is no longer the one to resume.
     memory.write(client.cluster.folder)
     save = new_save(client, *given, {"by": whoami(), "reason": REASON})
-    # The plan is this folder's only one, unless the operator has loaded other models beside it.
-    save = msgspec.structs.replace(save, replaces=len(models) == 1)
+    # A new name takes the place of the model that `up` loaded, and never of the operator's own.
+    if len(models) == 1 and given[0].name not in models:
+        rows = (await client.ask(GetHistory(), History)).loads
+        own = tuple(row.name for row in rows if row.reason == REASON and row.state != "failed")
+        save = msgspec.structs.replace(save, replaces=own[-1:] == models)
     generation = (await client.ask(save, Saved)).generation
     say(f"generation {generation} is saved")
     await client.ask(Wait(generation), Settled)
