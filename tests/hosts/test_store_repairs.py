@@ -110,3 +110,11 @@ def test_a_member_comes_back_though_nothing_has_reaped_its_server(store):
         pid_file.write_text("\n".join(lines))
         store.start(replica)
         store.wait_until_whole()
+
+
+def test_a_primary_that_its_replicas_cannot_reach_hands_over(store, machines):
+    commit(store, 1)
+    with machines.network.cut(primary := store.primary(), port=7432):
+        wait_for(lambda: store.primary() != primary, "another primary")
+        assert commit(store, 2) == {1, 2}
+    store.wait_until_whole()

@@ -126,3 +126,16 @@ def test_a_recovery_stops_nothing_for_a_plan_that_could_not_serve(cause):
     only_east = plan("b", {"east": "h1 h2"})
     assert cause in why(world.recover(gateways=("g1",), start_empty=True, plan=only_east))
     assert "halted" in world.problems() and world.placed() == placed
+
+
+@pytest.mark.parametrize("absent", ["h1", "h2"])
+def test_a_recovery_keeps_the_address_of_a_host_that_only_the_loader_cannot_reach(world, absent):
+    def addresses():
+        return {name: node.known.addresses for name, node in world.nodes.items()}
+
+    before = addresses()
+    world[absent].up = False
+    world.lose_journal()
+    assert world.recover() == op.Done()
+    world.run(1)
+    assert addresses() == before

@@ -24,6 +24,8 @@ from ringserve.system.errors import RingserveError
 
 SEQUENCES_PER_S = 1000
 """No journal gains entries faster than this for long."""
+UNKNOWN_SOURCE = "unknown"
+"""No link has it, so a machine that joins by that name with an empty disk counts as a new one."""
 KEPT_NOTHING = "kept no generation"
 NOT_HALTED = "the store is not halted, so there is nothing to recover"
 
@@ -198,6 +200,7 @@ def recover(
     newest = _newest(review)
     known = [node.known for node in review.fleet.joined() if node.known]
     is_stale = bool(offered.absent) or hosts_know_more
+    addresses = _addresses(state, known)
     now = int(journal.unix_time)
     journal.term = term
     # Safeguard: the sequence passes the time
@@ -224,9 +227,21 @@ def recover(
             standbys.dismiss(review, host)
     _enrol(review, "gateway", offered.gateways)
     _enrol(review, "agent", offered.agents)
+    for name, address in addresses.items():
+        if name not in review.fleet.agents and state.agents.get(name, address) != address:
+            journal.write(records.NodeJoined("agent", name, address, source=UNKNOWN_SOURCE))
     source = f"gateway {offered.source}" if offered.source else "the journal"
     what = f"kept {listed('generation', list(map(str, kept)))} from {source}" if kept else ""
     generations.note(review, request, "recover", None, what or KEPT_NOTHING)
+
+
+def _addresses(state: State, known: list[Assignment]) -> dict[str, str]:
+    """Where the nodes reach hosts, if they know better than the journal. Their links must last."""
+    found = {}
+    for each in sorted(known, key=lambda each: (each.term, each.sequence)):
+        is_news = marks.lacking(state, Mark(each.term, each.sequence))
+        found |= {h: at for h, at in each.addresses.items() if is_news or not state.agents.get(h)}
+    return found
 
 
 def _enrol(review: Review, role: NodeRole, names: tuple[str, ...]) -> None:

@@ -19,7 +19,7 @@ from pathlib import Path
 
 import psutil
 
-from ringserve.loader.replicated import disk, etcd, old_primary, patroni, promotion, roles
+from ringserve.loader.replicated import cut_off, disk, etcd, old_primary, patroni, promotion, roles
 from ringserve.loader.replicated.asking import Asker, NoAnswerError
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder
@@ -103,6 +103,7 @@ def run_postgres(folder: Path, state_dir: Path) -> int:
     for job in (
         partial(roles.make_once_primary, asker, host, folder),
         partial(patroni.lead_if_nobody_does, asker, folder, host, hosts),
+        partial(cut_off.hand_over_if_unreachable, asker, folder, host),
     ):
         threading.Thread(target=job, daemon=True).start()
     while True:
