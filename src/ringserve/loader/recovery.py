@@ -227,8 +227,9 @@ def recover(
             standbys.dismiss(review, host)
     _enrol(review, "gateway", offered.gateways)
     _enrol(review, "agent", offered.agents)
+    absent = {host for ring in state.rings() for host in ring.hosts} - review.fleet.agents.keys()
     for name, address in addresses.items():
-        if name not in review.fleet.agents and state.agents.get(name, address) != address:
+        if name in absent and state.agents.get(name, address) != address:
             journal.write(records.NodeJoined("agent", name, address, source=UNKNOWN_SOURCE))
     source = f"gateway {offered.source}" if offered.source else "the journal"
     what = f"kept {listed('generation', list(map(str, kept)))} from {source}" if kept else ""
@@ -237,7 +238,7 @@ def recover(
 
 def _addresses(state: State, known: list[Assignment]) -> dict[str, str]:
     """Where the nodes reach hosts, if they know better than the journal. Their links must last."""
-    found = {}
+    found: dict[str, str] = {}
     for each in sorted(known, key=lambda each: (each.term, each.sequence)):
         is_news = marks.lacking(state, Mark(each.term, each.sequence))
         found |= {h: at for h, at in each.addresses.items() if is_news or not state.agents.get(h)}
