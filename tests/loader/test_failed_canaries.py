@@ -65,3 +65,11 @@ def test_a_canarys_drain_limit_is_for_its_own_rings(command, ends):
     world.load(plan("b", {"west": "h2"}, drain_s=2), share=0.5)
     world["g1"].busy = True
     assert bool(world.ask(command, 10)) == ends
+
+
+def test_the_load_that_withdraws_a_canary_bounds_its_drain():
+    world = Answering()
+    world.load(plan("a", EAST))
+    world.load(plan("b", EAST), share=0.5)
+    world["g1"].busy = True
+    assert world.load(plan("c", EAST, strategy="swap", drain_s=2)) == op.Settled(3)

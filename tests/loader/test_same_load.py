@@ -120,3 +120,13 @@ def test_a_replace_that_fails_for_one_ring_names_those_that_have_moved():
     world = loaded("a", {"east": "h1", "west": "h2 h1"}, place_s=5)
     world["h2"].unreachable.add("h3")
     assert "already moved: ring east" in why(world.ask(op.Replace("h1", "h3")))
+
+
+def test_a_load_joins_the_amendment_that_is_moving_to_its_plan():
+    world = loaded("a", PAIR)
+    world["h3"].slow_models.add("a")
+    world.ask(op.Amend(plan("a", MOVED), PIN, wait=False))
+    loading = world.begin(op.Save(99, plan("a", MOVED), PIN))
+    assert world.answer(loading, 3) is None
+    world["h3"].slow_models.clear()
+    assert world.answer(loading) == op.Saved(1, joined=True)

@@ -5,7 +5,17 @@ from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.schema import Limits
-from tests.loader.scenes import EAST, TWO, begin, loaded, never_starts, previous, roll_back, serving
+from tests.loader.scenes import (
+    EAST,
+    TWO,
+    begin,
+    fail_a_swap,
+    loaded,
+    never_starts,
+    previous,
+    roll_back,
+    serving,
+)
 from tests.loader.world import PIN, plan, why
 
 
@@ -32,14 +42,25 @@ def test_weights_that_were_loaded_twice_do_not_start_again_after_an_unload(model
     assert serving(world) == left
 
 
-def test_the_unload_of_a_swap_does_not_restart_the_same_weights():
+def test_the_unload_of_a_swap_that_never_served_brings_back_what_it_stopped():
     world = loaded("ab")
     world["h2"].slow_starts.add("b")
     begin(world, plan("b", {"east": "h1 h2"}, strategy="swap"))
     assert not serving(world)
-    never_starts(world, "b")
     world.ask(op.Unload(3))
-    roll_back(world)
+    world.run(3)
+    assert serving(world) == {("b", "h1")}
+
+
+@pytest.mark.parametrize("third", ["is held", "is pending", "has failed"])
+def test_a_rollback_passes_over_a_load_of_the_same_weights_that_has_not_settled(third):
+    world, wider = loaded("ab"), {"east": "h1 h2"}
+    if third == "has failed":
+        fail_a_swap(world, "b", wider, "h2")
+    else:
+        world["h2"].slow_starts.update("b" * (third == "is pending"))
+        begin(world, plan("b", wider), share=0.0 if third == "is held" else None)
+    assert [roll_back(world).joined for _ in range(2)] == [False, True]
     assert serving(world) == {("a", "h1")}
 
 
@@ -93,8 +114,8 @@ def test_a_rollback_after_the_end_of_one_model_does_not_hit_the_other(end):
 
 def test_an_unload_rejects_no_weights_that_a_later_load_names():
     world = loaded("a")
+    world.load(plan("a", EAST), share=0.5, force=True)
     world["h2"].slow_starts.add("a")
-    for _ in range(2):
-        begin(world, plan("a", {"east": "h1 h2"}, strategy="swap"), force=True)
+    begin(world, plan("a", {"east": "h1 h2"}, strategy="swap"))
     world.ask(op.Unload(2))
     assert world.ask(op.Wait(3)).restores == 4

@@ -8,6 +8,9 @@
 
 **Fix.** Held rings go by their own plan, and the others by the wanted one.
 
+**What failed.** At first a withdrawn canary kept its own limit too, and held up an urgent swap. A tester of the fix, a model, found
+that (`fixes-loads`). The load that withdraws it now rules.
+
 **Tests.** `test_a_canarys_drain_limit_is_for_its_own_rings` in `tests/loader/test_failed_canaries.py`.
 
 **Cost.** None known.

@@ -14,8 +14,11 @@ rollback could then never undo a change of plan alone.
 **What failed.** The first version also rejected bytes that a later load had named. Seed 261 of the simulator showed it: that load
 then failed with no way back.
 
+A tester of the fix, a model, found two more faults (`fixes-loads`). The unload of a swap that had never served ended the model, so
+only a load that has served now rejects its bytes. And `rollback` kept the bad weights if their second load was held, pending or
+failed. I had left that on purpose, guessing that the operator meant to cancel the load. One rule now covers every outcome.
+
 **Tests.** `test_weights_that_were_loaded_twice_do_not_start_again_after_an_unload` in `tests/loader/test_same_weights.py`, and on
 real processes `tests/faults/test_chosen_weights.py`.
 
-**Cost.** Unloading a swap that had the serving weights leaves the model down until a `rollback` or `load`. An unload made under
-0.8.0 is not judged again.
+**Cost.** An unload made under 0.8.0 is not judged again.

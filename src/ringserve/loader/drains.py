@@ -72,9 +72,11 @@ def handed_over(review: Review, ring: LiveRing) -> bool:
 
 
 def limit_s(state: State, ring: LiveRing) -> float:
-    """The hard limit of its model's wanted plan. A canary's rings go by the canary's own."""
-    live, want = state.live[ring.id.generation], state.intent(ring).want
-    plan = want.plan if want and not live.held else live.load.plan
+    """The hard limit of its model's wanted plan. A canary has its own, until a load follows it."""
+    live, intent = state.live[ring.id.generation], state.intent(ring)
+    ruling = intent.newest if live.held else intent.want
+    is_older = live.held and ruling and ruling.generation < live.generation
+    plan = ruling.plan if ruling and not is_older else live.load.plan
     return plan.reload.drain_limit_s
 
 

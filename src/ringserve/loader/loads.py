@@ -45,6 +45,8 @@ def _save(review: Review, request: operator.Save, link: int) -> Saved | Progress
     # Safeguard: a repeated save makes one load
     if saved := _saved_as(state, request.load_id):
         return Saved(saved)
+    if not request.force and sameness.is_moving_to(state, request.plan, request.pin):
+        return Progress("waiting for the stages that are moving")
     lineage, plan, notes, same = examine(review, request)
     if same:
         return _join(review, request, same)
@@ -287,7 +289,7 @@ def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:
 
 
 def way_back(state: State, lineage: int) -> LiveLoad | None:
-    return state.load(intents.way_back(state.intents.get(lineage, Intent())))
+    return state.load(ways_back.default(state, state.intents.get(lineage, Intent())))
 
 
 def _origin(state: State, earlier: LiveLoad) -> LiveLoad:

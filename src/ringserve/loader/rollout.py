@@ -58,7 +58,7 @@ def _take(review: Review, lineage: int, step: Step, checks: Checks) -> None:
                 journal.write(records.LoadStopped(failed, error, failed=True))
             journal.intend(lineage, intents.fail_canary(intent))
         case Intent():
-            journal.intend(lineage, ways_back.after_settling(state, intent, step))
+            journal.intend(lineage, ways_back.after_outcome(state, intent, step))
         case _:
             assert_never(step)
 
@@ -71,7 +71,8 @@ def _fall_back(review: Review, lineage: int, step: FallBack, checks: Checks) -> 
     if good and step.renumber:
         why = f"generation {want.generation} failed" if want else "its successor was unloaded"
         number = _save_again(review, lineage, good, f"rollback to generation {number}: {why}")
-    journal.intend(lineage, intents.fall_back(intent, number, disturbed=step.disturbed))
+    fallen = intents.fall_back(intent, number, disturbed=step.disturbed)
+    journal.intend(lineage, ways_back.after_outcome(review.state, intent, fallen))
     if want:
         error = checks.loads[want.generation].error
         restores = number if step.disturbed else 0

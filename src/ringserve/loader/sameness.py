@@ -7,10 +7,11 @@ an undoing may have come since.
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.loader import placements
+from ringserve.loader import models, placements
 from ringserve.loader.intent import Intent, Target
 from ringserve.loader.live import LiveLoad
 from ringserve.loader.review import Review
+from ringserve.loader.state import State
 from ringserve.protocol.plan.diff import same_files
 from ringserve.protocol.plan.schema import Plan, Ring
 from ringserve.system.errors import RingserveError
@@ -22,11 +23,28 @@ def repeated(review: Review, lineage: int, plan: Plan, pin: Pin) -> LiveLoad | N
     if newest is None:
         return None
     live = review.state.live[newest.generation]
-    if live.load.pin.bare != pin.bare or not same_files(live.load.pin, pin):
-        return None
-    if any(ring.move and not ring.move.automatic for ring in live.standing().values()):
+    if not _has_pin(live, pin) or _is_being_moved(live):
         return None
     return live if has_plan(review, lineage, newest, plan) else None
+
+
+def is_moving_to(state: State, plan: Plan, pin: Pin) -> bool:
+    """Whether it takes the outcome of an amendment's moves to tell if this load is a repeat."""
+    newest = state.intents.get(models.live(state).get(plan.name, 0), Intent()).newest
+    if newest is None or newest.written != plan:
+        return False
+    live = state.live[newest.generation]
+    asked = {(ring.name, ring.stage_hosts) for ring in plan.rings}
+    coming = {(name, ring.move.hosts) for name, ring in live.standing().items() if ring.move}
+    return _has_pin(live, pin) and _is_being_moved(live) and coming <= asked
+
+
+def _has_pin(live: LiveLoad, pin: Pin) -> bool:
+    return live.load.pin.bare == pin.bare and same_files(live.load.pin, pin)
+
+
+def _is_being_moved(live: LiveLoad) -> bool:
+    return any(ring.move and not ring.move.automatic for ring in live.standing().values())
 
 
 def has_plan(review: Review, lineage: int, target: Target, plan: Plan) -> bool:

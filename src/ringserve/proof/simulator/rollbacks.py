@@ -1,7 +1,7 @@
 """Judges what comes back after rollbacks, unloads and failures.
 
 - Weights that were rolled back or unloaded never start again, unless an operator names them.
-  An unload rejects the earlier loads of the same bytes too.
+  The unload of a load that has served rejects the earlier loads of the same bytes too.
 - A gateway that has heard of a rollback that serves gives no new request to an older generation.
 - A load that fails leaves a ring, or a way back, which answers once the faults have ended.
 
@@ -126,8 +126,9 @@ class Rollbacks:
 
     def _rejected_with(self, generation: int) -> list[int]:
         """The earlier loads of the same bytes that serve no more, unless a later one is wanted."""
-        if (unloaded := self._loads.get(generation)) is None:
+        if generation not in self._has_served:
             return []
+        unloaded = self._loads[generation]
         state = self._cluster.store.state()
         alike = [
             number
@@ -146,7 +147,7 @@ class Rollbacks:
         return rejected
 
     def _unload(self, generation: int) -> None:
-        """A load that never served was only a try, so its unload leaves other weights before it."""
+        """A load that never served was only a try, so its unload leaves what came before."""
         self._unloaded.add(generation)
         load = self._loads.get(generation)
         was_relied_on = load and (generation in self._has_served or load.rolls_back)
