@@ -332,6 +332,12 @@ def judge_usage(usage):
     owed, inexact, attempts = Counter(), set(), {}
     blackout = float(sys.argv[-1]) if "--blackout" in sys.argv else 0
     admitted = forgotten(usage, blackout)
+    # A resend states what it found cached, and not what is billed.
+    resent = {
+        (line["generation"], line["id"]): line["cached_tokens"]
+        for line in usage["requests"]["requests"]
+        if line["attempts"] > 1
+    }
     for seen in answered:
         _, _, prompt, count = seen["reference"]
         name = seen["generation"], seen["id"]
@@ -349,6 +355,7 @@ def judge_usage(usage):
             inexact.add(name)
         if seen.get("done") and seen.get("usage"):  # With none, it is a wrong answer.
             cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
+            cached = resent.get(name, cached) if sends[name] > 1 else cached
             rows = prompt - cached + seen["reference"][3] - 1
             owed[name] = max(owed[name], rows)
             if excused:

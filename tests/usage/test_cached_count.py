@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.books import InMemory
+from ringserve.protocol.usage import Sending
 from ringserve.rows import CHOICE_SHIFT
 from ringserve.usage import tables
 from tests.usage.books import NOW, Books, ended, in_each_order
@@ -52,9 +53,24 @@ def test_a_retry_changes_nothing_but_repeated_rows(attempts, found, billed):
         ("h6", [part("solo", 0, (1, session, start, end, NOW + after_s))], ())
         for session, (after_s, start, end) in enumerate(attempts, 1)
     ]
-    facts += [("g", [], (word(*each),)) for each in found.items()]
+    first, *resends = (word(*each) for each in found.items())
+    facts += [("g", [], (each,)) for each in (replace(first, sending=Sending.UNANSWERED), *resends)]
     for _ in in_each_order(books, *facts):
         assert bill(books) == billed
+
+
+def test_a_resend_that_another_gateway_dates_too_early_settles_nothing():
+    for sending, found in (Sending.FIRST, 0), (Sending.UNANSWERED, 7), (Sending.RESENT, 7):
+        books = Books(InMemory())
+        books.now += 10
+        ranges = (1, 1, 4, 10, NOW + 0.1), (1, 2, found, 10, NOW)
+        for _ in in_each_order(
+            books,
+            ("h6", [part("solo", 0, *ranges)], ()),
+            ("g", [], (replace(word(0.1, (4,)), sending=sending),)),
+            ("h1", [], (word(0, (found,)),)),
+        ):
+            assert bill(books) == (4, 6, 10 - found)
 
 
 def test_a_bill_of_format_7_stays_as_it_was_and_a_resend_adds_nothing(books):

@@ -388,6 +388,7 @@ def test_accepting_a_gap_on_both_sides_of_a_closed_period_adds_nothing_to_it(boo
     assert books.export(**period) == ([], [])
     books.accept_all()
     assert books.export(**period) == ([], []) and not books.gaps()
+    assert not books.ask(since=NOW + 30, until=NOW + 80)[1].gaps
     assert books.ask(until=NOW + 10)[1].gaps and books.ask(since=books.now - 1)[1].gaps
 
 

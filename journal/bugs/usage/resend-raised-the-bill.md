@@ -15,6 +15,11 @@ ledger that is rebuilt from logs.
 **Tests.** `test_a_retry_changes_nothing_but_repeated_rows`, `test_a_resend_after_an_eviction_keeps_its_bill`. The
 simulator now checks the formula for every completed request.
 
+**What failed.** The first fix ordered sendings by their arrival alone. `soak.py` then billed a resend's count in 3 of
+2,907 requests: a gateway whose own clock is wrong knows the loader's only to about 0.1 s, so a quick resend elsewhere
+seemed to come first. Now a delivery says whether its gateway knew of an earlier sending or answer. Only equals are
+ordered by time, and within a second the one that found less wins.
+
 **Options that were not built.** Taking every position below the cached count for a repeat is wrong for a prefill that
 was preempted and then skipped ahead, so the ledger counts the positions that nobody ran. One count for the whole
 request cannot say which of several prompts was cached. Reading the count off the attempts' starts fails once repeated

@@ -11,7 +11,7 @@ from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.requests import Awaits, Request
 from ringserve.protocol.control import Load
 from ringserve.protocol.keys import birth_at
-from ringserve.protocol.usage import NEVER
+from ringserve.protocol.usage import NEVER, Sending
 
 RECENT_S = 300.0
 """The horizon is always further back than this, so such a birth need not wait to hear it."""
@@ -45,6 +45,10 @@ class Births:
         if not request.arrival.key or request.made:
             return True
         born_at = request.born_at(load)
+        if request.origin:
+            request.sending = Sending.RESENT
+        elif born_at < request.arrived_at + self.loader_clock[0]:  # Not by its own lookup.
+            request.sending = Sending.UNANSWERED
         is_from_client = request.born and request.origin and not request.origin.bound_at
         is_ahead = is_from_client and born_at > max(arrived_at, self.horizon or 0) + AHEAD_S
         if self.horizon is None:

@@ -21,7 +21,7 @@ from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Share, Tokens
-from ringserve.protocol.usage import Delivery, Result
+from ringserve.protocol.usage import Delivery, Result, Sending
 
 
 class Arrival(Struct, frozen=True):
@@ -152,6 +152,7 @@ class Request:
     """When it last got a token, or else began to wait for one."""
     began: float = 0
     """When it arrived, on the loader's clock. It is set with the first session."""
+    sending: Sending = Sending.FIRST
     progress_at: float = 0
     """When its head last said that the ring is working towards its next token."""
     advanced_at: float = 0
@@ -292,7 +293,9 @@ class Request:
         if not draft.flowing:
             return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), born=born)
         tokens = len(draft.prompt.tokens), sum(draft.cached_by_choice), draft.completion_tokens
-        return Delivery(*known, *tokens, draft.completion_id, born, draft.cached_by_choice)
+        return Delivery(
+            *known, *tokens, draft.completion_id, born, draft.cached_by_choice, self.sending
+        )
 
     @property
     def must_bind(self) -> bool:

@@ -6,6 +6,7 @@ up in the same way as one that was away. An entry states facts that only ever gr
 late, twice or out of order. These links are apart from the journal's, and never delay it.
 """
 
+from enum import IntEnum
 from typing import Annotated, Literal
 
 import numpy as np
@@ -71,6 +72,15 @@ class Run(Struct, frozen=True, array_like=True):
     """Its last time with no ring, before it was given one again."""
 
 
+class Sending(IntEnum):
+    """What a gateway knows of a sending's place, with no need to compare two gateways' clocks."""
+
+    FIRST = 0
+    UNANSWERED = 1
+    """Another may have come before it, but had no token yet."""
+    RESENT = 2
+
+
 class Delivery(Struct, frozen=True, array_like=True):
     """What a gateway has passed on to one client, for one request in one generation."""
 
@@ -88,6 +98,7 @@ class Delivery(Struct, frozen=True, array_like=True):
     """The same in every sending of the request. Earlier releases gave it only in a resend."""
     cached_by_choice: Annotated[tuple[Count, ...], Meta(max_length=256)] = ()
     """The parts of `cached_tokens`, each under its prompt's first choice. None before 0.9.0."""
+    sending: Sending = Sending.RESENT
 
 
 class Delivered(Struct, frozen=True, tag=True):

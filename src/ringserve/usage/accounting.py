@@ -24,7 +24,7 @@ from typing import ClassVar, get_args
 
 from msgspec import Struct
 
-from ringserve.protocol.usage import NEVER, Delivery, Result
+from ringserve.protocol.usage import NEVER, Delivery, Result, Sending
 from ringserve.rows import CHOICE_SHIFT
 
 ROWS = "rows"
@@ -33,6 +33,8 @@ WARMING = "warming_rows"
 RESULTS = ("completed", "cancelled", "failed")
 TOKENS = ("prompt_tokens", "cached_tokens", "completion_tokens")
 RANKED: tuple[Result, ...] = get_args(Result)
+CLOSE_S = 1.0
+"""Two gateways may date arrivals that are this close in the wrong order."""
 
 Measure = tuple[str, int, str]
 """A placement of a ring, a layer and `ROWS` or `REPEATED`: the rows that got that far and no
@@ -86,19 +88,28 @@ class Attempt(Struct, array_like=True, gc=False):
         return stretches
 
 
-class Settlement(Struct, frozen=True, order=True, array_like=True, gc=False):
-    """What one sending found cached. The least is the first."""
+class Settlement(Struct, frozen=True, array_like=True, gc=False):
+    """What one sending found cached."""
 
     at: float
+    sending: Sending
     began: float
     cached: tuple[int, ...]
     """By choice."""
+
+    def outranks(self, other: "Settlement") -> bool:
+        """Whether `_first` can never choose the other."""
+        found_less = self.began <= other.began and sum(self.cached) <= sum(other.cached)
+        is_earlier = found_less or self.began + CLOSE_S < other.began
+        is_ahead = is_earlier if self.sending == other.sending else self.sending < other.sending
+        return is_ahead and self.at <= other.at
 
 
 class _Added(Struct, kw_only=True, array_like=True, gc=False):
     """As keywords, these fields are stored last. So older details still read."""
 
-    settlement: Settlement | None = None
+    settlements: list[Settlement] = []
+    """None outranks another."""
     born: float = NEVER
     outlived_at: float | None = None
     """From this date it is known as a resend of a request whose details have expired."""
@@ -144,8 +155,8 @@ class Request(_Added, array_like=True, gc=False):
         self.claims = kept
 
     def settle(self, new: Settlement) -> None:
-        # Safeguard: the cached count is settled once
-        self.settlement = min(self.settlement or new, new)
+        if not any(each.outranks(new) for each in self.settlements):
+            self.settlements = [*(each for each in self.settlements if not new.outranks(each)), new]
 
     def claims_by(self, before: float) -> list[Claim]:
         """Some may be dated later."""
@@ -206,17 +217,19 @@ class Request(_Added, array_like=True, gc=False):
 
     def _cached(self, claims: list[Claim], before: float) -> tuple[int, dict[int, Bits]]:
         """The count to bill, and by choice the positions in it that have been run after all."""
-        settled = self.settlement
+        known = [each for each in self.settlements if each.at < before]
         # Only a release before 0.9.0 made a claim that settled nothing. It billed the least.
-        limit = min(before, settled.at) if settled else before
+        limit = min((each.at for each in known), default=before)
         older = [claim[3] for claim in claims if claim[2] and claim[0] < limit]
-        if not settled or settled.at >= before:
+        if not known:
             return min(older), {}
+        # Safeguard: the cached count is settled once
+        settled = _first(known)
         total, free = 0, {}
         for choice, cached in enumerate([min(older)] if older else settled.cached):
             base = choice << CHOICE_SHIFT
             if cached and any(base <= each.start < base + cached for each in self.attempts):
-                began = -math.inf if older else settled.began
+                began = -math.inf if older or settled.sending is Sending.FIRST else settled.began
                 cached, free[choice] = self._divide(choice, cached, began, before)
             total += cached
         return total, free
@@ -259,6 +272,17 @@ class Request(_Added, array_like=True, gc=False):
 
 def claim_of(at: float, sent: Delivery) -> Claim:
     return at, _RANKS[sent.result], sent.prompt_tokens, sent.cached_tokens, sent.completion_tokens
+
+
+def _first(settlements: list[Settlement]) -> Settlement:
+    """If clocks cannot tell, the one that found more came later, and found the other's rows."""
+    if len(settlements) == 1:
+        return settlements[0]
+    sending, began = min((each.sending, each.began) for each in settlements)
+    close = (
+        each for each in settlements if (each.sending, each.began) <= (sending, began + CLOSE_S)
+    )
+    return min(close, key=lambda each: (sum(each.cached), each.began))
 
 
 def _implies(one: Claim, other: Claim) -> bool:

@@ -269,7 +269,8 @@ class Booking:
         news.latest = max(news.latest, min(born, now + RETENTION_S))
         news.claims.append(claim_of(at, delivery))
         if delivery.prompt_tokens and delivery.cached_by_choice:
-            news.settlements.append(Settlement(at, began, delivery.cached_by_choice))
+            found = Settlement(at, delivery.sending, began, delivery.cached_by_choice)
+            news.settlements.append(found)
         news.completion_id = delivery.completion_id
 
     def _about(self, key: Key, tenant: int, born: float, at: float) -> _News:
