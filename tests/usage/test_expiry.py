@@ -3,10 +3,11 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.loader import usage_service as service
 from ringserve.proof.simulator.books import InMemory
-from ringserve.protocol.usage import RESEND_S, Closed, Query
+from ringserve.protocol.usage import RESEND_S, Closed, Query, Sending
 from ringserve.usage import booking, search
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.log import DAY_S
@@ -337,3 +338,21 @@ def test_whatever_resends_gateways_admit_each_request_is_billed_once(seed):
     assert (books.bill(), books.gaps()) == ([(total, total, len(most))], "")
     assert books.ask("tenant")[0][0]["repeated_rows"] == ran - total
     assert refused and books.size("requests") < len(most)
+
+
+@pytest.mark.parametrize("sending", [Sending.FIRST, Sending.RESENT])
+def test_an_excess_of_details_moves_no_horizon_past_a_stream_that_may_be_resumed(story, sending):
+    async def tell(world):
+        born = world.journal.runs_known_at - 3600
+        stream = replace(ended(1, "unknown", began=born), sending=sending)
+        async with world.loader() as ledger:
+            await ledger._call(lambda: ledger._ledger.keep(1))
+            async with world.gateway() as gateway:
+                gateway.running = lambda: [stream]
+                gateway.add(ended(2, "completed", began=born + 1))
+                await world.usage()
+            ledger._expire_at = 0
+            await until(lambda: ledger._expire_at)
+            assert (ledger._horizon <= born) == (sending is Sending.FIRST)
+
+    story(tell)

@@ -11,6 +11,7 @@ import asyncio
 import logging
 import math
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
@@ -119,6 +120,8 @@ class LedgerService:
         self._share_at = 0.0
         self._shared: Journaled | None = None
         self._horizon: float | None = None
+        self._running: deque[tuple[float, float]] = deque()
+        """When each `Report.running_since` was heard. Both rise."""
         self._latest = 0.0
         """No run is booked through a later time."""
         self._rewinds: list[wire.Gap] = []
@@ -218,11 +221,22 @@ class LedgerService:
         while self._may_expire:
             if not await self._call(self._ledger.expire):
                 await self._share()  # So that every gateway which has heard a horizon is awaited.
-                self._horizon = await self._call(lambda: self._ledger.advance(self._now()))
+                advance = partial(self._ledger.advance, running_since=self._running_since())
+                self._horizon = await self._call(lambda: advance(self._now()))
                 self._expire_at = clock.now() + EXPIRE_S
                 return
             if self._hurry.is_set() or clock.now() >= until:
                 return
+
+    def _running_since(self, heard: float = wire.NEVER) -> float:
+        """The least that was heard lately. A dead gateway's clients need time to come back."""
+        running = self._running
+        while running and running[-1][1] >= heard:
+            running.pop()
+        running.append((clock.now(), heard))
+        while running[0][0] < running[-1][0] - GONE_S:
+            running.popleft()
+        return running[0][1]
 
     async def _relieve(self) -> None:
         """A ledger is full if booking fails after its reserve has let a small change through."""
@@ -295,6 +309,7 @@ class LedgerService:
             raise LinkError("this loader no longer leads")
         else:
             future: asyncio.Future[wire.Booked] = asyncio.get_running_loop().create_future()
+            self._running_since(message.running_since)
             arrival = Arrival(*node.name, self._now(), message)
             self._waiting.append(
                 (arrival, future, node.collected < node.asked <= message.collected)

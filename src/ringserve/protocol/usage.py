@@ -199,6 +199,8 @@ class Report(Struct, frozen=True, tag=True):
     """The newest `Collect.through` whose whole answer is in this report or an earlier one."""
     more: bool = False
     """The node has a backlog, and the next report follows at once."""
+    running_since: Time = NEVER
+    """The birth of the oldest request that a gateway is answering for the first time."""
 
 
 class Booked(Struct, frozen=True, tag=True):

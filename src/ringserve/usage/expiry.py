@@ -10,7 +10,7 @@ A time passes through three steps before the details of earlier requests go.
 import math
 from collections.abc import Collection
 
-from ringserve.protocol.usage import RESEND_S, SKEW_S
+from ringserve.protocol.usage import NEVER, RESEND_S, SKEW_S
 from ringserve.system.sql import Database
 from ringserve.usage import gaps, spared
 from ringserve.usage.runs import awaited
@@ -28,11 +28,15 @@ MAX_STEP = 5_000_000
 AT_ONCE = 2000
 
 
-def advance(db: Database, head: Head, now: float, *, is_full: bool = False) -> float:
+def advance(
+    db: Database, head: Head, now: float, *, is_full: bool = False, running_since: float = NEVER
+) -> float:
     """Take each step that can be taken, and return the horizon.
 
     A full store can book no confirmation until details have gone. It goes without, and a resend
     that comes too late for its details then makes a gap.
+
+    A stream that has been `running_since` must stay open to resuming, whatever the excess.
     """
     was = head
     spared.end_absences(db, math.inf if is_full else now - AWAITED_S)
@@ -55,7 +59,7 @@ def advance(db: Database, head: Head, now: float, *, is_full: bool = False) -> f
         )
     horizon = max(head.horizon, head.expired, now - RETENTION_S)
     if (latest := heard - RESEND_S) > horizon:
-        horizon = max(horizon, min(latest, _past_the_excess(db, head)))
+        horizon = max(horizon, min(latest, running_since, _past_the_excess(db, head)))
     cleared = max(head.cleared, min(horizon, latest)) if is_full else head.cleared
     head = head._replace(horizon=horizon, cleared=cleared)
     update(db, **{name: new for name, new in head._asdict().items() if new != getattr(was, name)})

@@ -120,10 +120,10 @@ class Ledger:
             db.execute("INSERT INTO usage_limits VALUES (?)", (requests,))
             update(db)
 
-    def advance(self, now: float, *, is_full: bool = False) -> float:
+    def advance(self, now: float, *, is_full: bool = False, running_since: float = NEVER) -> float:
         """Move the horizon, and return it."""
         with transaction(self._db) as head:
-            return expiry.advance(self._db, head, now, is_full=is_full)
+            return expiry.advance(self._db, head, now, is_full=is_full, running_since=running_since)
 
     def expire(self, most: int = expiry.AT_ONCE) -> bool:
         """Delete some details. Return whether more may go."""

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import msgspec
+from msgspec.structs import replace
 
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
@@ -23,11 +24,13 @@ from ringserve.protocol.link import Link
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.redial import stay_with_loader
 from ringserve.protocol.usage import (
+    NEVER,
     RESEND_S,
     Collect,
     Delivery,
     LedgerToNode,
     Offer,
+    Sending,
     Trouble,
     Witness,
 )
@@ -79,6 +82,7 @@ class Reporter:
         """By how much the loader's Unix time is ahead of `clock.now`."""
         self._asked = 0.0
         self._horizon = 0.0
+        self._running_since = NEVER
         self._in_round = asyncio.Lock()
         self._round_began: float | None = None
         self._hurry = asyncio.Event()
@@ -194,6 +198,9 @@ class Reporter:
             running = self.running()
             # Safeguard: a request that is under way holds its details back
             horizon = min([self._horizon, *(each.born for each in running)])
+            # Resends do not count, or a client could hold the horizon back for as long as it liked.
+            births = (each.born for each in running if each.sending is not Sending.RESENT)
+            self._running_since = min(births, default=NEVER)
             facts = self._now(), self._asked, running, horizon
             await self._writer.call(partial(scribe.checkpoint, *facts, last=last))
             self._is_all_booked = False
@@ -271,4 +278,4 @@ class Reporter:
                 self._is_all_booked = not self._news.is_set()
                 await self._news.wait()
             collected = report.collected
-            link.send(report)
+            link.send(replace(report, running_since=self._running_since))
