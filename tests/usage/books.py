@@ -30,6 +30,9 @@ def ended(number, result, tenant="acme", began=NOW, tokens=3, cached=0, born=0):
 class Books:
     """The hosts of `RINGS` and the gateway g. What a silent node logs waits until it is not."""
 
+    judges_anew = False
+    """As for a closed period that nobody has yet asked for in just that way."""
+
     def __init__(self, db, nodes=NODES):
         self.db, self.ledger, self.now = db, Ledger(db), NOW
         self.journal, self.runs, self.silent = {}, {}, set()
@@ -156,6 +159,9 @@ class Books:
         self.deliver(ended(1, "completed", began=self.now, born=born))
 
     def ask(self, by="stage", *, is_sure=True, **fields):
+        if self.judges_anew:
+            with self.db.transaction():
+                self.db.execute("DELETE FROM usage_final")
         work = Search(self.db, Query(tuple(by.split()), **fields), Collected(self.now, is_sure))
         return [line for lines in work.steps() for line in lines], work.answer()
 

@@ -338,6 +338,7 @@ def test_a_damaged_total_is_in_no_report(books, column):
 
 @pytest.mark.parametrize("then", ["it was written off", "it was taken for dead"])
 def test_a_run_that_returns_opens_no_closed_period(books, then):
+    books.judges_anew = True
     books.checkpoint(10)
     books.silent.add("h2")
     if then == "it was taken for dead":
@@ -396,6 +397,8 @@ def test_accepting_a_gap_on_both_sides_of_a_closed_period_adds_nothing_to_it(boo
 def test_a_closed_period_in_a_silent_host_s_rest_outlasts_the_close_of_a_later_one(
     books, works_again
 ):
+    books.judges_anew = True
+
     def rejoin():
         run = books.journal[books.runs["h2"]]
         rest = run.idle_since, books.now
