@@ -85,6 +85,23 @@ def test_a_node_that_was_absent_at_a_recovery_has_a_gap(returns_with):
     assert (books.bill(since=since), books.gaps(since=since)) == ([(10, 3, 1)], "")
 
 
+def test_an_absent_node_whose_gap_is_accepted_is_listed_until_it_returns(books):
+    books.checkpoint(10)
+    books.silent.add("h6")
+    del books.journal[books.runs["h6"]]
+    books.named = (("agent", "h6"),)
+    books.lose_ledger()
+    books.checkpoint(10)
+    books.accept_all()
+    books.checkpoint(10)
+    period = {"by": "tenant", "since": books.now - 1, "until": books.now}
+    _, (gap,) = exported = books.export(**period)
+    assert gap.accepted and "h6" in gap.cause
+    books.silent.clear()
+    books.checkpoint(10)
+    assert books.export(**period) == exported and not books.ask(since=books.now - 1)[1].gaps
+
+
 def test_a_gateway_that_is_away_during_a_recovery_is_awaited(cluster):
     def causes():
         return [g["cause"] for g in cluster.json("usage")["gap_details"] if not g["accepted"]]
@@ -116,6 +133,7 @@ def test_a_neighbour_leaves_a_crashed_gateway_s_counts_however_old_they_are(clus
     os.utime(counts, (time.time() - 2 * 86_400,) * 2)
     cluster.restart("h3")
     wait_for(lambda: len(cluster.json("usage")["gaps"]) == 1, "h3 to report")
+    assert counts.exists(), "h3 deleted it, or a node of an earlier release on this machine did"
     cluster.restart("gw1")
     wait_for(lambda: cluster.json("usage")["complete"], "the gap to close")
     assert cluster.json("usage", "--by", "tenant")["tenants"][0]["completion_tokens"] >= 20

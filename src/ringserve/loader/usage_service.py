@@ -221,12 +221,14 @@ class LedgerService:
         while self._may_expire:
             if not await self._call(self._ledger.expire):
                 await self._share()  # So that every gateway which has heard a horizon is awaited.
-                advance = partial(self._ledger.advance, running_since=self._running_since())
-                self._horizon = await self._call(lambda: advance(self._now()))
+                self._horizon = await self._call(partial(self._advance, self._running_since()))
                 self._expire_at = clock.now() + EXPIRE_S
                 return
             if self._hurry.is_set() or clock.now() >= until:
                 return
+
+    def _advance(self, running_since: float) -> float:
+        return self._ledger.advance(self._now(), running_since=running_since)
 
     def _running_since(self, heard: float = wire.NEVER) -> float:
         """The least that was heard lately. A dead gateway's clients need time to come back."""

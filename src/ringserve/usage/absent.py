@@ -1,15 +1,19 @@
 """Awaits the nodes that a recovery has named, though the journal has lost their runs.
 
 Such a node may be serving behind a partition. An account stands in for it until it reports from a
-disk whose logs reach back to the recovery. Use this inside a `transaction`.
+disk whose logs reach back to the recovery. Operators accept such gaps to get reports going again,
+which does not show that the node has stopped. So later reports go on listing it, for as long as its
+log could come. Use this inside a `transaction`.
 """
 
 from collections.abc import Iterable
 
-from ringserve.protocol.usage import NEVER, Run
+from msgspec.structs import replace
+
+from ringserve.protocol.usage import NEVER, Gap, Run
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage.runs import Account, decode_account, read_accounts, write_accounts
+from ringserve.usage.runs import Account, decode_account, make_gap, read_accounts, write_accounts
 from ringserve.usage.tables import update
 
 Node = tuple[str, str]
@@ -24,7 +28,7 @@ def stand_in(db: Database, named: Iterable[Node], runs: Iterable[Run], now: floa
 
 def note_returns(db: Database) -> None:
     unsettled = read_accounts(db).values()
-    waiting = [each for each in unsettled if each.stands_in]
+    waiting = [each for each in unsettled if each.stands_in] + _written_off(db)
     reported = {_node(each) for each in unsettled if each.through}
     if not any(_node(each) in reported for each in waiting):
         return
@@ -40,6 +44,19 @@ def note_returns(db: Database) -> None:
             account.whole = True
             write_accounts(db, [account])
             update(db)
+
+
+def accepted(db: Database, until: float) -> list[Gap]:
+    found = []
+    for each in _written_off(db):
+        cause = f"{each.node} has not reported since the recovery"
+        found.append(make_gap(each.run.number, cause, each.written_off_at, until))
+    return [replace(gap, accepted=True) for gap in found]
+
+
+def _written_off(db: Database) -> list[Account]:
+    numbers = (run for (run,) in db.execute("SELECT run FROM usage_absences"))
+    return [a for a in read_accounts(db, numbers).values() if a.stands_in and not a.whole]
 
 
 def _node(account: Account) -> Node:

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.system.sql import Database
-from ringserve.usage import final, spared
+from ringserve.usage import absent, final, spared
 from ringserve.usage.runs import Account, awaited, make_gap, write_accounts
 from ringserve.usage.tables import DAY_S, LARGEST, Head, update
 
@@ -35,6 +35,7 @@ def touching(
     """The gaps of a period that has ended, accepted or not."""
     of_runs, lost = [gap for _, gap in behind(db, until)], losses(db)
     found = [*of_runs, *lost, *judged(db, _logged(db, generation), until)]
+    found += absent.accepted(db, until)
     if db.has_table("usage_orphans"):
         from ringserve.migrate import exports
 
