@@ -271,6 +271,15 @@ def test_a_store_of_an_earlier_format_opens_whole_even_under_a_wrong_clock(
             ]
 
 
+def test_keys_from_before_an_upgrade_count_for_more_than_an_empty_store(location):
+    change(location, *FORMAT_1)
+    with closing(Database(location, "keys")) as database, database.transaction():
+        database.execute("INSERT INTO keys VALUES (?, ?, 3, ?)", (KEY, b"old", AT))
+    for _ in range(2):
+        with opened(location, AT) as keys:
+            assert keys.commits == 1
+
+
 def test_a_store_of_a_later_format_is_refused(tmp_path):
     with opened(tmp_path):
         pass

@@ -206,6 +206,10 @@ class Keys:
             from ringserve.migrate.keys import upgrade_store
 
             upgrade_store(database, version, unix_time)
+        # Each key from before commits were counted stands for one, or no mark would miss it.
+        sql = "SELECT 1 FROM keys_clock WHERE commits = 0 AND EXISTS (SELECT 1 FROM keys)"
+        if database.execute(sql):
+            database.execute("UPDATE keys_clock SET commits = (SELECT COUNT(*) FROM keys)")
 
     def abort(self) -> None:
         self._database.abort()
