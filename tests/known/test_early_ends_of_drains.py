@@ -1,0 +1,95 @@
+"""A draining ring is kept for every stream that is promised an answer or a resume."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.protocol.sessions import HOLD_S, RingReport
+from tests.gateway.rig import DRAINING, END, IDLE, SERVING, Rig, load
+from tests.known.marks import given, known
+from tests.loader.scenes import PAIR, Answering
+from tests.loader.world import plan
+
+OTHERS_STREAMS = {"running": 2, "tokens_left": 3000, "resumable": True}
+
+
+class Holding(Answering):
+    """The heads of generation 1 hold a stream that its client may resume."""
+
+    def _stages_and_reports(self, node):
+        stages, reports = super()._stages_and_reports(node)
+        return stages, tuple(replace(r, resumable=r.ring.generation == 1) for r in reports)
+
+
+def draining(world):
+    world.load(plan("a", PAIR))
+    world["g1"].busy = world["h1"].busy = True
+    world.save(plan("b", {"east": "h1 h3"}))
+    world.run(5)
+    given(world.states() == {1: "draining", 2: "serving"})
+    return world
+
+
+def crash(world, name):
+    world.hang_up(name)
+    world[name].up = False
+
+
+@known("a link that closes with no last word is taken for a final stop")
+def test_a_drain_waits_for_a_crashed_agent_while_its_stages_keep_their_caches():
+    world = draining(Answering("h1 h2 h3"))
+    crash(world, "h2")
+    world.run(20)
+    assert world.states()[1] == "draining"
+
+
+@known("only gateways read whether a head holds streams")
+def test_a_drain_keeps_the_finished_streams_of_its_only_gateway_for_their_resumes():
+    world = draining(Holding("h1 h2 h3"))
+    crash(world, "g1")
+    world["h1"].busy = False
+    world.run(HOLD_S - 5)
+    assert world.states()[1] == "draining"
+
+
+def idle_gateway_in_a_drain():
+    """Return it, and the id of an answer of generation 1, whose ring runs others' streams."""
+    rig = Rig(load(1, a=SERVING))
+    first = rig.ask("Hi")
+    rig.give(rig.opens.pop(), 0, finish=END)
+    rig.report(1, "a", **OTHERS_STREAMS)
+    rig.assign(load(1, a=DRAINING), load(2, b=SERVING))
+    rig.wait(11)
+    given(not rig.status.drained)
+    return rig, str(first.heading.id)
+
+
+@known("a gateway with no session on a ring gives it up at its first moment of bad health")
+@pytest.mark.parametrize("blip", ["pause", "reset"])
+def test_a_draining_ring_takes_resends_again_after_a_blip(blip):
+    rig, key = idle_gateway_in_a_drain()
+    if blip == "pause":
+        rig.report(1, "a", healthy=False, intact=True, **OTHERS_STREAMS)
+        rig.wait(4)
+    else:
+        rig.call("head_lost", "a")
+        rig.call("head_linked", "a")
+    rig.report(1, "a", **OTHERS_STREAMS)
+    rig.wait(2)
+    assert rig.ask("Hi", key=key).code is None
+    assert [each.ring.generation for each in rig.opens] == [1]
+
+
+@known("other gateways' sessions on the outgoing placement are not counted")
+def test_a_draining_ring_takes_resends_at_every_gateway_after_a_live_move():
+    rig, key = idle_gateway_in_a_drain()
+    before = load(1, a=DRAINING)
+    moved = replace(before.load, placements={"a": 1})
+    new = moved.ring_id("a")
+    rig.reports[new] = RingReport(new, rig.now, True, **IDLE)
+    after = replace(before, load=moved, outgoing={"a": before.load.plan.rings[0]})
+    rig.assign(after, load(2, b=SERVING))
+    rig.report(1, "a", handed_over=True, **OTHERS_STREAMS)
+    rig.wait(6)
+    rig.ask("Hi", key=key)
+    rig.wait(2)
+    assert [each.ring for each in rig.opens] == [new]

@@ -1,0 +1,135 @@
+"""A connection, a disk or a helper process stands still, on real processes."""
+
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+from contextlib import contextmanager, suppress
+
+import httpx
+import pytest
+
+from ringserve.proof.local import HANG_S, wait_for
+from ringserve.proof.plans import ring
+from ringserve.proof.processes import send_signal, title
+from ringserve.proof.relay import Relay
+from tests.known.marks import given, known
+
+PACE = {"batch_ms": 20}
+STILL_S = 15
+"""A stream with no token for so long has stopped. A stalled link is to be replaced in about 6 s."""
+
+
+def answers(cluster):
+    body = {"prompt": "Hello", "max_tokens": 1}
+    return httpx.post(f"{cluster.gateways[0]}/v1/completions", json=body, timeout=HANG_S).is_success
+
+
+@contextmanager
+def begun_stream(cluster):
+    """Yield a function that says whether the stream gets another hundred tokens."""
+    body = {"prompt": "Hello", "max_tokens": 20_000, "ignore_eos": True, "stream": True}
+    url, token = f"{cluster.gateways[0]}/v1/completions", threading.Event()
+
+    def read():
+        with suppress(httpx.HTTPError):
+            for line in response.iter_lines():
+                if '"choices"' in line:
+                    token.set()
+
+    def next_token():
+        token.clear()
+        return token.wait(STILL_S)
+
+    wait_for(lambda: answers(cluster), "the ring to answer")
+    with httpx.stream("POST", url, json=body, timeout=HANG_S) as response:
+        threading.Thread(target=read, daemon=True).start()
+        given(token.wait(HANG_S))
+        yield lambda: all(next_token() for _ in range(100))
+
+
+class Tunnel(Relay):
+    """Its open connections can stop for good, while new ones work."""
+
+    stuck = frozenset()
+
+    def stick(self):
+        self.stuck = frozenset(self._sockets)
+
+    def _pump(self, source, sink, direction):
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                if source not in self.stuck:
+                    sink.sendall(data)
+        if source not in self.stuck:
+            with suppress(OSError):
+                sink.shutdown(socket.SHUT_RDWR)
+
+
+@known("silence on a link whose packets are acknowledged is taken for a paused host")
+@pytest.mark.parametrize("hosts", ["h1 h2", "h2 h2"], ids=["from a host", "from a gateway"])
+def test_a_link_that_stalls_in_a_relay_is_dialled_again(cluster, hosts):
+    cluster.up(cluster.plan(ring("east", hosts, 2), stand_in=PACE))
+    node = cluster.node("h2")
+    tunnel = node.relay = Tunnel(node.address)
+    node.argv += ["--advertise", tunnel.address]
+    cluster.restart(node)
+    wait_for(lambda: tunnel.address in str(cluster.json("status")["nodes"]), "the new address")
+    wait_for(lambda: tunnel._sockets, "a link through the relay")
+    with begun_stream(cluster) as goes_on:
+        tunnel.stick()
+        given(tunnel.stuck)
+        assert goes_on()
+
+
+@known("nothing times the answers of a parked process or of the keeper")
+@pytest.mark.parametrize("helper", ["parked", "keeper"])
+def test_a_stopped_helper_process_holds_no_reload_up(cluster, helper):
+    east = ring("east", "h1", 2)
+    cluster.up(cluster.plan(east))
+    new = cluster.plan(east, model=cluster.model(2, 2))
+
+    def helpers():
+        family = cluster.node("h1").family()
+        return [each for each in family if title(each).startswith(f"ringserve {helper}")]
+
+    send_signal(wait_for(helpers, f"a {helper} process"), signal.SIGSTOP)
+    loaded = cluster.load(new, check=False, within_s=STILL_S + 5)
+    assert not loaded.error
+
+
+ON_ITS_OWN_DISK = 'mkfs.ext4 -q "$0.img" 512M && mount -o loop "$0.img" "$0" && exec "$@"'
+FROZEN = 'cd "$0" && mountpoint -q . && fsfreeze -f . && { echo; read _; fsfreeze -u .; }'
+"""It thaws once its input closes, as that does however the test ends."""
+
+
+def on_its_own_disk(folder):
+    return ["unshare", "--mount", "sh", "-c", ON_ITS_OWN_DISK, str(folder)]
+
+
+@contextmanager
+def frozen_disk(node):
+    folder = f"/proc/{node.process.pid}/root{node.state_dir}"
+    given(os.stat(folder).st_dev != node.state_dir.stat().st_dev)
+    argv = ["nsenter", "-m", "-t", str(node.process.pid), "sh", "-c", FROZEN, node.state_dir]
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(argv, start_new_session=True, **pipes) as freezer:
+        given(freezer.stdout.readline())
+        yield
+
+
+@known("a stage records its usage in a mapped file on that disk")
+def test_a_host_s_stalled_disk_stops_no_stream(cluster, tmp_path):
+    (trial := tmp_path / "trial").mkdir()
+    mount = [*on_its_own_disk(trial), "true"]
+    if not shutil.which("fsfreeze") or subprocess.run(mount, check=False).returncode:
+        pytest.skip("it needs to mount and freeze an ext4 file system")
+    cluster.up(cluster.plan(ring("east", "h1 h2", 2), stand_in=PACE))
+    node = cluster.node("h2")
+    cluster.wipe(node)
+    node.argv[:0] = on_its_own_disk(node.state_dir)
+    cluster.restart(node)
+    with begun_stream(cluster) as goes_on, frozen_disk(node):
+        assert goes_on()
