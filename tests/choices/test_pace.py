@@ -9,6 +9,7 @@ from ringserve.backends.choices import Choices
 from ringserve.head.backlog import BURST_QUEUES
 from ringserve.head.group import MAX_GROUP_BYTES, MAX_RING_BYTES
 from ringserve.protocol.link import MAX_UNSENT_BYTES
+from tests.choices.hoarding import HoardingRing
 from tests.head.ring import Pipeline
 from tests.schedule.model_ring import ModelRing, Shape, offer
 
@@ -105,24 +106,6 @@ def test_tokens_that_were_held_back_go_with_their_gateway_after_every_choice_has
     sent = len(request.tokens)
     ring.run(5)
     assert len(request.tokens) == sent and not request.finished
-
-
-class HoardingRing(Pipeline):
-    """Each token takes a MiB, so that a few hundred reach the limits on memory."""
-
-    def __init__(self):
-        self.made = 0
-        super().__init__(1, 0.001, 0.001, queue_s=600)
-
-    def _sample(self, table, attached):
-        tokens = super()._sample(table, attached)
-        self.made += len(tokens)
-        return [(0, bytes(1 << 20), False) for _ in tokens]
-
-    def hoard(self, mib, **fields):
-        """Ask for a list that holds that much until its last, long prompt is read."""
-        lengths, options = (*[2] * 10, 8000), (*[Options(mib // 10)] * 10, Options(1))
-        return self.ask(sum(lengths), 1, choices=Choices(lengths, options), **fields)
 
 
 def test_a_list_ends_as_soon_as_it_holds_back_more_than_the_limit():

@@ -5,9 +5,9 @@ from ringserve.backends.choices import Choices
 from ringserve.gateway.answers import ANNOUNCE_S
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import StageCost
-from tests.choices.test_pace import HoardingRing
+from tests.choices.hoarding import HoardingRing
+from tests.head.closed_loops import loop, refusals, slow_ring
 from tests.head.ring import Pipeline
-from tests.head.test_closed_loops import loop, refusals, slow_ring
 from tests.known.marks import given, known
 from tests.schedule.model_ring import ModelRing, Shape, offer
 

@@ -2,33 +2,36 @@
 
 import asyncio
 
+import uvloop
+
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
-from ringserve.protocol import redial
-from ringserve.protocol.cluster import Settings
+from ringserve.protocol import credentials
+from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import SILENT_S
-from ringserve.protocol.redial import KEEP_SILENT_S
+from ringserve.protocol.handshake import Identity
 from tests.known.marks import given, known
-from tests.net.test_links_to_loaders import stay, story  # noqa: F401
+from tests.net.loaders import Loader, stay
 
 
 @known("a silent link is kept, so that a loader's pause brings no storm of handshakes")
-def test_the_loaders_one_address_is_dialled_again_soon_after_the_leader_hangs(
-    story,  # noqa: F811
-    tmp_path,
-    monkeypatch,
-):
-    async def tell(node, leader, _):
-        Settings("c", (leader.address,)).write(tmp_path)
-        heard = stay(node)
-        await leader.links.get()
-        again, _ = await asyncio.wait([asyncio.create_task(leader.links.get())], timeout=SILENT_S)
-        given(not heard.task.done())
-        assert again
+def test_the_loaders_one_address_is_dialled_again_soon_after_the_leader_hangs(tmp_path):
+    leader = Loader("leader")
+    credentials.issue(tmp_path)
+    Settings("c", (leader.address,)).write(tmp_path)
+    cluster, leader.leads = Cluster(tmp_path), True
 
-    monkeypatch.setattr(redial, "KEEP_SILENT_S", KEEP_SILENT_S)  # The fixture has raised it.
-    story(tell)
+    async def is_dialled_again():
+        running = asyncio.create_task(leader.run(cluster))
+        heard = stay(Identity(cluster, "agent", "h1"))
+        await asyncio.wait_for(leader.links.get(), HANG_S)
+        again, _ = await asyncio.wait([asyncio.create_task(leader.links.get())], timeout=SILENT_S)
+        given(not (running.done() or heard.task.done()))
+        return bool(again)
+
+    with leader.listener:
+        assert uvloop.run(is_dialled_again())
 
 
 @known("the broken ring keeps its cache for `hung_s`")

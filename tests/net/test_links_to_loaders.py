@@ -16,31 +16,7 @@ from ringserve.protocol import credentials, link, redial
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.lobby import Lobby
-
-ANY = msgpack.Decoder()
-
-
-class Loader:
-    def __init__(self, name):
-        self.name, self.listener = name, link.bind("127.0.0.1:0")
-        self.address = link.advertised(self.listener, None)
-        self.leads, self.hold = False, None
-        self.callers, self.links = asyncio.Queue(), asyncio.Queue()
-
-    async def run(self, cluster):
-        async def hold(hello):
-            self.callers.put_nowait(hello)
-            return self.hold and await self.hold(hello)
-
-        async def keep(made):
-            self.links.put_nowait(made)
-            await asyncio.Future()
-
-        identity = Identity(cluster, "loader", self.name)
-        await link.serve(identity, self.listener, keep, objection=self.objection, hold=hold)
-
-    def objection(self, _):
-        return None if self.leads else "a standby"
+from tests.net.loaders import ANY, Loader, stay
 
 
 @pytest.fixture
@@ -61,16 +37,6 @@ def story(tmp_path, monkeypatch):
 
     with leader.listener, standby.listener:
         yield lambda tell: uvloop.run(main(tell))
-
-
-def stay(node):
-    async def listen(own):
-        while True:
-            heard.put_nowait(await own.receive(ANY))
-
-    heard = asyncio.Queue()
-    heard.task = asyncio.create_task(redial.stay_with_loader(node, "control", listen, silent_s=0.2))
-    return heard
 
 
 def test_a_node_keeps_a_silent_link_while_it_tries_the_other_loaders(story):
