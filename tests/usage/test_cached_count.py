@@ -14,6 +14,7 @@ from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import Sending
 from ringserve.rows import CHOICE_SHIFT
 from ringserve.usage import tables
+from ringserve.usage.streams import Streams
 from tests.usage.books import NOW, Books, ended, in_each_order
 from tests.usage.model import part
 
@@ -108,7 +109,7 @@ def billed(cluster, answer):
     return line["cached_tokens"], line["rows"]
 
 
-def test_a_resend_after_an_eviction_keeps_its_bill(cluster):
+def resend_after_an_eviction(cluster):
     limits = {"context_tokens": 2048, "cache_rows": 2048, "host_cache_rows": 0}
     cluster.up(cluster.plan(ring("east", "h1 h2", 12), limits=limits))
     post(cluster, asking([1] * 401))
@@ -117,9 +118,38 @@ def test_a_resend_after_an_eviction_keeps_its_bill(cluster):
     assert before[0] == 400
     for other in range(3, 9):
         post(cluster, asking([other] * 2000))
-    again = post(cluster, body, "order")
-    assert again["usage"]["prompt_tokens_details"]["cached_tokens"] < 400
+    return before, post(cluster, body, "order")
+
+
+def test_a_resend_after_an_eviction_keeps_its_bill(cluster):
+    before, again = resend_after_an_eviction(cluster)
     assert billed(cluster, again) == before
+    assert cluster.json("usage", "--request", again["id"])["stages"][0]["repeated_rows"] > 400
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the ledger has the settled count"
+)
+def test_a_resend_s_response_states_the_billed_cached_count(cluster):
+    before, again = resend_after_an_eviction(cluster)
+    assert again["usage"]["prompt_tokens_details"]["cached_tokens"] == before[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway takes sent rows for run")
+def test_rows_that_were_lost_unrun_and_then_found_cached_are_billed_as_cached():
+    books = Books(InMemory())
+    books.report("h6", part("solo", 0, (1, 2, 6, 10, NOW)))
+    books.deliver(word(0, (0,)))
+    books.checkpoint(1)
+    assert bill(books) == (6, 4, 0)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream's slot has 1 KiB")
+def test_the_longest_tenant_s_longest_list_of_prompts_outlives_its_gateway(tmp_path):
+    streams = Streams(tmp_path / "streams")
+    streams.put(1, replace(word(0, (512,) * 128), tenant="t" * 512, completion_id="c" * 80))
+    streams.close()
+    assert not streams.error
 
 
 def slow_prefill(cluster):

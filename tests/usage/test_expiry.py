@@ -340,7 +340,16 @@ def test_whatever_resends_gateways_admit_each_request_is_billed_once(seed):
     assert refused and books.size("requests") < len(most)
 
 
-@pytest.mark.parametrize("sending", [Sending.FIRST, Sending.RESENT])
+@pytest.mark.parametrize(
+    "sending",
+    [
+        Sending.FIRST,
+        pytest.param(
+            Sending.RESENT,
+            marks=pytest.mark.xfail(strict=True, reason="a resumed stream holds no horizon back"),
+        ),
+    ],
+)
 def test_an_excess_of_details_moves_no_horizon_past_a_stream_that_may_be_resumed(story, sending):
     async def tell(world):
         born = world.journal.runs_known_at - 3600
@@ -353,6 +362,6 @@ def test_an_excess_of_details_moves_no_horizon_past_a_stream_that_may_be_resumed
                 await world.usage()
             ledger._expire_at = 0
             await until(lambda: ledger._expire_at)
-            assert (ledger._horizon <= born) == (sending is Sending.FIRST)
+            assert ledger._horizon <= born
 
     story(tell)
