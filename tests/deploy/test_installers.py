@@ -14,6 +14,8 @@ from ringserve.system.errors import RingserveError
 from tests.deploy.site import WHEEL, Site, files_in
 
 NAMES = ("ctl", "h1", "h2", "gw1", "lb")
+RELOAD = {"lb": ["reload balancer"]}
+"""In every run, since a gateway's name may have a new address."""
 STORE = {"machines": ["ctl", "db2", "db3"]}
 
 
@@ -57,22 +59,23 @@ def test_a_machine_gets_only_its_own_secrets_and_only_their_user_reads_them(site
 def test_a_service_restarts_only_for_what_it_does_not_read_again(installed):
     site, key = installed, installed.root / "h1/etc/ringserve/credentials/agent.pem"
     first_key = key.read_bytes()
-    assert change(site) == {} and key.read_bytes() == first_key
+    assert change(site) == RELOAD and key.read_bytes() == first_key
     with (site.folder / "api-keys.toml").open("a") as keys:
         keys.write('acme = "sk-acme"\n')
     for _ in range(3):
         credentials.rotate(Cluster(site.folder))
-        assert change(site) == {}
+        assert change(site) == RELOAD
     assert key.read_bytes() != first_key
     assert "sk-acme" in (site.root / "gw1/etc/ringserve/api-keys.toml").read_text()
 
     more = change(site, gateway={"machines": ["gw1", "h2"]})
     assert more == {"h2": ["restart gateway"], "lb": ["reload balancer"]}
     site.system("ctl").active.clear()
-    assert change(site) == {"ctl": ["restart loader"]}
-    assert set(change(site, agent={"options": ["--old-weights-gb", "5"]})) == {"h1", "h2"}
+    assert change(site) == {"ctl": ["restart loader"]} | RELOAD
+    assert set(change(site, agent={"options": ["--old-weights-gb", "5"]})) == {"h1", "h2", "lb"}
     (site.root / WHEEL).write_text("the next release")
-    assert set(change(site)) == set(NAMES) - {"lb"}
+    upgraded = change(site)
+    assert set(upgraded) == set(NAMES) and upgraded["lb"] == RELOAD["lb"]
 
 
 def test_the_next_run_finishes_one_that_was_cut_short(installed, monkeypatch):

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from ringserve.deploy import contents, shipped
+from ringserve.deploy import contents, shipped, store_roots
 from ringserve.deploy.inventory import MONITOR_PORT, Inventory
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.loader.monitor import tokens
@@ -33,7 +33,7 @@ def write(inventory: Inventory, folder: Path) -> list[str]:
     Settings(Cluster(folder).id, tuple(inventory.addresses("loader"))).write(folder)
     cluster = Cluster(folder)
     if members := inventory.hosts_of("store"):
-        folders.write(folder / "store", sorted(members))
+        store_roots.write(folder, sorted(members))
     for name in ("machines", "monitoring"):
         make_folder(folder / name)
     for name, text in monitoring.items():

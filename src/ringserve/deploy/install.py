@@ -149,7 +149,8 @@ def install(machine: Machine, system: Files) -> Iterator[str]:
         if not running or system.systemctl("is-active", unit) != "active":
             running = Service("")
         system.systemctl("enable", "--force", unit)
-        if running == wanted:
+        # A reload cuts nothing, and only then does the balancer resolve its gateways' names again.
+        if running == wanted and not wanted.reload_on:
             yield f"{unit} needs no restart"
             continue
         reloads = running.restart_on == wanted.restart_on
