@@ -160,11 +160,12 @@ class Admission:
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant, tenants = session.tenant, self._work.tenants
-        if 0 < tenant.share.sessions < tenant.sessions + session.seats:
+        held = tenants.on_ring(tenant.name)
+        if 0 < tenant.share.sessions < sum(each.sessions for each in held) + session.seats:
             return False
-        choices = session.request.choices
+        tokens, choices = sum(each.tokens for each in held), session.request.choices
         # Safeguard: a list counts as its prompts would one by one
-        if 0 < tenant.share.cache_rows <= tenant.tokens + (choices.extra_rows if choices else 0):
+        if 0 < tenant.share.cache_rows <= tokens + (choices.extra_rows if choices else 0):
             return False
         free = limits.sessions - tenants.sessions + tenants.warming.sessions - (session.seats - 1)
         if free > 0:

@@ -11,7 +11,7 @@
 
 import heapq
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from operator import attrgetter
 
 from msgspec.structs import replace
@@ -369,7 +369,8 @@ class Head:
 
     # Sessions
 
-    def open(self, gateway: int, request: Open, now: float) -> None:
+    def open(self, gateway: int, request: Open, now: float, beside: Iterable["Head"] = ()) -> None:
+        """`beside` are the heads of this ring's other generations."""
         if self.closing.refuses(request):
             self.out.append(
                 (gateway, Ended(self.id, request.session, "overloaded", 1, closing.WHY))
@@ -379,7 +380,10 @@ class Head:
             # Safeguard: a session that the ring cannot run is told
             self.out.append((gateway, Ended(self.id, request.session, "lost")))
             return
+        tenants = self._service.work.tenants
+        tenants.beside = [head.work.tenants for head in beside if head.work]
         self._service.open(gateway, request, now)
+        tenants.beside = []  # Or a generation that has ended would stay in memory.
 
     def resume(self, gateway: int, request: Resume) -> None:
         held = self._service.resume(gateway, request) if self._service else None

@@ -53,6 +53,8 @@ class Tenants:
     def __init__(self) -> None:
         self.on_devices = Elsewhere()
         self.in_cache = Elsewhere()
+        self.beside: list[Tenants] = []
+        """Those of this ring's other generations, while a new session is being judged."""
         self.warming = Tenant("", Share())
         """Owns the sessions that only fill the prefix cache. It has no share, and is not listed."""
         self.sessions = 0
@@ -68,6 +70,10 @@ class Tenants:
 
     def sessions_of(self, name: str) -> int:
         return self._by_name[name].sessions if name in self._by_name else 0
+
+    def on_ring(self, name: str) -> list[Tenant]:
+        """What counts against a tenant's own limits."""
+        return [each._by_name[name] for each in (self, *self.beside) if name in each._by_name]
 
     def note_others(self, on_devices: Iterable[Claim], in_cache: Iterable[Claim]) -> None:
         self.on_devices = Elsewhere(on_devices, self._by_name)

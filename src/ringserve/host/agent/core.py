@@ -504,7 +504,8 @@ class AgentCore:
                 refusal = Ended(message.ring, message.session, "overloaded", 1, ROLLED_BACK)
                 self.out.append(do.ToGateway(gateway, refusal))
             case Open():
-                head.open(gateway, message, now)
+                beside = filter(pipeline.member.is_beside, self.members)
+                head.open(gateway, message, now, (each.head for each in beside if each.head))
             case Resume():
                 head.resume(gateway, message)
             case Cancel():

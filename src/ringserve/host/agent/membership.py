@@ -71,6 +71,7 @@ class Membership:
         out: list[Instruction],
     ) -> None:
         self.id = load.ring_id(ring.name)
+        self._model = load.plan.name
         self.written = Written(self.id)
         self.ring = ring
         self.lease = Lease()
@@ -106,6 +107,11 @@ class Membership:
         self._confirmed_until = 0.0
         self._draining = False
         self._returned: HeartbeatId | None = None
+
+    def is_beside(self, other: "Membership") -> bool:
+        """Whether it is the same ring of the same model, in another generation."""
+        is_same = (self._model, self.id.ring) == (other._model, other.id.ring)
+        return is_same and self.id.generation != other.id.generation
 
     def amend(self, load: Load, draining: bool, now: float) -> None:
         self.lease_s = load.plan.lease_s(self.ring)
