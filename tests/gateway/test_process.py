@@ -191,13 +191,13 @@ def test_a_named_origin_s_page_can_ask_stream_and_read_errors(start, tmp_path):
     assert httpx.options(path, headers={"Origin": "https://b.example"} | asks).status_code == 403
 
 
-def test_a_gateway_is_believed_about_who_its_tenants_are(served, start, tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only gateways check API keys")
+def test_a_gateway_s_credential_cannot_ask_as_a_tenant_whose_key_it_lacks(start, tmp_path):
     (keys := tmp_path / "keys.toml").write_text('another-tenant = "made-up"')
     _, url = start("--api-keys", keys)
     with connect(url) as sock:
         sock.sendall(post(headers=b"Authorization: Bearer made-up\r\n"))
-        assert content(receive(sock)) == ANSWER
-    wait_for(lambda: "another-tenant" in served.run("usage", "--by", "tenant").stdout, "its bill")
+        assert receive(sock).status != 200
 
 
 def test_a_paused_gateway_s_stream_is_silent_until_it_wakes_and_then_goes_on(cluster):

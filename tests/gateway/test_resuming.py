@@ -2,6 +2,7 @@
 
 import json
 import re
+from binascii import crc_hqx
 from unittest.mock import Mock
 
 import pytest
@@ -272,3 +273,16 @@ def test_a_stream_that_lost_its_ring_with_its_gateway_is_not_refused_for_load(
     for asked in other.send(broken.events[1][0]).sent[Resume]:
         other.hear(Ended(ring, asked.session, "not_held"))
     assert [opened.resumed for opened in other.opens] == [is_owed]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="event ids are not signed")
+def test_a_made_up_event_id_does_not_get_past_admission():
+    real, gateway = Gateway(seed=0).send().run([b" a", b" b"], end=False), Gateway()
+    ring = real.opens[0].ring
+    made_up = real.events[-1][0].split(b".")[0] + b".0.0.40"
+    gateway.silence(1, ring.ring)
+    gateway.wait(10)
+    gateway.core.heard_horizon(0)
+    for asked in gateway.send(b"%b.%04x" % (made_up, crc_hqx(made_up, 0))).sent[Resume]:
+        gateway.hear(Ended(ring, asked.session, "not_held"))
+    assert not any(opened.resumed for opened in gateway.opens)

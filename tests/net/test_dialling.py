@@ -112,7 +112,8 @@ def test_strangers_take_only_a_share_of_the_files_and_keep_no_node_out(tmp_path,
         uvloop.run(run())
 
 
-def test_a_credential_with_no_name_can_be_any_node_of_its_role(tmp_path):
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="credentials need no name")
+def test_a_credential_with_no_name_cannot_be_two_nodes(tmp_path):
     async def hear(peer):
         names.append(peer.peer.name)
 
@@ -129,4 +130,4 @@ def test_a_credential_with_no_name_can_be_any_node_of_its_role(tmp_path):
     with link.bind("127.0.0.1:0") as there:
         address = link.advertised(there, None)
         uvloop.run(run())
-    assert names == ["h1", "h3"]
+    assert len(names) < 2

@@ -99,8 +99,9 @@ def test_a_rebuilt_ledger_bills_a_resend_anew_only_if_no_log_has_its_first_sendi
     assert books.ask(until=NOW + 50)[1].gaps, "the first period says that it may differ"
 
 
-def test_a_host_s_credential_can_book_rows_to_any_ring():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger knows no ring's hosts")
+def test_a_host_s_credential_books_no_rows_to_another_s_ring():
     """A log's facts are not signed, and the ledger does not know who may state which."""
     books = Books(InMemory())
     books.report("h6", part("east", 3, (1, 1, 0, 10, NOW)))
-    assert books.rows() == 10
+    assert books.rows() == 0
