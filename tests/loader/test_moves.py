@@ -169,13 +169,12 @@ def test_a_standby_stands_in_for_one_host_in_all_its_rings():
     assert found == [(1, "h1 h7"), (1, "h7 h3"), (0, "h8")]
 
 
-def test_a_standby_with_other_weights_or_a_silent_one_is_named_and_fails_no_load(world):
+def test_a_standby_with_other_weights_fails_the_load_and_a_silent_one_is_named(world):
     world["h8"].bad_models.add("b")
-    [note] = world.load(plan("b", FOUR_STAGES, "h7 h8")).notes
-    assert note.startswith("standby h8 could not take over: bad bytes")
-    assert world.routes() == {(2, "east")} and "standby_unfit" in world.problems()
+    assert "on standby h8: bad bytes" in why(world.load(plan("b", FOUR_STAGES, "h7 h8")))
+    assert world.routes() == {(1, "east")}
     lose(world, "h8", 4)
-    notes = world.load(plan("a", FOUR_STAGES, "h7 h8")).notes
+    notes = world.load(plan("b", FOUR_STAGES, "h7 h8")).notes
     assert notes == ("standby h8 has not verified the weights yet",)
     assert world.problems() == {
         "standby_unfit": "standby h8 could not take over: no contact with host h8"

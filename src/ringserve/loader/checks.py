@@ -322,15 +322,18 @@ class LoadChecks:
         return self.review.waited(self.live.generation, "last", ring) >= LAST_TRIALS_S
 
     def _standbys_ready(self, ring: LiveRing) -> bool:
-        """A standby that is unfit, silent, or slow to read the whole model holds no load up."""
+        """A standby that is silent, cut off, slow or unable to fetch holds no load up."""
         checks = self.review.standby_checks.get(self.live.generation)
         checked_before = self.swaps and self.live.load.follows
         if not self.can_fail or (checked_before and ring.state.has_stages):
             return True
         if checks is None:  # The load is newer than this review's look at the standbys.
             return not ring.ring.standby
+        mismatched = [host for host in ring.ring.standby if host in checks.mismatched]
+        for host in mismatched:
+            self._fail(f"{ring.id} on standby {host}: {checks.faults[host]}", ring.id, host)
         verifying = [host for host in ring.ring.standby if host in checks.verifying]
         if verifying and self.review.waited("standby", ring.id) < self.limit_s / 2:
             self.waits.append(f"verifying the weights on {listed('standby', verifying)}")
             return False
-        return True
+        return not mismatched

@@ -42,6 +42,8 @@ class StandbyChecks:
     """Those that do not hold the weights yet, but are getting on with it."""
     faults: dict[str, str] = field(default_factory=dict)
     """What is wrong with each that has answered."""
+    mismatched: set[str] = field(default_factory=set)
+    """Those whose fault no fetch can mend, such as other arithmetic or a missing device."""
     failed_dials: dict[str, str] = field(default_factory=dict)
     """These do not rule a standby out, since the link may be to the host that it would replace."""
 

@@ -215,3 +215,5 @@ class Standbys:
             self._checks.verifying.append(agent.name)
         elif answer.error:
             self._checks.faults[agent.name] = answer.error
+            if not (answer.lacks_files and load.pin.inventory):
+                self._checks.mismatched.add(agent.name)
