@@ -191,3 +191,5 @@ class Standing(Struct, frozen=True):
     given_up: dict[str, str] = {}
     slowdowns: tuple[Slowed, ...] = ()
     gateways_stopped: dict[str, float] = {}
+    gateway_places: dict[str, tuple[str, str]] = {}
+    """Each one's address and source, which tell a new machine from one that lost its disk."""

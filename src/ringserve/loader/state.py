@@ -65,6 +65,8 @@ class State(Struct):
     gateways_stopped: dict[str, float] = {}
     """When each left in good order, for as long as its log may have keys that are in force."""
     sources: dict[tuple[NodeRole, str], str] = {}
+    adopted_places: dict[str, tuple[str, str]] = {}
+    """`Standing.gateway_places` as a recovery found them, until each gateway next joins."""
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
     given_up: dict[str, str] = {}
@@ -132,11 +134,14 @@ class State(Struct):
 
     def standing(self) -> Standing:
         named = {target.generation for each in self.intents.values() for target in each.targets()}
+        joined = ((name, address) for name, address in self.gateways.items() if address)
+        places = {name: (at, self.sources.get(("gateway", name), "")) for name, at in joined}
         return Standing(
             self.intents, tuple(self.live.values()),
             tuple(load for generation, load in self.recent.items() if generation in named),
             tuple(self.unsilenced.values()), self.resting_hosts, self.resting_rings,
             self.replaced, self.given_up, tuple(self.slowdowns.values()), self.gateways_stopped,
+            gateway_places=self.adopted_places | places,
         )  # fmt: skip
 
     def check_invariants(self) -> None:
@@ -275,6 +280,7 @@ class State(Struct):
             self.past.setdefault(load.generation, PastLoad(load.row(), load.load.load_id))
         self.unsilenced |= {(r.id.generation, r.id.ring): r for r in standing.unsilenced}
         self.resting_hosts, self.resting_rings = standing.resting_hosts, standing.resting_rings
+        self.adopted_places = standing.gateway_places
         self.replaced, self.given_up = standing.replaced, standing.given_up
         self.slowdowns = {(each.model, each.ring, each.stage): each for each in standing.slowdowns}
         self._raise_numbers(max([0, *self.live, *self.recent]), 0)
@@ -353,7 +359,10 @@ class State(Struct):
         if has_moved and record.role == "agent":
             # Safeguard: a name that moves is noted
             self._note_new_machine(record.name)
-        if record.stranger and before is not None:
+        is_back = False
+        if record.role == "gateway" and record.address:
+            is_back = self.adopted_places.pop(record.name, None) == (record.address, record.source)
+        if record.stranger and before is not None and not is_back:
             self._note_stray(record.role, record.name)
         if record.role == "gateway":
             self.gateways_away -= {record.name}
