@@ -95,10 +95,7 @@ def test_a_prefill_of_over_a_minute_and_a_quick_refusal_both_pass_nginx_s_defaul
     keys = cluster.root / "keys.toml"
     keys.write_text('ann = { key = "k", sessions = 1 }')
     cluster.up(cluster.plan(one, model=cluster.model(1, 1), stand_in=slow), "--api-keys", keys)
-    address, path = free_address(), cluster.root / "nginx.conf"
-    path.write_text(NGINX % (address, cluster.gateways[0]))
-    url = serve(cluster, address, "nginx", "-p", cluster.root, "-c", path, "-e", "stderr")
-    url += "/v1/completions"
+    url = nginx(cluster) + "/v1/completions"
     options = {"headers": {"Authorization": "Bearer k"}, "timeout": HANG_S, "trust_env": False}
     with httpx.stream("POST", url, json=completion(21_500, 3), **options) as long:
         refused = httpx.post(url, json=completion(), **options)
@@ -106,3 +103,27 @@ def test_a_prefill_of_over_a_minute_and_a_quick_refusal_both_pass_nginx_s_defaul
     assert (refused.status_code, "Retry-After" in refused.headers) == (429, True)
     assert (long.status_code, long.headers["Ringserve-Generation"]) == (200, "1")
     assert lines[0] == ": keep-alive" and lines[-1] == "data: [DONE]"
+
+
+def nginx(cluster, upstream=None):
+    address = free_address()
+    path = cluster.root / f"nginx-{address}.conf"
+    path.write_text(NGINX % (address, upstream or cluster.gateways[0]))
+    return serve(cluster, address, "nginx", "-p", cluster.root, "-c", path, "-e", "stderr")
+
+
+NO_CHUNKS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="nginx sends no chunks in HTTP/1.0"
+)
+
+
+@pytest.mark.parametrize("inner", [haproxy, pytest.param(nginx, marks=NO_CHUNKS)])
+def test_a_cut_stream_shows_as_cut_behind_two_proxies(cluster, inner):
+    cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
+    url = nginx(cluster, inner(cluster))
+    options = {"json": completion(answer=2000), "timeout": HANG_S, "trust_env": False}
+    with httpx.stream("POST", url + "/v1/completions", **options) as response:
+        next(lines := response.iter_lines())
+        cluster.kill("gw1")
+        with pytest.raises(httpx.TransportError):
+            list(lines)

@@ -200,9 +200,11 @@ class Connection(asyncio.Protocol):
     def begin_response(self, headers: bytes, length: int | None = None) -> None:
         """Begin a 200, whose body follows by `stream` and `end_stream`."""
         self._output.begin()
-        # HTTP/1.0 has no chunks. But nginx, which speaks it by default, reads them, and under TLS
-        # it takes even a reset for a body's end.
-        self._chunked = length is None and bool(self._tls or not self._queue[0].http_1_0)
+        # HTTP/1.0 has no chunks. But nginx, which speaks it by default, reads them. Under TLS it
+        # takes even a reset for a body's end, and no proxy between us passes a reset on.
+        asked = self._queue[0]
+        is_relayed = bool(self._tls) or b"x-forwarded-for" in asked.headers
+        self._chunked = length is None and (is_relayed or not asked.http_1_0)
         if length is not None:
             headers += b"Content-Length: %d\r\n" % length
         elif self._chunked:
