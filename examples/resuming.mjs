@@ -1,21 +1,24 @@
 // A `fetch` for OpenAI's Node client that spreads requests over gateways, and resumes broken streams:
 //   new OpenAI({ baseURL: "https://any/v1", fetch: resuming(["https://gw1:8443", "https://gw2:8443"]) })
 
-const LAST_EVENT = /^(data: \[DONE\]|event: (error|message_stop|response\.(completed|incomplete)))$/m;
+// No pattern has the flag `m`, under which a line would also end at a U+2028 in the answer's text.
+const LAST_EVENT = /(^|\n)(data: \[DONE\]|event: (error|message_stop|response\.(completed|incomplete)))(\n|$)/;
+const PASSING_ERROR = /(^|\n)event: error\n[^\n]*"(gateway_stopping|stream_resumed)"/;
 
 export function resuming(gateways, silentMs = 10_000) {
   let turn = 0;
   return async (url, init) => {
-    const headers = new Headers(init.headers);
+    let headers = new Headers(init.headers);
     let at = turn++, stop, failedAt, begun;
     async function send() {
       for (let tries = 1; ; tries++) {
-        const gateway = gateways[at++ % gateways.length];
+        const gateway = gateways[at++ % gateways.length].replace(/(\/v1)?\/*$/, "");
         const mine = (stop = new AbortController());
         const signal = AbortSignal.any([init.signal, mine.signal]);
         const watch = setInterval(() => {
+          // A gateway that stops in good order closes its port, and still answers what it has taken.
           fetch(`${gateway}/live`, { method: "HEAD", signal: AbortSignal.timeout(silentMs / 2) })
-            .catch(() => mine.abort(new Error(`${gateway} is silent`)));
+            .catch((error) => error.cause?.code === "ECONNREFUSED" || mine.abort(new Error(`${gateway} is silent`)));
         }, silentMs / 2);
         const got = await fetch(gateway + new URL(url).pathname, { ...init, headers, signal })
           .catch((error) => ({ error, status: 503 }))
@@ -38,9 +41,9 @@ export function resuming(gateways, silentMs = 10_000) {
             const whole = (rest + value).split("\n\n");
             rest = whole.pop();
             for (const event of whole) {
-              if (/^event: error\n.*"(gateway_stopping|stream_resumed)"/m.test(event)) throw new Error(event);
-              const id = event.match(/^id: (.*)$/m);
-              if (id) headers.set("Last-Event-ID", id[1]);
+              if (PASSING_ERROR.test(event)) throw new Error(event);
+              const id = event.match(/(?:^|\n)id: ([^\n]*)/);
+              if (id) (headers = new Headers(init.headers)).set("Last-Event-ID", id[1]);
               [failedAt, begun] = [undefined, true];
               yield Buffer.from(`${event}\n\n`);
               if (LAST_EVENT.test(event)) return;
@@ -55,6 +58,12 @@ export function resuming(gateways, silentMs = 10_000) {
       throw new Error(`the stream cannot be resumed: ${await response.text()}`);
     }
     const first = await send();
+    if (first.headers.has("Ringserve-Generation")) {
+      // The caller is told whose answer this is, so no other may follow.
+      headers.set("Ringserve-Generation", first.headers.get("Ringserve-Generation"));
+      const isNamed = headers.has("Idempotency-Key") || headers.has("Last-Event-ID");
+      if (!isNamed) headers.set("Idempotency-Key", first.headers.get("X-Request-Id") ?? "");
+    }
     const isStream = first.headers.get("content-type")?.startsWith("text/event-stream");
     return isStream ? new Response(events(first), first) : first;
   };

@@ -23,6 +23,9 @@ PATIENCE_S = 30.0
 PAUSE_S = 1.0
 """About how long a broken stream waits, once every gateway has turned it away."""
 UNAVAILABLE = (502, 503, 504)
+PORT_CLOSED = -1
+"""Stands for a status. A gateway that stops in good order closes its port, and still answers what
+it has taken. One that has died resets those connections too."""
 _ID = re.compile(rb"^id: (.*)$", re.MULTILINE)
 _END = re.compile(
     rb"^(data: \[DONE\]|event: (error|message_stop|response\.(completed|incomplete)))$",
@@ -39,7 +42,7 @@ class Gateways:
     """A list of gateways, shared by all of a client's requests."""
 
     def __init__(self, urls: Iterable[str], status_of: Callable[[str], Awaitable[int]]) -> None:
-        """`status_of` GETs a URL, and gives 0 if the connection fails."""
+        """`status_of` GETs a URL, and gives its status, `PORT_CLOSED`, or else 0."""
         self.urls = [url.rstrip("/").removesuffix("/v1") for url in urls]
         if not self.urls or not all(url.startswith(("http://", "https://")) for url in self.urls):
             raise ValueError("give a list of gateways' URLs, such as ['https://gw1:8443']")
@@ -87,7 +90,7 @@ class Gateways:
                 status = await self._status_of(url + page)
         if (page, status) == ("/health", 200):
             self._failed.discard(url)
-        return status > 0
+        return status != 0
 
 
 class Attempts:
@@ -102,6 +105,8 @@ class Attempts:
         self._untried = list(gateways.urls)
         self._give_up_at = math.inf
         self._unfinished = b""
+        self._tried_at = time.monotonic()
+        self._worked_on_it: set[str] = set()
 
     def whole_events(self, data: bytes) -> bytes:
         """Take more of the stream. Half an event is kept back, since a resend repeats it whole."""
@@ -112,8 +117,8 @@ class Attempts:
         self.has_ended |= bool(_END.search(events))
         if ids := _ID.findall(events):
             self.last_event_id = ids[-1].decode()
-            self._untried = list(self._gateways.urls)
-            self._give_up_at = math.inf
+            self._worked_on_it.clear()
+            self._begin_anew()
         elif b"data:" in events:
             self._give_up_at = -math.inf  # With no ids, a resend would repeat what was passed on.
         return events
@@ -122,11 +127,16 @@ class Attempts:
         """Whether another try may fare better. A new request's 429 is for its caller to handle."""
         return status in UNAVAILABLE or (status == 429 and bool(self.last_event_id))
 
-    async def move_on(self) -> bool:
+    async def move_on(self, *, refused: bool = False) -> bool:
         """Leave this gateway for the next `url`. Return False if it is time to give up.
 
         A request with no answer yet tries each gateway once. One with a part tries them in rounds.
         """
+        has_worked = not refused and time.monotonic() - self._tried_at > 2 * SILENT_S
+        if has_worked and self._give_up_at > -math.inf and self.url not in self._worked_on_it:
+            # This is a new fault. Each gateway may have one, so that the tries still end.
+            self._worked_on_it.add(self.url)
+            self._begin_anew()
         self._gateways.failed(self.url)
         self._untried.remove(self.url)
         self._unfinished = b""
@@ -137,4 +147,9 @@ class Attempts:
             self._untried = list(self._gateways.urls)
             await asyncio.sleep(random.uniform(0.5, 1.5) * PAUSE_S)
         self.url = self._gateways.pick(self._untried)
+        self._tried_at = time.monotonic()
         return True
+
+    def _begin_anew(self) -> None:
+        self._untried = list(self._gateways.urls)
+        self._give_up_at = math.inf

@@ -6,13 +6,15 @@ need only `httpx2`, which those clients install.
 
 import asyncio
 import json
+import os
 import socket
 import ssl
 import threading
 from collections.abc import AsyncIterator, Coroutine, Iterable, Iterator
 from concurrent.futures import Future
-from contextlib import suppress
+from functools import partial
 from typing import Any, TypeVar
+from weakref import WeakSet
 
 import httpx2
 
@@ -29,6 +31,8 @@ _DEFAULTS: dict[str, Any] = {
         (socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 5),
     ],
 }
+_closing: set[asyncio.Task[None]] = set()
+"""The loop itself keeps no task alive."""
 T = TypeVar("T")
 
 
@@ -39,20 +43,27 @@ class AsyncTransport(httpx2.AsyncBaseTransport):
         """`options`, such as `verify`, are those of `httpx2.AsyncHTTPTransport`."""
         self._gateways = Gateways(gateways, self._status_of)
         self._http = httpx2.AsyncHTTPTransport(**_DEFAULTS | options)
+        self._exchanges: WeakSet[_Exchange] = WeakSet()
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
         await request.aread()
-        return await _Exchange(self._http, self._gateways, request).begin()
+        self._exchanges.add(exchange := _Exchange(self._http, self._gateways, request))
+        return await exchange.begin()
 
     async def aclose(self) -> None:
+        await asyncio.gather(*(exchange.aclose() for exchange in self._exchanges))
         await self._gateways.close()
         await self._http.aclose()
 
     async def _status_of(self, url: str) -> int:
-        with suppress(*_BROKEN):
-            response = await self._http.handle_async_request(httpx2.Request("GET", url))
-            await response.aread()
-            return response.status_code
+        for _ in range(2):  # A gateway that stops may close an idle connection just as it is used.
+            try:
+                response = await self._http.handle_async_request(httpx2.Request("GET", url))
+                await response.aread()
+                return response.status_code
+            except _BROKEN as error:
+                if _is_refusal(error):
+                    return failover.PORT_CLOSED
         return 0
 
 
@@ -66,10 +77,15 @@ class _Exchange(httpx2.AsyncByteStream):
         self._gateways = gateways
         self._request = request
         self._attempts = Attempts(gateways)
+        self._sending: asyncio.Task[httpx2.Response] | None = None
+        """The try under way, or its response. `_hang_up` closes it on every way out."""
         self._response: httpx2.Response
+        self._told = httpx2.Headers()
+        self._is_closed = False
 
     async def begin(self) -> httpx2.Response:
         response = self._response = await self._send_to_any()
+        self._told = response.headers
         stream = self if _is_stream(response) else httpx2.ByteStream(response.content)
         return httpx2.Response(response.status_code, headers=response.headers, stream=stream)
 
@@ -84,30 +100,50 @@ class _Exchange(httpx2.AsyncByteStream):
                     raise httpx2.ReadError("the stream was cut")
                 return
             except _BROKEN:
-                await self._response.aclose()
-                if not await attempts.move_on():
+                await self._hang_up()
+                if self._is_closed or not await attempts.move_on():
                     raise
             self._response = await self._send_to_any()
         yield _error_event(self._response)
 
     async def aclose(self) -> None:
-        await self._response.aclose()
+        self._is_closed = True
+        await self._hang_up()
+
+    async def _hang_up(self) -> None:
+        """This goes on by itself if the caller is cancelled meanwhile."""
+        sending, self._sending = self._sending, None
+        if sending:
+            _closing.add(closing := asyncio.create_task(_close(sending)))
+            closing.add_done_callback(_closing.remove)
+            await asyncio.shield(closing)
 
     async def _send_to_any(self) -> httpx2.Response:
         attempts = self._attempts
         while True:
-            sending = asyncio.create_task(self._send())
             try:
-                if not await self._gateways.outlasts(attempts.url, sending):
-                    raise httpx2.ReadError(f"{attempts.url} does not answer")
-                response = sending.result()
-                if not (attempts.may_pass(response.status_code) and await attempts.move_on()):
+                response = await self._try()
+                may_pass = attempts.may_pass(response.status_code)
+                if not (may_pass and await attempts.move_on(refused=True)):
                     return response
+                await self._hang_up()
             except _BROKEN:
-                if not await attempts.move_on():
+                if self._is_closed or not await attempts.move_on():
                     raise
-            finally:
-                sending.cancel()
+
+    async def _try(self) -> httpx2.Response:
+        url = self._attempts.url
+        try:
+            if not self._is_closed:
+                sending = self._sending = asyncio.create_task(self._send())
+                if not await self._gateways.outlasts(url, sending):
+                    raise httpx2.ReadError(f"{url} does not answer")
+            if self._is_closed:
+                raise httpx2.ReadError("the caller has closed the request")
+            return sending.result()
+        except BaseException:
+            await self._hang_up()
+            raise
 
     async def _send(self) -> httpx2.Response:
         """Return a stream at its status line, and any other response once it is whole."""
@@ -117,6 +153,10 @@ class _Exchange(httpx2.AsyncByteStream):
         headers["accept-encoding"] = "identity"
         if self._attempts.last_event_id:
             headers["last-event-id"] = self._attempts.last_event_id
+        elif "ringserve-generation" in self._told:
+            # The caller has been told whose answer this is, so no other may follow.
+            headers["ringserve-generation"] = self._told["ringserve-generation"]
+            headers.setdefault("idempotency-key", self._told.get("x-request-id", ""))
         timeout = asked.extensions.get("timeout", {}) | {"connect": failover.ANSWER_S}
         request = httpx2.Request(
             asked.method,
@@ -129,6 +169,22 @@ class _Exchange(httpx2.AsyncByteStream):
         if not _is_stream(response):
             await response.aread()
         return response
+
+
+async def _close(sending: asyncio.Task[httpx2.Response]) -> None:
+    """End a try, however far it has got. It may have its response by the time it is cancelled."""
+    while sending.cancel():
+        await asyncio.wait([sending], timeout=failover.ASK_S)
+    if not (sending.cancelled() or sending.exception()):
+        await sending.result().aclose()
+
+
+def _is_refusal(error: BaseException | None) -> bool:
+    if isinstance(error, BaseExceptionGroup):  # The name has several addresses.
+        return any(map(_is_refusal, error.exceptions))
+    return isinstance(error, ConnectionRefusedError) or (
+        error is not None and _is_refusal(error.__cause__ or error.__context__)
+    )
 
 
 def _is_stream(response: httpx2.Response) -> bool:
@@ -156,7 +212,23 @@ class Transport(httpx2.BaseTransport):
     """`AsyncTransport` on a thread of its own, where it can ask `/live` while a request waits."""
 
     def __init__(self, gateways: Iterable[str], **options: Any) -> None:
-        self._transport = AsyncTransport(gateways, **options)
+        self._make = partial(AsyncTransport, list(gateways), **options)
+        self._workers = {os.getpid(): _Worker(self._make())}
+        """By process. A fork has none of its parent's threads, and must leave its sockets alone."""
+
+    def handle_request(self, request: httpx2.Request) -> httpx2.Response:
+        pid = os.getpid()
+        worker = self._workers.get(pid) or self._workers.setdefault(pid, _Worker(self._make()))
+        return worker.handle_request(request)
+
+    def close(self) -> None:
+        if worker := self._workers.pop(os.getpid(), None):
+            worker.close()
+
+
+class _Worker:
+    def __init__(self, transport: AsyncTransport) -> None:
+        self._transport = transport
         self._loop: asyncio.AbstractEventLoop | None = None
         self._lock = threading.Lock()
 
@@ -175,7 +247,6 @@ class Transport(httpx2.BaseTransport):
             closing.add_done_callback(lambda _: loop.call_soon_threadsafe(loop.stop))
 
     def _running_loop(self) -> asyncio.AbstractEventLoop:
-        """The thread starts with the first request, so a server may fork its workers until then."""
         with self._lock:
             if self._loop is None:
                 self._loop = asyncio.new_event_loop()

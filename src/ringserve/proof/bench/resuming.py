@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 from dataclasses import replace
 from urllib.parse import urlsplit
 
-from ringserve.client.failover import SILENT_S, Attempts, Gateways
+from ringserve.client.failover import PORT_CLOSED, SILENT_S, Attempts, Gateways
 from ringserve.proof.client import Call, Client
 from ringserve.proof.history import Exchange, now
 
@@ -31,7 +31,8 @@ class ResumingClient:
             while True:
                 got = await self._try(call, attempts)
                 has_failed = got.outcome in ("broken", "cut")
-                if not ((has_failed or attempts.may_pass(got.status)) and await attempts.move_on()):
+                may_pass = has_failed or attempts.may_pass(got.status)
+                if not (may_pass and await attempts.move_on(refused=not has_failed)):
                     break
                 if call.chunks:
                     call.resumes += 1
@@ -73,7 +74,10 @@ class ResumingClient:
 async def _status_of(url: str) -> int:
     parts = urlsplit(url)
     with suppress(OSError, IndexError):
-        reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
+        try:
+            reader, writer = await asyncio.open_connection(parts.hostname, parts.port)
+        except ConnectionRefusedError:
+            return PORT_CLOSED
         with closing(writer):
             writer.write(f"GET {parts.path} HTTP/1.0\r\n\r\n".encode())
             return int((await reader.readline()).split()[1])

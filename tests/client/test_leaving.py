@@ -1,0 +1,112 @@
+"""A request that its caller has left is closed, and one that it has not is kept to one answer."""
+
+import asyncio
+import json
+import multiprocessing
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx2
+import openai
+import pytest
+
+from ringserve.client import failover
+from ringserve.client.transport import AsyncTransport
+from tests.client.stock import ASK, stock_client
+from tests.client.test_transport import DONE, HANG, event, read, script, text_of
+
+__all__ = ["read", "script"]
+WHOLE = [event(1), DONE, b""]
+
+
+def test_a_stream_that_another_thread_closes_is_not_resumed(script):
+    script.steps = [[event(1), HANG], [event(2), DONE, b""]]
+    with stock_client(script.urls) as client, ThreadPoolExecutor() as pool:
+        stream = client.chat.completions.create(**ASK)
+        next(stream)
+        reading = pool.submit(list, stream)
+        stream.close()
+        assert reading.exception(60) and script.hung_up.wait(60)
+    assert script.ids == [None]
+
+
+@pytest.mark.parametrize("closed", ["stream", "client"])
+def test_a_stream_that_another_task_closes_is_not_resumed(script, closed):
+    async def run():
+        http = openai.DefaultAsyncHttpxClient(transport=AsyncTransport(script.urls))
+        client = openai.AsyncOpenAI(base_url="http://any/v1", api_key="k", http_client=http)
+        async with client:
+            stream = await client.chat.completions.create(**ASK)
+            await anext(stream)
+            reading = asyncio.ensure_future(anext(stream))
+            await asyncio.sleep(0)
+            await {"stream": stream, "client": client}[closed].close()
+            await asyncio.wait([reading])
+            assert reading.exception()
+
+    script.steps = [[event(1), HANG], [event(2), DONE, b""]]
+    asyncio.run(run())
+    assert script.ids == [None]
+
+
+def test_a_response_is_closed_at_whatever_turn_its_caller_is_cancelled():
+    still_open = set()
+
+    class Body(httpx2.AsyncByteStream):
+        async def aclose(self):
+            still_open.remove(self)
+
+    def respond(request):
+        still_open.add(body := Body())
+        return httpx2.Response(200, headers={"content-type": "text/event-stream"}, stream=body)
+
+    async def cancel_after(turns):
+        transport = AsyncTransport(["http://gw1"])
+        transport._http = httpx2.MockTransport(respond)
+        asking = asyncio.create_task(
+            transport.handle_async_request(httpx2.Request("POST", "http://any/"))
+        )
+        for turn in range(40):
+            if turn == turns:
+                asking.cancel()
+            await asyncio.sleep(0)
+        if not asking.cancelled():
+            await asking.result().aclose()
+        return asking.cancelled()
+
+    assert {asyncio.run(cancel_after(turns)) for turns in range(20)} == {True, False}
+    assert not still_open
+
+
+def test_a_forked_worker_and_its_parent_both_get_answers(script):
+    script.steps = [WHOLE] * 3
+    with stock_client(script.urls) as client:
+        text_of(client)
+        worker = multiprocessing.get_context("fork").Process(target=text_of, args=[client])
+        worker.start()
+        worker.join(60)
+        worker.kill()
+        assert (worker.exitcode, text_of(client)) == (0, "1")
+
+
+@pytest.mark.parametrize("line", ["data: [DONE]", "event: error"])
+def test_an_answer_s_text_is_never_taken_for_a_line_of_the_stream(script, read, line):
+    text = f"\u2028{line}\u2029"
+    data = json.dumps({"choices": [{"delta": {"content": text}}]}, ensure_ascii=False)
+    script.steps = [[b"id: e0\ndata: %b\n\n" % data.encode(), *WHOLE]]
+    assert read(script.urls) == text + "1"
+
+
+def test_a_gateway_that_breaks_a_long_request_is_left_whatever_failed_before(monkeypatch):
+    async def run():
+        gateways = failover.Gateways(["http://gw1", "http://gw2"], lambda _: asyncio.sleep(0, 0))
+        attempts = failover.Attempts(gateways)
+        went_on = [await attempts.move_on()]
+        while went_on[-1]:
+            now[0] += 300
+            went_on.append(await attempts.move_on())
+        await gateways.close()
+        return len(went_on)
+
+    now = [0]
+    monkeypatch.setattr(failover, "time", type("Clock", (), {"monotonic": lambda: now[0]}))
+    assert asyncio.run(run()) == 4

@@ -1,0 +1,68 @@
+"""The shipped transports neither prolong, drop nor change a request, on real processes."""
+
+import asyncio
+
+import openai
+
+from ringserve.client.transport import AsyncTransport
+from ringserve.proof.local import wait_for
+from ringserve.proof.oracle import Oracle
+from ringserve.proof.plans import ring
+from tests.client.stock import ASK, stock_client
+from tests.faults.scenario import BRISK, EAST, completion, in_background
+from tests.gateway.wire import metric
+
+ENDLESS = {"ignore_eos": True}
+
+
+def test_a_stream_that_its_caller_closes_is_billed_as_cancelled(cluster):
+    async def stop_early():
+        http = openai.DefaultAsyncHttpxClient(transport=AsyncTransport(cluster.gateways))
+        client = openai.AsyncOpenAI(base_url="http://any/v1", api_key="k", http_client=http)
+        stream = await client.chat.completions.create(**ASK, max_tokens=1000, extra_body=ENDLESS)
+        begun = asyncio.Event()
+
+        async def read():
+            async for _ in stream:
+                begun.set()
+
+        reading = asyncio.create_task(read())
+        await begun.wait()
+        await stream.close()
+        await asyncio.gather(reading, return_exceptions=True)
+
+    cluster.up(cluster.plan(EAST, stand_in=BRISK))
+    asyncio.run(stop_early())
+    [bill] = wait_for(
+        lambda: [
+            each
+            for each in cluster.json("usage", "--by", "request")["requests"]
+            if each["result"] in ("cancelled", "completed")
+        ],
+        "the bill",
+    )
+    assert (bill["result"], bill["attempts"]) == ("cancelled", 1)
+
+
+def test_a_gateway_that_stops_in_good_order_is_waited_for(cluster):
+    cluster.up(plan := cluster.plan(EAST, stand_in=BRISK))
+    body = ASK | {"stream": False, "max_tokens": 200}
+    with stock_client(cluster.gateways) as client:
+        asked = in_background(lambda: client.chat.completions.create(**body, extra_body=ENDLESS))
+        wait_for(lambda: metric(cluster.gateways[0], "vllm:num_requests_running"), "the request")
+        cluster.node("gw1").process.terminate()
+        text = asked.result().choices[0].message.content
+    assert text == Oracle().answer(str(plan.model), body | ENDLESS, 10**6).text
+
+
+def test_a_retry_gives_the_answer_that_the_headers_have_named(cluster):
+    """The prompt takes so long that the headers leave before the first token."""
+    slow, one = {"batch_ms": 1, "row_us": 3000}, ring("east", "h1", 1)
+    cluster.up(cluster.plan(one, model=cluster.model(1, 1), stand_in=slow), "--gateways", 2)
+    with stock_client(cluster.gateways) as client:
+        raw = client.completions.with_raw_response.create(
+            model="m", prompt=completion(17_000)["prompt"], max_tokens=2, stream=True
+        )
+        held = [metric(url, "ringserve_gateway_held_bytes") for url in cluster.gateways]
+        cluster.kill(cluster.role("gateway")[held.index(max(held))])
+        assert {chunk.id for chunk in raw.parse()} == {raw.headers["x-request-id"]}
