@@ -1,6 +1,7 @@
 """Which of a ring's standby hosts can take a lost host's stages.
 
-- Only a host that the plan names as a standby is chosen, in the plan's order.
+- Only a host that the plan names as a standby is chosen, in the plan's order. One that is still
+  fetching the weights comes last, even if a move to it has begun.
 - A standby's weights and links are checked as soon as a load names it. A spare with the wrong
   files or address is then found on a quiet day, and not when it is needed.
 - A standby stands in for one host at a time, since it has one host's memory.
@@ -153,9 +154,16 @@ class Standbys:
             usable = [host for host in begun + free if self._can_take(ring, old, host)]
             if not usable:
                 return {}
-            chosen[old] = usable[0]
-            stands_in_for[usable[0]] = old
+            # All of the host's rings must come to the same choice.
+            needed = {r.id.generation for r in rings if old in r.hosts and r.state.has_stages}
+            ready = [host for host in usable if host in in_use or not self._fetches(host, needed)]
+            chosen[old] = (ready or usable)[0]
+            stands_in_for[chosen[old]] = old
         return chosen
+
+    def _fetches(self, host: str, generations: set[int]) -> bool:
+        agent = self._review.fleet.agents[host]
+        return not all(map(agent.has_fetched, generations & agent.fetching.keys()))
 
     def _can_take(self, ring: LiveRing, old: str, standby: str) -> bool:
         has_begun = ring.substitutions().get(old) == standby
