@@ -85,6 +85,8 @@ class _Handler(BaseHTTPRequestHandler):
     def do_GET(self):
         web = self.server
         path = web.folder / unquote(urlsplit(self.path).path).lstrip("/")
+        if "list-type" in self.path:  # As S3 is asked for its keys.
+            path = web.folder / "list"
         if not web.admits(self):
             return self.send_error(
                 web.refusal, explain=f"{self.path} {self.headers['Authorization']}"

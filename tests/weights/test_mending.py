@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import shutil
+import socket
 import subprocess
 import threading
 from dataclasses import replace
@@ -53,6 +54,28 @@ async def test_hosts_ahead_with_no_access_hold_nobody_up(tmp_path, web):
                 assert not stock.status[0].error
                 await asyncio.sleep(0.02)
         over.set()
+    assert not lacks(tmp_path / stock.folder(web.model, pin, layers), pin, layers)
+
+
+@pytest.mark.parametrize("fault", ["dropped", "refused"])
+@in_a_loop
+async def test_hosts_ahead_with_no_access_are_not_awaited_for_each_piece(tmp_path, web, fault):
+    write_model(web.folder / "v7", 200, 7)
+    pin, layers = pinned(web.folder / "v7"), range(200)
+    with socket.socket() as firewall:
+        firewall.bind(("127.0.0.1", 0))
+        if fault == "dropped":
+            firewall.listen()
+        blocked = f"http://127.0.0.1:{firewall.getsockname()[1]}/v7"
+        async with some_hosts(tmp_path) as hosts:
+            hosts.tell("a", web.model, pin, layers, private_url=blocked, limit_s=10)
+            hosts.tell("b", web.model, pin, layers, private_url=blocked, limit_s=10, ahead="a")
+            hosts.tell("c", web.model, pin, layers, limit_s=10, ahead="ba")
+            stock, errors = hosts.couriers["c"].stock, set()
+            while stock.orders:
+                errors |= {stock.status[0].error} - {""}
+                assert len(errors) <= (10 if fault == "refused" else 0), "it waits for each piece"
+                await asyncio.sleep(0.02)
     assert not lacks(tmp_path / stock.folder(web.model, pin, layers), pin, layers)
 
 

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import socket
 import subprocess
 import threading
 from itertools import count
@@ -11,6 +12,7 @@ import pytest
 from huggingface_hub import constants
 from obstore.store import S3Store
 
+from ringserve.backends import remote
 from ringserve.backends.folder import WEIGHTS
 from ringserve.backends.llama import checkpoint
 from ringserve.backends.pieces import MANIFEST
@@ -95,6 +97,34 @@ def test_a_url_that_is_republished_meanwhile_is_refused(tmp_path, web, plan, eta
     done = command("plan", "manifest", plan(web.url))
     assert done.returncode == 1 and "changed while the model was being read" in done.stderr
     assert pinned_by_command(plan(web.url)) == read_plan(plan(new))[1].bare
+
+
+@pytest.mark.parametrize("etag", [by_content, lambda path: path.stat().st_mtime_ns])
+def test_an_upload_that_begins_while_a_cached_model_is_read_is_refused(tmp_path, web, plan, etag):
+    old, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+    web.folder, web.etag, looks = old, etag, count(1)
+    read_plan(plan(web.url))
+
+    def upload(request):
+        if (request.command, request.path) == ("HEAD", "/model-0.safetensors") and next(looks) == 2:
+            shutil.copy(new / "model-0.safetensors", old)
+        return True
+
+    web.admits = upload
+    done = command("plan", "manifest", plan(web.url))
+    assert done.returncode == 1 and "changed while the model was being read" in done.stderr
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="with no manifest, nothing says which shards belong together",
+)
+def test_a_source_that_sits_half_uploaded_is_refused(tmp_path, web, plan):
+    web.folder, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+    shutil.copy(new / "model-0.safetensors", web.folder)
+    with pytest.raises(PlanError):
+        read_plan(plan(web.url))
 
 
 @ETAGS
@@ -198,6 +228,83 @@ def test_a_manifest_is_stale_once_a_template_is_added(tmp_path, web, plan):
     (folder / "chat_template.jinja").write_text("{{ messages }}")
     with pytest.raises(PlanError, match=r"chat_template\.jinja has changed since"):
         read_plan(plan(web.url))
+
+
+def test_a_manifest_is_stale_once_its_link_leads_to_other_weights(tmp_path, plan):
+    for name, seed in ("v1", 1), ("copy", 1), ("v2", 2):
+        write_model(tmp_path / name, 3, seed)
+    (link := tmp_path / "current").symlink_to("v1")
+    (given := tmp_path / "m.json").write_text(make_manifest(plan(link)).encode())
+    for target, code in ("copy", 0), ("v2", 1):
+        link.unlink()
+        link.symlink_to(target)
+        done = command("check", plan(link), "--manifest", given)
+        assert done.returncode == code, done.stderr
+    assert f"in {tmp_path / 'v2'} on this machine" in done.stderr
+
+
+def test_git_lfs_pointers_do_not_make_a_manifest_stale(tmp_path, plan):
+    write_model(folder := tmp_path / "v1", 3, 1)
+    (given := tmp_path / "m.json").write_text(make_manifest(plan(folder)).encode())
+    (folder / WEIGHTS).write_text("version https://git-lfs.github.com/spec/v1\n")
+    done = command("check", plan(folder), "--manifest", given)
+    assert done.returncode == 0 and "Git LFS pointer" in done.stderr
+    (folder / "tokenizer.json").write_text("{}")
+    with pytest.raises(PlanError, match=r"tokenizer\.json has changed since"):
+        read_plan(plan(folder), given)
+
+
+def test_a_silent_source_is_asked_once_and_named(tmp_path, plan, monkeypatch, caplog):
+    write_model(folder := tmp_path / "v1", 3, 1)
+    (given := tmp_path / "m.json").write_text(make_manifest(plan(folder)).encode())
+    monkeypatch.setattr(remote, "PROBE_S", 2, raising=False)
+    monkeypatch.setattr(remote, "SILENT_S", 2)
+    with socket.create_server(("127.0.0.1", 0)) as firewall:
+        read_plan(plan(f"http://127.0.0.1:{firewall.getsockname()[1]}/v1"), given)
+        firewall.setblocking(False)
+        firewall.accept()[0].close()
+        with pytest.raises(BlockingIOError):
+            firewall.accept()[0].close()
+    assert "was not compared with the model: cannot read" in caplog.text
+
+
+@pytest.mark.parametrize("secret", ["", "tokenizer_config.json"])
+def test_a_buckets_403_means_missing_only_for_an_unlisted_file(
+    tmp_path, web, plan, monkeypatch, secret
+):
+    (tmp_path / "models").mkdir()
+    folder = release(tmp_path / "models" / "v1")
+    entries = "".join(
+        f"<Contents><Key>v1/{each.name}</Key><Size>{each.stat().st_size}</Size>"
+        "<LastModified>2001-01-01T00:00:00Z</LastModified></Contents>"
+        for each in folder.iterdir()
+    )
+    (tmp_path / "list").write_text(f"<ListBucketResult>{entries}</ListBucketResult>")
+
+    def admits(request):
+        if "list-type" in request.path:
+            return True
+        return (file := tmp_path / request.path[1:]).is_file() and file.name != secret
+
+    web.admits, web.refusal, web.etag = admits, 403, by_content
+    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
+    pin = read_plan(plan(folder))[1]
+    path = plan(f"s3://{ACCESS_KEY}:{SECRET_KEY}@models/v1")
+    if secret:
+        with pytest.raises(PlanError, match=f"cannot read .*{secret}.*403"):
+            read_plan(path)
+    else:
+        assert read_plan(path)[1].bare == pin.bare
+
+
+def test_a_stand_in_model_is_synced_whole_with_the_folders_made_for_it(tmp_path, monkeypatch):
+    synced = set()
+    monkeypatch.setattr(
+        os, "fsync", lambda fd: synced.add((os.stat(fd).st_ino, os.stat(fd).st_size))
+    )
+    write_model(tmp_path / "models" / "v1", 3, 1)
+    for path in tmp_path, *tmp_path.rglob("*"):
+        assert (path.stat().st_ino, path.stat().st_size) in synced, path
 
 
 def test_another_command_leaves_a_running_ones_download_alone(tmp_path, web, plan):

@@ -49,14 +49,23 @@ def test_padding_is_pinned_and_goes_to_its_layer_alone(model, plan, tmp_path):
     assert pin.inventory.needed([]) == []
 
 
-def test_a_url_is_read_once_until_it_changes(model, web, plan):
-    web.etag = by_content
+REREAD = pytest.mark.xfail(
+    strict=True, reason="an ETag made from a time does not vouch for bytes, so they are read again"
+)
+
+
+@pytest.mark.parametrize(
+    ("etags", "copies"), [("hash", 1), ("time", 3), pytest.param("time", 1, marks=REREAD)]
+)
+def test_a_url_is_read_once_until_it_changes(model, web, plan, etags, copies):
+    if etags == "hash":
+        web.etag = by_content
     _, local = read_plan(plan(model))
     for _ in range(2):
         written, pin = read_plan(plan(f"{web.url}/v7/"))
         assert (written.model, pin.bare) == (f"{web.url}/v7", local.bare)
         assert pin.inventory.digest() == local.inventory.digest()
-    assert SIZE < web.sent < 1.1 * SIZE
+    assert SIZE < web.sent < (copies + 0.1) * SIZE
     write_model(model, 4, 8, layer_mb=2)
     assert read_plan(plan(f"{web.url}/v7"))[1].bare == read_plan(plan(model))[1].bare != local.bare
 
@@ -66,7 +75,7 @@ def test_a_published_manifest_saves_the_download_unless_it_is_stale(model, web, 
     assert read_plan(plan(f"{web.url}/v7"))[1] == read_plan(plan(model))[1]
     assert web.sent < SIZE / 100
     write_model(model, 4, 8, layer_mb=2)
-    with pytest.raises(PlanError, match=r"model\.safetensors has changed since"):
+    with pytest.raises(PlanError, match=r"embed of model\.safetensors has changed since"):
         read_plan(plan(f"{web.url}/v7"))
 
 

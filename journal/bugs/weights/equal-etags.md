@@ -14,4 +14,4 @@ and compared.
 **Tests.** `test_two_releases_with_equal_times_and_sizes_do_not_pass_for_one` in `tests/weights/test_pinning.py`.
 
 **Cost.** With no manifest, such a server sends the command two copies of a new model, and one for each later command. It was one
-and none.
+and none. The old bound stays as an expected failure of `test_a_url_is_read_once_until_it_changes`.

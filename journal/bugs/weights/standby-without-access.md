@@ -13,7 +13,8 @@ cores, with 737 requests for 723 tensors.
 **Tried.** On paper only: remembering a failing host for the whole fetch, as the tester suggested. After one outage of the source,
 every host would then fetch its own copy.
 
-**Tests.** `test_hosts_ahead_with_no_access_hold_nobody_up` in `tests/weights/test_mending.py`.
+**Tests.** `test_hosts_ahead_with_no_access_hold_nobody_up` and `test_hosts_ahead_with_no_access_are_not_awaited_for_each_piece`
+in `tests/weights/test_mending.py`.
 
 **Cost.** Three messages have a new field. After a source's long outage, each host may ask it for a few pieces before the chain
 forms again.

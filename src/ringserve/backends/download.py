@@ -102,6 +102,7 @@ class _Download:
         self._files = files
         self._may_read_any_file = may_read_any_file
         self._reused: set[str] = set()
+        """The files that came wholly from the cache, and that nothing has shown to be changing."""
 
     def run(self) -> None:
         with _locked(self._files):
@@ -144,6 +145,8 @@ class _Download:
 
     def _is_current(self, name: str, receipt: Receipt | None) -> bool:
         now = self._version(name)
+        if not receipt or now != receipt.version:
+            self._reused.discard(name)
         if not (receipt and now and (version := receipt.version).may_equal(now)):
             return not (receipt or now)
         if version.names_content:
@@ -186,6 +189,7 @@ class _Download:
                 state.update(data)
             # Safeguard: a cached download is checked
             if receipt.sha256 == state.hexdigest():
-                self._reused.add(name)
+                if receipt.size == version.size:
+                    self._reused.add(name)
                 return receipt.size, state
         return 0, hashlib.sha256()

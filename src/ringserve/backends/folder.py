@@ -72,6 +72,10 @@ def read_bytes(path: Path, count: int = -1) -> bytes:
     return data
 
 
+def check_readable(path: Path) -> None:
+    read_bytes(path, len(_LFS_POINTER))
+
+
 def _cure(path: Path, error: OSError) -> str:
     if isinstance(error, PermissionError):
         target = Path(os.path.realpath(path)) if os.path.islink(path) else path
@@ -140,7 +144,7 @@ def convert(values: Mapping[str, Any], shape: type[T], source: str) -> T:
 
 @contextmanager
 def open_tensors(path: Path, framework: str) -> Iterator[Any]:
-    read_bytes(path, len(_LFS_POINTER))  # The library calls any file that it cannot open missing.
+    check_readable(path)  # The library calls any file that it cannot open missing.
     try:
         file = safe_open(path, framework)
     except SafetensorError as error:

@@ -20,7 +20,8 @@ from typing import TypeVar
 from msgspec import Struct
 
 from ringserve.backends.download import likely_etags, receipt_of
-from ringserve.backends.folder import USUAL_FILES, digest, is_present, read_header
+from ringserve.backends.folder import USUAL_FILES, check_readable, digest, is_present, read_header
+from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Inventory, Piece
 from ringserve.backends.pieces import HASHING_THREADS, read_range
 from ringserve.backends.remote import MissingError, RefusedError, Source, Version
@@ -51,6 +52,10 @@ class Folder:
     def peek(self, name: str) -> Version:
         if not (self._path / name).exists():
             raise MissingError(f"there is no {self._path / name}")
+        try:
+            check_readable(self._path / name)
+        except ModelError as error:  # A Git LFS pointer is no other version of its file.
+            raise RefusedError(str(error)) from error
         found = (self._path / name).stat()
         return Version(found.st_size, int(found.st_mtime))
 

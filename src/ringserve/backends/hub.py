@@ -11,7 +11,6 @@ import os
 import re
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from fnmatch import fnmatchcase
 from functools import partial
 from itertools import compress
@@ -20,7 +19,7 @@ from pathlib import Path
 from ringserve.backends.folder import CONFIG, INDEX, WEIGHTS, lack_of_weights, read_index
 from ringserve.backends.interface import ModelError
 from ringserve.backends.pieces import HASHING_THREADS
-from ringserve.backends.remote import SILENT_S
+from ringserve.backends.remote import PROBE_S
 
 NEEDS_EXTRA = 'install the llama or the torch extra: pip install ".[llama]"'
 _NAME = re.compile(r"(\w[\w.-]*)/\w[\w.-]*(@\S+)?", re.ASCII)
@@ -59,15 +58,17 @@ def commit_url(text: str, commit: str) -> str:
 
 
 def has_moved(text: str, url: str) -> bool:
-    """Whether the hub can be asked, and says that the name now means another commit."""
+    """Whether the hub says that the name now means another commit."""
     os.environ.setdefault("HF_HUB_DISABLE_TELEMETRY", "1")
     name, _, revision = text.partition("@")
-    with suppress(Exception):
+    try:
         from huggingface_hub import model_info
 
-        found = model_info(name, revision=revision or None, timeout=SILENT_S)
+        found = model_info(name, revision=revision or None, timeout=PROBE_S)
         return commit_url(text, str(found.sha)) != url
-    return False
+    except Exception as error:
+        cause = str(error).strip().partition("\n")[0]
+        raise ModelError(f"cannot ask Hugging Face about {text}: {cause}") from error
 
 
 def _is_damaged(path: Path, published: str | None) -> bool:

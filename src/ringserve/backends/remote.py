@@ -25,6 +25,8 @@ from ringserve.system import clock
 
 MACHINE_ROLE = "RINGSERVE_MACHINE_ROLE"
 SILENT_S = 20
+PROBE_S = 8
+"""A source that this machine need not reach has this long to show that it can be reached."""
 RETRY_S = 1.0
 DOWNLOADS = 8
 CHUNK_BYTES = 1 << 20
@@ -109,7 +111,7 @@ def _split(text: str) -> SplitResult:
 class Source:
     """The files under one URL. All but `stream` wait out an outage of up to `patience_s`."""
 
-    def __init__(self, text: str, patience_s: float = 0) -> None:
+    def __init__(self, text: str, patience_s: float = 0, *, probing: bool = False) -> None:
         self.url = public(text)
         url = _split(text)
         self.is_bucket = url.scheme in _KEYS
@@ -117,7 +119,7 @@ class Source:
         self._abandoned = threading.Event()
         self._secrets = [url.query, url.password or url.username or ""]
         with self._naming(""):
-            self._store = _open(url, self.url)
+            self._store = _open(url, self.url, probing)
 
     @contextmanager
     def _naming(self, name: str) -> Iterator[None]:
@@ -158,12 +160,22 @@ class Source:
                         yield each
                         progress_at = clock.now()
                 return
+            except RefusedError:
+                if name and self.is_bucket and self._is_unlisted(name):
+                    raise MissingError(f"there is no {self.url}/{name}") from None
+                raise
             except OutageError as error:
                 if clock.now() - progress_at >= self._patience_s or self._abandoned.wait(RETRY_S):
                     raise
                 if not has_warned:
                     log.warning("%s; trying again for up to %g s", error, self._patience_s)
                 has_warned = True
+
+    def _is_unlisted(self, name: str) -> bool:
+        """Under some policies S3 refuses a missing key. Only a list tells it from a secret one."""
+        with suppress(RefusedError, MissingError):
+            return name not in self.names()
+        return False
 
     def each(self, work: Callable[[K], T], keys: Iterable[K]) -> dict[K, T]:
         """Do several reads at once. The first failure, or Ctrl-C, ends all use of this source."""
@@ -241,11 +253,13 @@ def _cause(error: str) -> str:
     return ": ".join([summary, *(" ".join(re.findall(r"\w+", each)) for each in innermost)])
 
 
-def _open(url: SplitResult, plain: str) -> Any:
+def _open(url: SplitResult, plain: str, probing: bool) -> Any:
     from obstore.store import GCSStore, HTTPStore, S3Store
 
     client: Any = {"timeout": timedelta(days=1), "read_timeout": timedelta(seconds=SILENT_S)}
     how: Any = {"client_options": client, "retry_config": {"max_retries": 3}}
+    if probing:
+        client["timeout"] = how["retry_config"]["retry_timeout"] = timedelta(seconds=PROBE_S)
     user, password = unquote(url.username or ""), unquote(url.password or "")
     if url.scheme == "s3":
         _check_aws_settings(has_own_keys=bool(user))

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
@@ -11,6 +12,7 @@ import numpy.typing as npt
 from ringserve.backends.folder import CONFIG, WEIGHTS, digest, open_tensors
 from ringserve.backends.interface import ModelError
 from ringserve.backends.memory import aligned_empty
+from ringserve.system.files import sync_folder
 
 MODEL_TYPE = "stand-in"
 LANES = 4096
@@ -35,9 +37,12 @@ def write_model(folder: Path, layers: int, seed: int, layer_mb: float = 0) -> No
         raise ModelError(f"a layer's padding is 0 to {MAX_LAYER_MB:,} MB, not {layer_mb:g}")
     config = {"model_type": MODEL_TYPE, "num_hidden_layers": layers}
     try:
+        above_new = [each.parent for each in (folder, *folder.parents) if not each.exists()]
         folder.mkdir(parents=True, exist_ok=True)
         _replace(folder / WEIGHTS, _safetensors(layers, seed, round(layer_mb * 1e6)))
         _replace(folder / CONFIG, [json.dumps(config).encode(), b"\n"])
+        for each in folder, *above_new:
+            sync_folder(each)
     except OSError as error:
         raise ModelError(f"cannot write a model in {folder}: {error.strerror}") from error
 
@@ -93,4 +98,6 @@ def _replace(path: Path, parts: Iterable[bytes]) -> None:
     partial = path.with_suffix(".partial")
     with partial.open("wb") as file:
         file.writelines(parts)
+        file.flush()
+        os.fsync(file.fileno())
     partial.replace(path)

@@ -1,5 +1,6 @@
 """Reads a plan file, and pins the model that it names."""
 
+import logging
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
@@ -23,7 +24,7 @@ from ringserve.backends.registry import (
     renewed,
     resolve_model,
 )
-from ringserve.backends.remote import MissingError, Source, is_url, public
+from ringserve.backends.remote import MissingError, RefusedError, Source, is_url, public
 from ringserve.protocol.plan import manifest
 from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.manifest import Manifest
@@ -33,6 +34,7 @@ from ringserve.protocol.plan.values import PlanError
 from ringserve.system.errors import RingserveError
 
 MAX_FILE_CHARACTERS = 4_000_000
+log = logging.getLogger(__name__)
 
 
 @contextmanager
@@ -101,25 +103,34 @@ def _published_manifest(written: Plan) -> Manifest | None:
     return replace(found, pin=replace(found.pin, inventory=replace(inventory, copy="", hub="")))
 
 
-def _read_manifest(path: Path, written: Plan) -> Manifest:
+def _read_manifest(path: Path, written: Plan, base: Path) -> Manifest:
     with naming(path):
         found = manifest.decode(read_file(path))
     found = _for_plan(found, path, written)
-    _refuse_stale(path, _visible_change(found, written.model))
+    try:
+        change = _visible_change(found, written.model, base)
+    except (ModelError, OSError) as error:  # This machine need have no access to the model.
+        log.warning("%s was not compared with the model: %s", path, error)
+    else:
+        _refuse_stale(path, change)
     return found
 
 
-def _visible_change(given: Manifest, model: str) -> str:
-    """The machine that is given a manifest need have no access to the model."""
+def _visible_change(given: Manifest, model: str, base: Path) -> str:
     if not (inventory := given.pin.inventory):
         return ""
-    with suppress(ModelError, OSError):
-        if is_url(model):
-            return first_change(Source(model), inventory, given.traits)
-        if inventory.hub:
-            return model if hub.has_moved(model, inventory.hub) else ""
-        return first_change(Folder(Path(given.folder)), inventory, given.traits)
-    return ""
+    if is_url(model):
+        with suppress(MissingError, RefusedError):  # Either is an answer.
+            Source(model, probing=True).peek(CONFIG)
+        return first_change(Source(model), inventory, given.traits)
+    if inventory.hub:
+        return model if hub.has_moved(model, inventory.hub) else ""
+    folder = Path(given.folder)
+    # A link may lead elsewhere than it did when the manifest was made.
+    if not hub.is_name(model, base) and (meant := resolve_model(model, base)).is_dir():
+        folder = meant
+    change = first_change(Folder(folder), inventory, given.traits) if folder.is_dir() else ""
+    return change and f"in {folder} on this machine, {change}"
 
 
 def _refuse_stale(name: Path | str, change: str) -> None:
@@ -156,7 +167,7 @@ def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]
         document = parse_toml(read_file(path))
         written = parse_plan(document)
         if manifest_path:
-            model = _read_manifest(manifest_path, written)
+            model = _read_manifest(manifest_path, written, path.absolute().parent)
         else:
             model = _published_manifest(written) or _pin_model(path, written)
         return _completed(document, written, model), model.pin
