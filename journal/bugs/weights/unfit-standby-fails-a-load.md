@@ -11,7 +11,8 @@ with just those words.
 **Fix.** The load goes on, with a note and `standby_unfit`. It waits no more than 15 s for a standby whose fetch is failing.
 
 **Tried.** The first guess was that the fleet's failure came from [chains that wait for a standby](standby-without-access.md). Its
-message pointed elsewhere.
+message pointed elsewhere. The first fix also excused faults that no fetch can mend, such as a missing device. A tester saw the
+reversed assertion, and those fail the load again.
 
 **Tests.** `test_a_standby_that_cannot_store_the_model_fails_no_reload` in `tests/weights/test_mending.py`, and
 `tests/weights/test_unfit_standbys.py`.
