@@ -13,12 +13,14 @@ from ringserve.gateway.api.reading import Style
 from ringserve.gateway.api.thinking import Thinking
 from ringserve.gateway.api.tool_calls import Calling
 from tests.api.answers import CALLS, TOOL, by_chat, read, sent
-from tests.api.conversations import TEMPLATES, prepared, tokenizer_of
+from tests.api.conversations import NAMES, TEMPLATES, prepared, tokenizer_of
 from tests.api.grammars import compiled, takes
 from tests.api.turns import HI, THINKS, scripted
 
 MARKED = ["hermes", "mistral", "mistral_args"]
 CONTINUES = {"continue_final_message": True, "separate_reasoning": False}
+OFFERED = CALLS | {"llama3": CALLS["llama3"].replace('"f"', f'"{NAMES[0]}"')}
+"""Llama's JSON is a call only if it names one of the request's tools."""
 
 
 @pytest.mark.parametrize("one_call", [False, True])
@@ -54,7 +56,7 @@ def calls_after(tokenizer, begun, rest):
 )
 def test_thinking_that_is_continued_from_any_place_holds_no_call(tmp_path, name):
     tokenizer = tokenizer_of(tmp_path, name)
-    (think, thought), call = tokenizer.think_tags, CALLS[tokenizer.call_format]
+    (think, thought), call = tokenizer.think_tags, OFFERED[tokenizer.call_format]
     is_opened = prepared(tokenizer, "chat", HI)[1].style.thinking.opened
     for lead in [""] if is_opened else [think, f"Well.{think}"]:
         text = f"{lead}\nI could, \ufb01nally, {call} but no.{thought}"
@@ -74,7 +76,9 @@ def test_thinking_that_the_prompt_opened_is_continued_after_that_prompt(tmp_path
 
 
 def test_json_in_the_middle_of_a_continued_message_is_no_call(tmp_path):
-    assert calls_after(tokenizer_of(tmp_path, "own_llama3"), "Never send", CALLS["llama3"]) == 0
+    tokenizer, call = tokenizer_of(tmp_path, "own_llama3"), OFFERED["llama3"]
+    assert by_chat(*sent(*prepared(tokenizer, "chat", HI), [call.encode()]))[2]
+    assert calls_after(tokenizer, "Never send", call) == 0
 
 
 def test_a_required_call_cannot_continue_thinking(tmp_path):

@@ -227,6 +227,12 @@ def test_a_stop_string_within_min_tokens_is_text_as_in_vllm(tmp_path, least, con
     assert choice(model, stop=".", min_tokens=least)["message"]["content"] == content
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="min_tokens outranks a stop string")
+def test_a_stop_string_within_min_tokens_is_not_sent(tmp_path):
+    model = scripted(tmp_path, ["<:>", "a", ".", "b", "..", "c"])
+    assert "." not in choice(model, stop=".", min_tokens=3)["message"]["content"]
+
+
 @pytest.mark.parametrize("strict", [False, True])
 def test_a_grammar_lets_llama_begin_a_call_with_its_silent_marker(tmp_path, strict):
     calls = ["<asked>", "<|python_tag|>", '{"name": "f", "parameters": {}}']

@@ -338,6 +338,7 @@ def judge_usage(usage):
         for line in usage["requests"]["requests"]
         if line["attempts"] > 1
     }
+    uses = Counter(seen["key"] for seen in record if seen["key"])
     for seen in answered:
         _, _, prompt, count = seen["reference"]
         name = seen["generation"], seen["id"]
@@ -355,7 +356,8 @@ def judge_usage(usage):
             inexact.add(name)
         if seen.get("done") and seen.get("usage"):  # With none, it is a wrong answer.
             cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
-            cached = resent.get(name, cached) if sends[name] > 1 else cached
+            if uses[seen["key"]] > 1 or uses[seen["id"]] or str(seen["key"]).endswith(" again"):
+                cached = resent.get(name, cached)
             rows = prompt - cached + seen["reference"][3] - 1
             owed[name] = max(owed[name], rows)
             if excused:

@@ -31,7 +31,7 @@ from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.usage import NEVER, Delivery, Gap, Grouping, Line, Query
+from ringserve.protocol.usage import NEVER, Delivery, Gap, Grouping, Line, Query, Sending
 from ringserve.rows import Table
 from ringserve.system.sql import Database
 from ringserve.usage.booking import Arrival
@@ -335,7 +335,7 @@ class Books:
         with_repeats, usage = replace(report, stages=tuple(every)), self.site.usage
         recomputed: Counter[int] = Counter()
         for line in self._search(Query(("request",)))[0]:
-            if completion := parse_completion_id(str(line["id"])):
+            if int(line["attempts"]) > 1 and (completion := parse_completion_id(str(line["id"]))):
                 spared = usage.rows_of(completion.request, completion.generation) - int(
                     line["rows"]
                 )
@@ -395,11 +395,15 @@ class Books:
             is_whole = any(each.result == "completed" for each in own)
             cached, found = line["cached_tokens"], [each.cached_tokens for each in own] or [0]
             is_resent = len({each.began for each in sent if each.completion_id == name}) > 1
+            first = [each.cached_tokens for each in own if each.sending is Sending.FIRST]
+            if first or not is_resent:
+                is_settled = cached == min(first or found)
+            else:  # What a resend found may include rows that the request itself had run.
+                ran = max(map(self.site.usage.rows_before, own), default=0)
+                is_settled = min(found) - ran <= int(cached) <= max(found)
             self._world.reached["tokens checked"] += 1
             self._world.require(
-                billed == most
-                and (line["result"] == "completed") == is_whole
-                and (int(cached) <= max(found) if is_resent else cached in found),
+                billed == most and (line["result"] == "completed") == is_whole and is_settled,
                 f"{own} is booked as {line}",
             )
             if is_whole:

@@ -102,6 +102,14 @@ class Usage:
         runs = (rows for (of, _), rows in self._runs.items() if of == generation)
         return len({position for rows in runs for whose, position in rows if whose == request})
 
+    def rows_before(self, sent: Delivery) -> int:
+        """How many of its rows the request's earlier sendings ran."""
+        rows: set[int] = set()
+        for generation, request, _, _, start, began, _, end, _ in self._reports:
+            if (generation, request) == (sent.generation, sent.request) and began < sent.began:
+                rows.update(range(start, end))
+        return len(rows)
+
     def report(self) -> UsageReport:
         """Book every report, some twice and in any order, and compare with what really ran."""
         world = self._world
