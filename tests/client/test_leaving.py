@@ -11,10 +11,9 @@ import pytest
 
 from ringserve.client import failover
 from ringserve.client.transport import AsyncTransport
+from tests.client.scripted import DONE, HANG, event, text_of
 from tests.client.stock import ASK, stock_client
-from tests.client.test_transport import DONE, HANG, event, read, script, text_of
 
-__all__ = ["read", "script"]
 WHOLE = [event(1), DONE, b""]
 
 
@@ -110,3 +109,20 @@ def test_a_gateway_that_breaks_a_long_request_is_left_whatever_failed_before(mon
     now = [0]
     monkeypatch.setattr(failover, "time", type("Clock", (), {"monotonic": lambda: now[0]}))
     assert asyncio.run(run()) == 4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a closed port passes for life")
+def test_a_gateway_that_hangs_while_it_stops_is_left(monkeypatch):
+    async def run():
+        never, asked = asyncio.Future(), []
+
+        async def status_of(url):
+            asked.append(url)
+            if len(asked) == 100:
+                never.set_result(None)
+            return failover.PORT_CLOSED
+
+        return await failover.Gateways(["http://gw1"], status_of).outlasts("http://gw1", never)
+
+    monkeypatch.setattr(failover, "ASK_S", 0.001)
+    assert not asyncio.run(run())
