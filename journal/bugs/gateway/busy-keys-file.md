@@ -14,5 +14,5 @@ valid file after 1 s could take a half-saved table, and so a key without its lim
 
 **Tests.** `test_keys_come_and_go_while_the_file_keeps_changing` in `tests/gateway/test_guards.py`.
 
-**Cost.** Each version that a look sees is parsed. A writer that takes over 0.6 s to save in place now locks out the
-tenants that it has not yet reached, even if it never pauses.
+**Cost.** Each version that a look sees is parsed. A writer that takes over 0.6 s to save in place then locked out the
+tenants that it had not yet reached, even if it never paused: see [the later fix](slowly-saved-keys-file.md).

@@ -1,15 +1,16 @@
 """Who a client is, and how much of the gateway and of each ring it may have.
 
-- The keys file is judged by its content alone. One that is missing, broken or blank, as a failed
-  command leaves it, changes nothing.
+- A keys file that is missing, broken or blank, as a failed command leaves it, changes nothing.
 - A half-saved file may be valid, so a change counts once it is steady. Each key and each tenant's
-  settings are judged apart, so that changes to other lines cannot put a revocation off.
+  settings are judged apart, so that changes to other lines cannot put a revocation off. Only a
+  file that was overwritten in place, and is growing back to its old length, is waited for.
 - No error quotes the file. A key may stand anywhere in a broken one, even as a name.
 - The more of the gateway's memory or connections is in use, the less one tenant may hold. So a
   flood is refused while there is still room for other tenants.
 """
 
 import logging
+import os
 import re
 import tomllib
 from codecs import BOM_UTF8
@@ -17,6 +18,7 @@ from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from hashlib import sha256
+from itertools import pairwise
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
@@ -79,11 +81,15 @@ class ApiKeys:
         self._path = path
         self._is_a_file = path.is_file()
         """A pipe has its keys only once, and would then read as empty."""
-        self._data = _read(path)
+        self._data, self._inode = _read(path)
+        self._overwritten_bytes = 0
+        """The file's length before a save in place that has not yet settled."""
         self._found: _Reading | str = (first := _reading(path, self._data))
         """What `_data` says, or what is wrong with it."""
         self._looks = deque([first], SETTLED_LOOKS)
         """The latest that found a valid file."""
+        self._versions = deque([self._data], SETTLED_LOOKS)
+        """The bytes of each of `_looks`."""
         self._failed_looks = 0
         self._problem = ""
         self._take(first)
@@ -114,10 +120,14 @@ class ApiKeys:
             return
         self._failed_looks, self._problem = 0, ""
         self._looks.append(found)
+        self._versions.append(self._data)
         if self._looks[0] is self._in_force:
             return
         if all(each is found for each in self._looks):
+            self._overwritten_bytes = 0
             self._take(found)
+            return
+        if self._is_growing_back():
             return
         settings = _steady(self._in_force.settings, [each.settings for each in self._looks])
         tenants = _steady(self._tenants, [each.tenants for each in self._looks])
@@ -125,11 +135,20 @@ class ApiKeys:
         if steady != self._in_force:
             self._take(steady)
 
+    def _is_growing_back(self) -> bool:
+        return len(self._versions[0]) < self._overwritten_bytes and all(
+            later.startswith(earlier) for earlier, later in pairwise(self._versions)
+        )
+
     def _look(self) -> _Reading | str:
         try:
-            data = _read(self._path)
+            data, inode = _read(self._path)
         except RingserveError as error:
             return str(error)
+        if inode != self._inode:  # A rename brings a whole file.
+            self._inode, self._overwritten_bytes = inode, 0
+        elif not data.startswith(self._data):
+            self._overwritten_bytes = len(self._data)
         if data != self._data:
             try:
                 self._found = _reading(self._path, data)
@@ -154,7 +173,7 @@ class ApiKeys:
 
 def first_keys(path: Path) -> dict[str, str]:
     """One key for each tenant that has any, for a client to send."""
-    entries, _ = _parse_file(path, _read(path))
+    entries, _ = _parse_file(path, _read(path)[0])
     return {tenant: entry.keys[0].strip() for tenant, entry in entries.items() if entry.keys}
 
 
@@ -166,9 +185,11 @@ def _steady(in_force: Mapping[K, V], looks: Sequence[Mapping[K, V]]) -> dict[K, 
     }
 
 
-def _read(path: Path) -> bytes:
+def _read(path: Path) -> tuple[bytes, int]:
+    """The file's bytes and inode."""
     try:
-        return path.read_bytes()
+        with path.open("rb") as file:
+            return file.read(), os.fstat(file.fileno()).st_ino
     except OSError as error:
         raise RingserveError(f"cannot read the API keys: {error}") from error
 
