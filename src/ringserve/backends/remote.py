@@ -84,8 +84,11 @@ class Version(Struct, frozen=True):
 
 
 def is_url(text: str) -> bool:
-    """One with a password counts even if its scheme is mistyped, or an error would quote it."""
-    return bool(re.match(r"\s*([A-Za-z][A-Za-z0-9+.-]*://|(\w+(:/|//))?[^/:]+:[^/]*@)", text))
+    """One with a password or a query counts however mistyped, or an error would quote it."""
+    scheme = r"[A-Za-z][A-Za-z0-9+.-]*://"
+    password = r"(\w+(:/|//))?[^/:]+:[^/]*@"
+    query = r"(?![.~]*/[^/])[^?]*\?[^/=]+="  # Unless it starts as only a path does.
+    return bool(re.match(rf"\s*({scheme}|{password}|{query})", text))
 
 
 def public(model: str) -> str:
