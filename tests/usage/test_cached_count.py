@@ -89,6 +89,47 @@ def test_a_bill_of_format_7_stays_as_it_was_and_a_resend_adds_nothing(books):
     assert (bill(books, until=NOW + 2), bill(books)) == ((4, 6, 4), (4, 6, 14))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 7 has one count for a list")
+def test_a_resend_adds_no_rows_to_a_list_of_prompts_that_format_7_billed(books):
+    ranges = (1, 1, 3, 5, books.now), (1, 2, SECOND + 3, SECOND + 5, books.now)
+    books.report("h6", part("solo", 0, *ranges))
+    books.deliver(ended(1, "completed", began=books.now, cached=6, born=NOW))
+    books.checkpoint(1)
+    ranges = (1, 3, 0, 5, books.now), (1, 4, SECOND, SECOND + 5, books.now)
+    books.report("h6", part("solo", 0, *ranges))
+    books.deliver(word(1, (0, 0)))
+    books.checkpoint(1)
+    assert bill(books) == (6, 4, 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first to arrive settles")
+@pytest.mark.parametrize("after_s", [0.5, 3])
+@pytest.mark.parametrize("cached", [0, 4])
+def test_the_rows_of_a_hedge_that_overtook_the_first_sending_are_not_cached(cached, after_s):
+    books = Books(InMemory())
+    books.now += 10
+    ranges = (1, 2, cached, 10, NOW + after_s), (1, 1, 7, 10, NOW + after_s + 0.3)
+    for _ in in_each_order(
+        books,
+        ("h6", [part("solo", 0, *ranges)], ()),
+        ("g", [], (replace(word(0, (7,)), sending=Sending.FIRST),)),
+        ("h1", [], (replace(word(after_s, (cached,)), sending=Sending.UNANSWERED),)),
+    ):
+        assert bill(books) == (cached, 10 - cached, 3)
+
+
+def test_a_colder_hedge_that_ran_second_settles_nothing():
+    books = Books(InMemory())
+    books.now += 10
+    for _ in in_each_order(
+        books,
+        ("h6", [part("solo", 0, (1, 1, 6, 10, NOW), (1, 2, 0, 10, NOW + 0.5))], ()),
+        ("g", [], (replace(word(0, (6,)), sending=Sending.FIRST),)),
+        ("h1", [], (replace(word(0.5, (0,)), sending=Sending.UNANSWERED),)),
+    ):
+        assert bill(books) == (6, 4, 10)
+
+
 def post(cluster, body, key=None):
     headers = {"Idempotency-Key": key} if key else {}
     url = f"{cluster.gateways[0]}/v1/completions"
