@@ -1,6 +1,9 @@
 """`recover` and old copies of the store, on real processes."""
 
 import shutil
+import subprocess
+
+import pytest
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
@@ -49,3 +52,37 @@ def test_no_number_is_used_twice_after_every_folder_is_put_back(cluster):
     copy.rename(cluster.folder)
     cluster.up(plan)
     assert cluster.json("load", cluster.plan(EAST, model=cluster.model(3)))["generation"] > 2
+
+
+def halt(cluster):
+    cluster.up(cluster.plan(EAST))
+    cluster.kill("loader")
+    cluster.run("recover", "--restored")
+    cluster.restart("loader")
+
+
+def test_a_repeated_recovery_does_not_undo_an_unload_against_its_condition(cluster):
+    halt(cluster)
+    options = "--plan", cluster.plan(EAST, model=cluster.model(2)), "--if-generation", "1"
+    [generation] = cluster.recover(*options)["generations"]
+    cluster.run("unload", str(generation))
+    refusal = cluster.run("recover", *options, check=False)
+    assert refusal.returncode == 1 and "halted" in refusal.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeat compares no options")
+def test_a_recovery_with_other_options_is_not_taken_for_a_repeat(cluster):
+    halt(cluster)
+    cluster.recover("--yes")
+    for options in ("--if-generation", "77"), ("--gateways", "another"):
+        assert cluster.run("recover", "--yes", *options, check=False).returncode == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chmod moves the lock's change time")
+def test_a_chmod_does_not_make_the_store_a_copy(cluster):
+    """A copy's numbers jump, and it waits for every node, even a dead host that has a standby."""
+    cluster.up(cluster.plan(EAST))
+    subprocess.run(["chmod", "-R", "u+r", cluster.folder], check=False)  # Files come and go.
+    cluster.kill("loader")
+    cluster.restart("loader")
+    assert cluster.json("load", cluster.plan(EAST, model=cluster.model(2)))["generation"] == 2

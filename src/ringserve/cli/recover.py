@@ -111,6 +111,9 @@ def _repeat(client: Client, args: argparse.Namespace, given: tuple[Plan, Pin] | 
     last = next((event for event in recent if event.action == "recover"), None)
     if not last or (given and last.detail != KEPT_NOTHING):
         raise RingserveError(NOT_HALTED)
+    since = takewhile(lambda event: event is not last, reversed(history.events))
+    if args.if_generation and any(event.action == "unload" for event in since):
+        raise RingserveError(NOT_HALTED)  # The condition was about the time before the recovery.
     live = [row.generation for row in history.loads if row.state != "retired"]
     _finish(client, args, given, live)
 

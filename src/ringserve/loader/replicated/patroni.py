@@ -7,7 +7,7 @@
   killed while it copied the primary. So it is told to copy the primary afresh.
 - A primary whose disk is stalled or full keeps its lock. So it leaves until its disk works.
 - Only a server that was in step with the last primary is promoted, and after an orderly stop none
-  was. If that primary stays away, the more advanced of the other two is told to take over.
+  was. If that primary comes back empty, the more advanced of the other two is told to take over.
 
 Looks are counted, and not seconds, so a pause of the whole machine is no reason for any.
 """
@@ -90,6 +90,18 @@ def watch(
     return "hangs"
 
 
+def _every_log(
+    asker: Asker, folder: Path, hosts: Sequence[str]
+) -> dict[str, promotion.Replica | None]:
+    """Nothing, unless each member shows its log or says that it has none.
+
+    One that is only late may have the last copy of a commit, since another's disk may be old.
+    """
+    replicas = {each: promotion.look_at(folder, each) for each in hosts}
+    unseen = (asker.ask(each, PATRONI_PORT, "/patroni") for each in hosts if not replicas[each])
+    return replicas if all(each.get("role") == "uninitialized" for each in unseen) else {}
+
+
 def lead_if_nobody_does(asker: Asker, folder: Path, host: str, hosts: Sequence[str]) -> NoReturn:
     """The logs must have stood still, since a server that has just started is still replaying."""
     looks, before = 0, None
@@ -99,7 +111,7 @@ def lead_if_nobody_does(asker: Asker, folder: Path, host: str, hosts: Sequence[s
         with suppress(NoAnswerError):
             cluster = asker.ask(host, PATRONI_PORT, "/cluster")
             if not cluster.get("pause") and all(m["role"] != "leader" for m in cluster["members"]):
-                replicas = {each: promotion.look_at(folder, each) for each in hosts}
+                replicas = _every_log(asker, folder, hosts)
         is_due = replicas == before and promotion.most_advanced(replicas) == host
         looks, before = looks + 1 if is_due else 0, replicas
         if looks == LEADERLESS_LOOKS:
