@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 from dataclasses import replace
 
 import msgspec
@@ -74,7 +75,10 @@ def test_a_published_manifest_saves_the_download_unless_it_is_stale(model, web, 
     (model / MANIFEST).write_text(make_manifest(plan(model)).encode())
     assert read_plan(plan(f"{web.url}/v7"))[1] == read_plan(plan(model))[1]
     assert web.sent < SIZE / 100
+    was = (weights := model / "model.safetensors").stat()
     write_model(model, 4, 8, layer_mb=2)
+    # Or the time would give the change away, but only if a new second had begun.
+    os.utime(weights, ns=(was.st_atime_ns, was.st_mtime_ns))
     with pytest.raises(PlanError, match=r"embed of model\.safetensors has changed since"):
         read_plan(plan(f"{web.url}/v7"))
 
