@@ -71,14 +71,14 @@ def test_a_url_is_read_once_until_it_changes(model, web, plan, etags, copies):
     assert read_plan(plan(f"{web.url}/v7"))[1].bare == read_plan(plan(model))[1].bare != local.bare
 
 
-def test_a_published_manifest_saves_the_download_unless_it_is_stale(model, web, plan):
+@pytest.mark.parametrize("later_s", [0, 5])
+def test_a_published_manifest_saves_the_download_unless_it_is_stale(model, web, plan, later_s):
     (model / MANIFEST).write_text(make_manifest(plan(model)).encode())
     assert read_plan(plan(f"{web.url}/v7"))[1] == read_plan(plan(model))[1]
     assert web.sent < SIZE / 100
     was = (weights := model / "model.safetensors").stat()
     write_model(model, 4, 8, layer_mb=2)
-    # Or the time would give the change away, but only if a new second had begun.
-    os.utime(weights, ns=(was.st_atime_ns, was.st_mtime_ns))
+    os.utime(weights, ns=(was.st_atime_ns, was.st_mtime_ns + later_s * 10**9))
     with pytest.raises(PlanError, match=r"embed of model\.safetensors has changed since"):
         read_plan(plan(f"{web.url}/v7"))
 

@@ -119,6 +119,8 @@ def first_change(
         for name, version in versions.items()
         for piece in _to_compare(inventory, name, version, traits.get(name))
     ]
+    # The sample of a short header reaches into the first tensor, which is the one to name.
+    due.sort(key=lambda piece: not piece.tensor)
     if piece := next(filter(source.each(differs, due).get, due), None):
         return inventory.described(piece)
     # This raises why a file cannot be read, unless it has come since.
