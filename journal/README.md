@@ -7,7 +7,7 @@ The journal says why ringserve is built as it is. The [manual](../docs/README.md
 | [`decisions/`](#decisions) | One entry for each design decision: the problem, every option that was tried with its numbers, and the wrong guesses |
 | [`measurements/`](#measurements) | Each release's runs, the worse ones too, and how they were taken |
 | [`reviews/`](#reviews) | Checks by models that had not written the code |
-| [`bugs/`](bugs/README.md) | One entry for each bug up to 0.7.0, by area |
+| [`bugs/`](bugs/README.md) | One entry for each bug that was worked on up to 0.7.0, and for 0.9.0, by area |
 | [`experiments/`](experiments) | The code of the options that lost, and of one-off studies |
 
 Entries are not kept up to date, and older ones use older words: a car is a decode microbatch, a turn a step, express
@@ -193,3 +193,5 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A record of the control plane under faults](reviews/record-of-the-control-plane.md) | 2027-01-08 |  |
 | [An operator's week](reviews/an-operators-week.md) | 2027-01-08 |  |
 | [The independent check of 0.8.0](reviews/check-of-0.8.0.md) | 2027-01-08 |  |
+| [The tests that were changed for 0.9.0](reviews/tests-changed-for-0.9.0.md) | 2027-01-09 |  |
+| [The testers' finds for 0.9.0](reviews/finds-of-0.9.0/README.md) | 2027-01-09 | With their scripts |

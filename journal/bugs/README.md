@@ -1,8 +1,9 @@
 # Bugs
 
-One entry for each bug up to 0.7.0: who found it, its cause, its fix and its test. They are from before
-[the intent](../decisions/intent.md) and [marks](../decisions/marks.md), so some name code and tests that have gone.
-"Open" in an entry means open at that time. The manual lists [those that still are](../../docs/reference/known-issues.md).
+One entry for each bug that was worked on up to 0.7.0, and for 0.9.0: who found it, its cause, its fix and its test. The older
+ones are from before [the intent](../decisions/intent.md) and [marks](../decisions/marks.md), so some name code and tests that have gone.
+"Open" in an entry means open at that time. The manual lists [those that are open now](../../docs/reference/known-issues.md),
+and not all of those have an entry.
 
 ## Loads, rollbacks, canaries and drains
 
@@ -14,7 +15,9 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [`load --amend` succeeded for a ring that could not start](loads/amendment-reports-success.md)
 - [An amendment changed the model's folder unchecked](loads/amendment-to-wrong-folder.md)
 - [A brief drain made a failed load the standing one for good](loads/brief-drain-made-a-failed-load-standing.md)
+- [A canary's failed amendment was never undone](loads/canary-amendment-is-never-undone.md)
 - [A canary was placed on a drained ring](loads/canary-on-drained-ring.md)
+- [A canary's `drain_s` applied to the other generation](loads/canary-sets-the-other-sides-drain-limit.md)
 - [Conversations under way crossed between a canary and the main generation](loads/canary-share-moves-conversations.md)
 - [`load --hold` changed a share past its guard, with no history](loads/canary-share-unguarded.md)
 - [A canary took conversations that were under way](loads/canary-takes-old-conversations.md)
@@ -34,12 +37,14 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [A failed swap by amendment was not undone beside a drained or dead ring](loads/failed-amendment-beside-an-idle-ring.md)
 - [A ring that an amendment added failed a generation that served](loads/failed-amendment-fails-the-generation.md)
 - [A failed amendment guessed which rings had served last](loads/failed-amendment-guesses-who-served.md)
+- [A canary that failed went on answering its share](loads/failed-canary-takes-its-share.md)
 - [After a failed load, a failed amendment retired the generation and loaded nothing](loads/failed-load-hides-a-restoration.md)
 - [A failed load stranded the generation that served](loads/failed-load-strands-serving-generation.md)
 - [A failed load that had all traffic was passed over](loads/failed-load-with-all-traffic.md)
 - [A failed `rollback N` made N the default](loads/failed-rollback-set-the-default.md)
 - [The rings of a failed load took all traffic](loads/failed-rollout-takes-all-traffic.md)
 - [Three ways in which a failed swap left nothing to answer](loads/failed-swap-leaves-nothing.md)
+- [A forgotten gateway that still runs serves old weights (open)](loads/forgotten-gateway-that-still-runs.md)
 - [A paused gateway gave new requests to rejected weights](loads/gateway-misses-rollback.md)
 - [A host that served the newest generation was treated as given up](loads/given-up-host-that-serves.md)
 - [A rollback that failed on its second ring could not be repeated](loads/half-failed-rollback.md)
@@ -56,18 +61,23 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [A plan within the stated limits could not be reloaded](loads/largest-plan-not-reloadable.md)
 - [A load that lost a host in the old one's drain left nothing to serve](loads/late-failure-after-the-drain.md)
 - [Two loads that failed late left nothing that answers](loads/late-failure-is-not-undone.md)
+- [`load` confirmed a plan whose move had failed](loads/load-confirms-a-move-that-failed.md)
+- [`load` left stages on a host that no plan named](loads/load-is-silent-about-a-replaced-host.md)
+- [A load onto drained hosts failed, and took traffic later](loads/load-onto-drained-hosts-stays-wanted.md)
 - [A move onto a drained host took the last ring out](loads/move-onto-drained-host.md)
 - [A copy that named a canary drew a conversation there after its share had fallen](loads/named-copy-draws-to-a-smaller-canary.md)
 - [A copy that named the main generation took a conversation off a canary](loads/named-copy-takes-turn-off-canary.md)
 - [Requests that named their generation kept an empty ring draining](loads/named-requests-hold-a-drain.md)
 - [A new loader's drains waited for a gateway that had long been dead](loads/new-loader-waits-for-a-dead-gateway.md)
 - [`load` succeeded while a host's old machine still answered, if the new one had its DNS name](loads/new-machine-same-address.md)
+- [A load completed on the word of a new machine with a cut-off host's name](loads/new-machine-speaks-for-a-cut-off-one.md)
 - [Long after a restore, a failed swap was not undone](loads/no-restoration-after-restore.md)
 - [Beside an old gateway that was cut off, a reload never ended](loads/old-gateway-holds-a-drain.md)
 - [After `rollback --old-hosts`, a standby that the plan named was struck from it](loads/old-hosts-rollback-loses-a-standby.md)
 - [A short pause let a load that could not succeed take over](loads/pause-lets-a-load-take-over.md)
 - [A pause of 35 s failed a healthy generation, and brought a removed ring back](loads/pause-undoes-a-removal.md)
 - [A restored journal gave one placement number to two sets of hosts](loads/placement-number-twice.md)
+- [`promote` inherited a deadline that had passed](loads/promote-inherits-an-old-deadline.md)
 - [After a failed rollback, the loader loaded the rejected weights again](loads/rejected-weights-are-restored.md)
 - [A repeated rollback did not join the first, and dropped a ring](loads/repeated-rollback-drops-a-ring.md)
 - [A repeated rollback drops a ring that the first one drains](loads/repeated-rollback-drops-the-ring-it-drains.md)
@@ -79,9 +89,14 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [Resends kept the drain of a dead ring open](loads/resends-hold-a-dead-drain.md)
 - [A waiting amendment was made again after a loader's restart](loads/resent-change-is-made-twice.md)
 - [A reset or a restart of an agent ended a drain](loads/reset-ends-a-drain.md)
+- [`load` joined a generation whose files were gone](loads/resharded-source-is-joined.md)
 - [A rollback during an amendment under `swap` dropped the ring that was being swapped](loads/rollback-drops-a-swapped-ring.md)
+- [After an unload and a new load, `rollback` denied that any load had served](loads/rollback-forgets-weights-before-an-unload.md)
+- [After one model's unload, `rollback` rolled the other back](loads/rollback-hits-another-model.md)
+- [The rollback of a canary dropped the amendments of what served](loads/rollback-of-a-canary-drops-amendments.md)
 - [A rollback did not use the rings that run](loads/rollback-on-wrong-rings.md)
 - [A rollback onto drained hosts stopped all service](loads/rollback-onto-drained-hosts.md)
+- [`rollback` started unloaded weights that had been loaded twice](loads/rollback-restarts-unloaded-weights.md)
 - [A rollback or a restoration loaded the wrong weights](loads/rollback-to-rejected-weights.md)
 - [A resend to a load that was rolled back got 429 from a gateway that had not heard](loads/rolled-back-resend-gets-429.md)
 - [Conversations with the same opening cross to or from a canary together](loads/same-opening-crosses-a-canary.md)
@@ -101,6 +116,7 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [A canary made a third generation on a host](loads/three-generations-on-a-host.md)
 - [`unload` did not name a host whose former machine still had the stages](loads/two-machines-one-name.md)
 - [The undo of an amendment withdrew a canary that answered everything](loads/undo-destroys-a-canary.md)
+- [An undone amendment kept its limits](loads/undone-amendment-stays-in-force.md)
 - [Two loads were undone needlessly, and one was not](loads/undone-for-the-wrong-reason.md)
 - [The loader restored weights that were unloaded](loads/unloaded-weights-restored.md)
 - [A new load took a host that had just been given up for a spare](loads/unproven-host-becomes-a-spare.md)
@@ -114,7 +130,9 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [A base backup confirmed commits in a quorum](store/backup-in-a-quorum.md)
 - [`backup` copied a damaged file, and could not finish on a slow link](store/backup-of-damage.md)
 - [A base backup under another loader passed for a crash](store/base-backup-on-a-new-machine.md)
+- [A `chmod -R` makes the store a copy](store/chmod-makes-a-copy.md)
 - [One generation number named two sets of weights after every disk was put back](store/copied-disks-reuse-generation.md)
+- [A copied store reused a generation's number, and passed while few nodes knew better](store/copies-pass-as-restarts.md)
 - [Four kinds of copy passed for the store itself](store/copies-that-passed-for-the-store.md)
 - [A loader that reached no node gave the lead away only once](store/cut-off-leader-gives-way-once.md)
 - [A leader that was cut off from every node kept the lead](store/cut-off-leader-keeps-the-lead.md)
@@ -124,6 +142,7 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [A dump under a running leader left every loader crashing](store/dump-doubles-the-ledger.md)
 - [A dump that was restored under a running leader went unnoticed](store/dump-restored-under-a-leader.md)
 - [A host that was given up before `recover` never became a spare](store/given-up-host-forgotten.md)
+- [A halted loader told the operator to accept a gap, and a test failed now and then](store/halt-asks-for-what-it-refuses.md)
 - [A flipped bit in the journal was believed](store/journal-flipped-bit.md)
 - [A failed amendment is never undone if the journal is lost in its swap](store/journal-lost-in-a-failed-swap.md)
 - [Loads and keys were confirmed that a replica lacked](store/lagging-replica.md)
@@ -138,7 +157,16 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [After a loss of the journal, a node that a live loader had turned away vouched for every run](store/lost-journal-trusted-a-node-that-was-turned-away.md)
 - [With the replica down, loaders used up PostgreSQL's connections](store/lost-replica-uses-connections.md)
 - [Four more copies passed for the store itself](store/more-copies-that-passed.md)
+- [A dump from before an upgrade could not be restored in place](store/old-dump-over-an-upgrade.md)
 - [After a restore, a generation that had been replaced answered again](store/old-journal-revives-generation.md)
+- [An old primary could confirm commits while another was promoted](store/old-primary-confirms-in-a-promotion.md)
+- [A primary whose port was cut off, while etcd heard it, was never replaced](store/partly-cut-primary.md)
+- [A primary with no replica confirmed loads and keys](store/primary-confirms-alone.md)
+- [A primary whose disk stalled or filled was never replaced](store/primary-with-a-failed-disk.md)
+- [`recover` judged a store other than the one that mattered](store/recover-judges-the-wrong-store.md)
+- [`recover` took down a ring whose host only the loader could not reach](store/recovery-drops-an-address.md)
+- [A recovery made a spare of a host that the operator had replaced](store/recovery-undoes-a-replace.md)
+- [A repeated `recover` ignored its options](store/repeated-recover-ignores-options.md)
 - [Other writers could use up the journal's reserve](store/reserve-taken.md)
 - [After a restore, `rollback` loaded weights that had been rejected](store/restore-forgets-a-failed-rollback.md)
 - [After a restore, `load` succeeded while a gateway that the journal lacked still answered](store/restore-forgets-gateway.md)
@@ -147,15 +175,22 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [After a restore, `rollback` loaded weights that had been unloaded](store/rollback-after-a-missed-unload.md)
 - [After a restore, a rollback skipped a load](store/rollback-after-restore.md)
 - [After a restore, a rollback skipped a load that the backup had as a canary](store/rollback-skips-load-seen-held.md)
+- [Rotation left the replicated store open to a leaked folder](store/rotation-leaves-the-store-open.md)
 - [Slow commits kept the loader's timers from running out](store/slow-commits.md)
+- [A store that was stopped in good order needed its last primary](store/stopped-store-needs-its-last-primary.md)
 - [`load` said "saved", and `backup` succeeded, with the store's files gone](store/store-files-deleted.md)
 - [Two restarts of PostgreSQL were taken for a restore](store/two-restarts-taken-for-a-restore.md)
+- [After two rotations, marks counted neither for a store nor against it](store/two-rotations-drop-marks.md)
 - [An `unload` or `undrain` that no node had heard was lost with the journal](store/unheard-command-lost-with-the-journal.md)
+- [A member did not come back while its killed server was a zombie](store/unreaped-server.md)
+- [After an upgrade, a lost store of keys went unnoticed](store/upgrade-hides-lost-keys.md)
 - [A node that had lost its assignment vouched for a lost journal](store/witness-that-lost-its-assignment.md)
 - [A node that could not store its assignments vouched for a lost journal](store/witness-with-a-full-disk.md)
 
 ## Usage and bills
 
+- [A node that was absent at a recovery had no gap](usage/absent-node-after-recovery.md)
+- [Accepting a clock's gap reopened an exported period](usage/accepted-clock-reopened-an-export.md)
 - [A backup copied ledger rows that no report could read](usage/backup-of-unreadable-rows.md)
 - [A restored base backup lacked usage and said complete](usage/base-backup-with-no-later-load.md)
 - [A gateway that returned blank after a store's loss opened a gap](usage/blank-gateway-after-a-loss.md)
@@ -165,6 +200,7 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [A report of no time closed the books over open gaps](usage/empty-report-closed-the-books.md)
 - [Expiry dropped the usage of long answers, and of a paused loader](usage/expiry-dropped-live-usage.md)
 - [Expiry read every request while a run was silent](usage/expiry-read-every-request.md)
+- [A final period left before any node had stored its mark](usage/export-ahead-of-its-mark.md)
 - [An exported period changed when its digest was lost with the store and the only gateway's disk](usage/export-digest-lost-everywhere.md)
 - [A rebuilt ledger listed other accepted gaps for an exported period](usage/export-lists-other-accepted-gaps.md)
 - [After a loader with a fast clock, every report was complete](usage/fast-clock-made-reports-complete.md)
@@ -179,11 +215,15 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [An interrupted resend passed for a first sending that had expired](usage/interrupted-resend-billed-twice.md)
 - [`usage --keep` could not relieve a full ledger](usage/keep-on-full-ledger.md)
 - [A large usage report always failed on PostgreSQL](usage/large-report.md)
+- [A whole log that came after the retention was dropped](usage/late-log-never-billed.md)
+- [A late resend's rows counted twice](usage/late-resend-counted-twice.md)
 - [A report of a later period moves the usage that a rebuilt ledger awaits](usage/later-report-moves-awaited-usage.md)
 - [A call to the ledger was never given up](usage/ledger-call-hangs.md)
 - [A left-out resend moved between exports](usage/left-out-resend-in-two-exports.md)
 - [A lost journal gave a complete report without the runs that it had known](usage/lost-journal-forgot-runs.md)
 - [A store that was only moved refused an older release's exports](usage/moved-store-doubted-old-exports.md)
+- [A starting node deleted a crashed gateway's counts](usage/neighbour-deleted-counts.md)
+- [A request's own interrupted prefill was billed as cached](usage/own-prefill-billed-as-cached.md)
 - [An export of many pages kept gaps that its digest had cleared](usage/paged-export-kept-gaps.md)
 - [A moment with no free descriptor skipped a usage log for good](usage/passing-errors-taken-for-losses.md)
 - [A paused leader kept PostgreSQL's ledger locked](usage/paused-leader-locks-ledger.md)
@@ -192,9 +232,14 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [A rebuilt ledger changed periods that had been complete](usage/rebuilt-ledger-changed-complete-periods.md)
 - [A rebuilt ledger refused a period that had left a late resend out](usage/rebuilt-ledger-counts-a-left-out-resend.md)
 - [A rebuilt ledger dropped the log of a stopped host that returned days later](usage/rebuilt-ledger-dropped-a-stopped-hosts-log.md)
+- [A rebuilt ledger gave other lines for an exported period](usage/rebuilt-ledger-gave-another-export.md)
+- [A period with all its details was widened to its hour](usage/recent-period-widened.md)
+- [Usage records could be read by every user](usage/records-readable-by-all.md)
 - [A refused request stayed `unknown` in usage](usage/refused-stays-unknown.md)
 - [Bytes that TCP had sent twice billed others that never left](usage/repeated-bytes-billed-after-a-reset.md)
+- [A replay on a colder ring added the cached prompt to `rows`](usage/replay-added-to-rows.md)
 - [A resend was counted twice once its first sending was forgotten](usage/resend-counted-twice.md)
+- [A resend of a completed request raised its bill](usage/resend-raised-the-bill.md)
 - [A resend under a loader with a slower clock took the first sending's bill back](usage/resend-under-slower-clock-unbilled.md)
 - [A host's time with no ring outlived a wrong clock](usage/rest-outlives-a-wrong-clock.md)
 - [Agents that restarted again and again stopped all expiry](usage/restarts-stop-expiry.md)
@@ -202,24 +247,30 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [A stopping agent could give up rows that it had not logged](usage/rows-after-the-last-entry.md)
 - [A second late resend reopened an exported period](usage/second-late-resend-reopened-a-period.md)
 - [The last stage's second record died with its agent, and could kill it](usage/second-record-died-with-its-agent.md)
+- [One start with a slow clock made final periods incomplete](usage/slow-clock-gave-an-export-a-gap.md)
 - [Storage that dropped unsynced writes lost usage, and the report said complete](usage/storage-dropped-writes-in-silence.md)
 - [A gateway that started while its predecessor stopped never read that one's usage](usage/successor-ignored-its-predecessor.md)
 - [Tokens in the gateway's socket were billed at an answer's end, a kill or a half-close](usage/unsent-ends-billed.md)
 - [Tokens that never left the gateway's machine were billed](usage/unsent-tokens-billed.md)
 - [Limits of usage that remain](usage/usage-limits-that-remain.md)
+- [A zone after a date was read as a time of day](usage/zone-read-as-a-time.md)
 
 ## Resends and idempotency keys
 
 - [A damaged `keys.sqlite` was in no `status`, and moving it away gave a key a second answer](resends/damaged-keys-file.md)
 - [After a loss of the store, an expired key could beat a later binding of the same key](resends/expired-key-beats-its-successor.md)
+- [A gateway's fast clock deleted its key log, which still passed for whole](resends/fast-clock-deleted-the-key-log.md)
+- [One start of the loader with a fast clock expired keys at every gateway](resends/fast-loader-clock-expired-keys.md)
 - [A resend by completion id ignored `Ringserve-Generation`](resends/header-ignored-in-resend.md)
 - [A loader's restart left a hole in a gateway's copy of the keys](resends/key-copy-cut-off.md)
+- [A key that the store and its gateway both lost got a second answer](resends/key-lost-with-store-and-gateway.md)
 - [A key that was lost with the store and the only gateway got a second answer](resends/key-lost-with-the-only-gateway.md)
 - [A key that is used again after a week has two bills](resends/key-used-again-after-a-week.md)
 - [A resend by key got 429 in a swap](resends/keyed-resend-in-a-swap-gets-429.md)
 - [A step of the loader's clock billed keyed requests twice, or not at all](resends/keys-dated-on-another-clock.md)
 - [A dump that was restored under a running loader left keys with two answers](resends/keys-in-a-half-restored-dump.md)
 - [After a failover of PostgreSQL in a canary, its promotion stopped keyed requests](resends/keys-refused-after-a-failover-in-a-canary.md)
+- [A long stream could not be resumed under a small `--keep`](resends/long-stream-could-not-be-resumed.md)
 - [A key got a second answer while the gateway that had it was silent](resends/lost-key-silent-gateway.md)
 - [A promotion ended the wait for keys that an earlier loss had begun](resends/promotion-ends-the-wait-for-keys.md)
 - [A resend by the client's own key first ran on the newer generation](resends/resend-runs-on-newer-generation.md)
@@ -231,21 +282,29 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 
 ## The gateway
 
+- [The balancer never used a gateway that had a new address](gateway/balancer-keeps-an-old-address.md)
+- [A keys file that kept changing revoked nothing](gateway/busy-keys-file.md)
 - [An emptied keys file never revoked its keys](gateway/emptied-keys-file-never-revokes.md)
+- [A forbidden origin was answered if it had a key](gateway/forbidden-origin-with-a-key.md)
 - [Limits of gateways and credentials that stay](gateway/gateway-is-trusted.md)
 - [One gateway's read of a new keys file hid its writer from another](gateway/gateways-hide-a-keys-file-s-writer.md)
 - [Requests that a gateway had held passed `sessions`](gateway/held-requests-pass-limits.md)
+- [Callers with no key filled a gateway's memory](gateway/keyless-bodies.md)
 - [A revoked key worked while any process had the keys file open for writing](gateway/keys-file-held-open.md)
 - [A gateway that did not own its keys file took a writer's pause for its end](gateway/keys-file-of-another-user.md)
 - [A broken keys file ended all rereading, and a half-saved one locked tenants out](gateway/keys-file.md)
 - [Keys that came from a pipe were revoked 0.7 s after the start](gateway/keys-from-a-pipe.md)
+- [A very long tenant name ended the gateway](gateway/long-tenant-name.md)
 - [Chats of many short messages froze the gateway](gateway/many-messages-freeze-the-gateway.md)
+- [A local proxy showed every tenant's metrics to strangers](gateway/metrics-behind-a-proxy.md)
+- [A 400 for a missing field had no `param`](gateway/missing-field-has-no-param.md)
 - [Readers of a keys file could hide its writer](gateway/readers-hide-a-keys-file-s-writer.md)
 - [`replace` cut the answer of a gateway that was cut off from the loader](gateway/replace-cuts-unheard-gateway.md)
 - [A burst of replays dropped the gateway's link, for ever](gateway/replays-drop-the-link.md)
 - [Requests took gigabytes against a bound of 512 MiB](gateway/request-memory.md)
 - [A gateway that every ring had shut out still passed `/health`](gateway/shut-out-gateway-stays-healthy.md)
 - [A slow reader's answer was cut, and looked complete behind nginx](gateway/slow-readers-cut.md)
+- [Valid keys got 401 while the keys file was being written](gateway/slowly-saved-keys-file.md)
 - [A localhost page was refused, and repeated header fields were not counted](gateway/small-http-departures.md)
 - [A steady reader of about 2 KB/s is dropped](gateway/steady-reader-looks-idle.md)
 - [SIGTERM cut answers that clients were still reading](gateway/stop-cuts-unsent-answers.md)
@@ -257,6 +316,7 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 
 ## Admission and tenants' shares
 
+- [A canary doubled a tenant's limits](admission/canary-doubles-limits.md)
 - [A reload of a crowded ring refused every new request](admission/crowded-reload-refuses-everyone.md)
 - [One request that lacked room blocked all tenants](admission/lack-of-room-blocks-all.md)
 - [Answers that take turns on a slow ring pause for many minutes](admission/long-pauses-on-a-slow-ring.md)
@@ -282,6 +342,7 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 
 - [An agent that crashed in a callback logged nothing](hosts/agent-crash-not-logged.md)
 - [A host that damaged its rows had the next host moved](hosts/bad-memory-blames-the-next-host.md)
+- [The memory checksum missed bits 14 and 31 flipping together](hosts/checksum-misses-two-bits.md)
 - [A full btrfs still killed stages in a compressed folder](hosts/compressed-btrfs-killed-a-stage.md)
 - [Damage to the block that a stream was filling got a good checksum](hosts/damage-in-open-block-was-sealed.md)
 - [A failed `replace` moved a ring that waited](hosts/failed-replace-moves-waiting-ring.md)
@@ -317,26 +378,37 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 
 ## Models, schemas and tools
 
+- [Thinking that was asked for stayed off](models/asked-thinking-stays-off.md)
 - [YaRN's attn_factor was applied, though the reference ignores it](models/attn-factor.md)
 - [A plug-in's big-endian weights changed their values in a stage](models/big-endian-weights.md)
 - [A number with bounds lost its exponent](models/bounded-number-loses-its-exponent.md)
 - [A step of 65536 between two bounds ended in `model_error`](models/bounded-step-fails-in-the-answer.md)
+- [A chat's answer began with a stray space](models/chat-begins-with-a-space.md)
 - [A class such as `[\s-']` was refused](models/class-with-space-and-hyphen.md)
 - [Ordinary schemas timed out once each had a process of its own](models/cold-schemas.md)
+- [A continued answer under a schema began its JSON again](models/continued-json-starts-again.md)
 - [A costly pattern failed in one attempt and passed in another](models/costly-pattern-depends-on-attempt.md)
 - [A draft call became a real one if its block began within a sentence](models/draft-after-a-colon.md)
 - [A draft call became a real one if text came before the thinking](models/draft-call-after-text.md)
+- [A draft in late or continued thinking was made](models/draft-in-late-or-continued-thinking.md)
 - [An end token that was not special was sent as text](models/end-token-text.md)
 - [A failover could end begun answers under costly schemas](models/failover-of-costly-schemas.md)
+- [OpenAI's stream helpers counted a choice's first log probability twice](models/first-logprob-counts-twice.md)
 - [48 strict tools with a `uri` field were refused](models/formats-in-many-tools.md)
+- [Llama's templates showed an assistant's greeting as the user's words](models/greeting-shown-as-the-user-s.md)
 - [A schema's impossible optional part ended an answer in 500](models/impossible-optional-part.md)
 - [An `integer` with `enum` or `const` could be written `4.0`](models/integer-constant-with-a-fraction.md)
+- [JSON that named a tool became a call](models/json-text-becomes-a-call.md)
 - [Steps such as 1048576 were refused](models/large-steps-refused.md)
 - [A folder's list of control tokens was ignored](models/listed-control-tokens.md)
 - [Under a response format, calls and JSON were confused](models/llama3-call-escapes-schema.md)
+- [Log probabilities spelled hidden thinking and stop strings](models/logprobs-spell-withheld-text.md)
 - [A lookahead or a recursive definition still led into a dead end](models/lookahead-and-recursion-dead-ends.md)
 - [Three formats took invalid text](models/loose-formats.md)
 - [A tool that is not strict got 400 for sound numeric keywords](models/loose-tool-refused-for-a-number.md)
+- [A malformed call was returned as sound, with no arguments](models/malformed-call-loses-its-arguments.md)
+- [A malformed call raised in Anthropic's stream helper](models/malformed-call-raises-in-a-stream.md)
+- [A mask could decide whether a model called a tool](models/mask-decides-whether-to-call.md)
 - [Mask processes outlived their answers, and a killed one blamed the schema](models/mask-processes.md)
 - [An answer that mentioned `<think>` lost its tool call](models/mention-of-think.md)
 - [A repeated key counted towards minProperties](models/min-properties-repeats.md)
@@ -356,6 +428,7 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [A prompt could depend on the gateway's random secret](models/prompt-depends-on-secret.md)
 - [A quoted block lost a strict tool's call](models/quoted-block-loses-a-strict-call.md)
 - [Reasoning did not reach templates that call it thinking](models/reasoning-as-thinking.md)
+- [A chat gave tool results to the wrong calls](models/results-go-to-the-wrong-calls.md)
 - [Logits drifted from transformers at long contexts](models/rotary-rates.md)
 - [A number's bound above 2^53 was rounded outwards](models/rounded-bounds.md)
 - [The search for impossible parts had a sound schema refused](models/schema-checks-pass-time-limit.md)
@@ -363,6 +436,8 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [Costly schemas held up every new schema in the last stage](models/schemas-block-the-last-stage.md)
 - [Streams under a schema were silent for 25 s after a kill](models/slow-resumed-masks.md)
 - [A schema's mask steers some valid answers](models/steered-answers.md)
+- [The manual did not say that `min_tokens` outranks `stop`](models/stop-string-within-min-tokens.md)
+- [A stop token cut JSON, with `stop`](models/stop-token-cuts-json.md)
 - [A template that edits text let a user forge a turn](models/template-joins-a-token.md)
 - [Thinking could not be turned off where the model opens it](models/thinking-off-ignored.md)
 - [A panic in the tokenizer ended the gateway](models/tokenizer-panic.md)
@@ -376,6 +451,7 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 - [A gateway of 0.5.0 that never returned left no gap](upgrades/gateway-of-050-never-returns.md)
 - [`load --keep-hosts` waited for ever for a loader of an earlier release](upgrades/keep-hosts-waits-for-an-older-loader.md)
 - [A gateway of the last release answered a new generation with other prompts](upgrades/late-gateway-answers-new-generation.md)
+- [An upgrade ended a canary whose host started late](upgrades/late-host-ends-a-renewed-canary.md)
 - [A late resend that an earlier release left out was billed after the upgrade](upgrades/late-resend-billed-across-the-upgrade.md)
 - [An upgrade was taken for a restore if the folder had once been moved](upgrades/moved-folder-taken-for-a-restore.md)
 - [A new loader forgets an older gateway for a moment](upgrades/new-loader-forgets-an-older-gateway-briefly.md)
@@ -402,12 +478,68 @@ One entry for each bug up to 0.7.0: who found it, its cause, its fix and its tes
 ## Commands
 
 - [An argument that was not UTF-8 gave a traceback](commands/argument-not-utf-8.md)
+- [`bench` ran Python files from a model's folder](commands/bench-imports-from-the-model.md)
+- [A canary hid an outage from `status --check`](commands/canary-hides-an-outage.md)
+- [`check` expected no outage from a swap that stopped all service](commands/check-misses-a-swaps-outage.md)
+- [Ctrl-C during imports gave a traceback and no JSON](commands/ctrl-c-during-imports.md)
+- [The hosts of a drained ring raised `RingserveNodeSilent`](commands/drained-rings-hosts-raise-an-alert.md)
+- [A drill tested no tenant that has limits, and passed](commands/drill-and-table-keys.md)
 - [Exit statuses, `--json` after Ctrl-C and `check` on a host departed from the manual](commands/exit-statuses-and-json.md)
 - [An export by root left `cluster.json` unreadable to the nodes](commands/export-by-root-locked-out-nodes.md)
+- [A swap that failed and was restored raised no alert](commands/failed-swap-raises-no-alert.md)
 - [A web page or a proxy could read every tenant's metrics](commands/metrics-foreign-host.md)
+- [A mistyped signed URL printed its signature](commands/mistyped-url-prints-its-signature.md)
+- [An amendment that another had overtaken exited 0](commands/overtaken-amendment-reports-success.md)
+- [A `replace` that an unload overtook left no history](commands/overtaken-replace-is-not-in-the-history.md)
+- [A `replace` that failed for one ring did not say that others had moved](commands/partial-replace-hides-what-moved.md)
+- [A refused load replaced the source's password](commands/refused-load-replaces-the-password.md)
+- [A repeated amendment did not wait for the old host's answers](commands/repeated-amendment-does-not-wait.md)
+- [A repeated `undrain` failed](commands/repeated-undrain-fails.md)
 - [`slow` refused `--reason`, though the manual lists it as a change](commands/slow-refuses-reason.md)
+- [`status` called a new load retired](commands/status-calls-a-new-load-retired.md)
 - [`status --check` exited 3 when no gateway could answer](commands/status-misses-no-service.md)
+- [Typos printed passwords and keys](commands/typos-print-secrets.md)
 - [`up` after `recover` loaded its old plan over the weights that served](commands/up-after-recover-loads-the-old-plan.md)
+- [`up PLAN` retired a model that the operator had loaded](commands/up-ends-another-model.md)
 - [`up` never served again once its folder had moved](commands/up-in-a-moved-folder.md)
 - [`up v7.toml` served v8 after an interrupted `up v8.toml`](commands/up-serves-interrupted-plan.md)
 - [A failed `up` cut a running cluster off from its loader](commands/up-takes-foreign-folder.md)
+
+## Weights and their sources
+
+- [A bucket's settings were mixed up, or ended in a panic](weights/bucket-settings.md)
+- [`check` deleted a running load's download](weights/check-deletes-a-download.md)
+- [Damage in the command's cache became the model](weights/damaged-cache-is-pinned.md)
+- [Two releases with equal times and sizes passed for one](weights/equal-etags.md)
+- [A power cut emptied the example's weights](weights/example-is-not-synced.md)
+- [What a failed load had fetched was deleted](weights/failed-fetch-is-pruned.md)
+- [A standby that was still fetching was chosen over a ready one](weights/fetching-standby-is-chosen.md)
+- [A corrected netrc file was never read](weights/first-password.md)
+- [A grown file or a stray index was never mended](weights/grown-file.md)
+- [A model that was republished during `load` served half old and half new](weights/half-old-half-new.md)
+- [A folder that was put back was never offered](weights/late-folder.md)
+- [A supplier that had not heard of a load denied having its weights](weights/leader-offers-an-older-generation.md)
+- [`--manifest` missed that the model's link had been switched](weights/manifest-behind-a-link.md)
+- [A right manifest was refused beside Git LFS pointers](weights/manifest-beside-pointers.md)
+- [`--manifest` waited 44 s in silence for a source behind a firewall](weights/manifest-waits-for-a-firewall.md)
+- [A bucket that answers 403 for missing keys failed a load](weights/missing-key-is-refused.md)
+- [A source's short outage failed `load`, and the file started over](weights/outage-ends-a-download.md)
+- [A load failed in 3 s while the host with the folder restarted](weights/restarting-holder.md)
+- [After `check`, a `load` during an upload served half of each release](weights/second-try-mixes-releases.md)
+- [A whole prefix was downloaded, a token's newline failed hosts, and a 405 was a missing file](weights/small-faults-of-sources.md)
+- [A stale manifest served the old weights](weights/stale-manifest.md)
+- [Standbys that could not reach the source failed a reload](weights/standby-without-access.md)
+- [Two fetches filled one disk](weights/two-fetches-fill-a-disk.md)
+- [A standby's full disk or bad link failed a load](weights/unfit-standby-fails-a-load.md)
+- [Zeros that were stored as a hole counted as missing](weights/zeros-as-holes.md)
+
+## Clients and transports
+
+- [A cancelled async request ran on, and was billed](clients/cancelled-request-runs-on.md)
+- [A stream that its caller closed was resumed and billed to its end](clients/closed-stream-is-resumed.md)
+- [Behind two proxies, a cut stream looked complete](clients/cut-looks-whole-behind-two-proxies.md)
+- [A forked worker's request hung](clients/forked-worker-hangs.md)
+- [The headers named one generation, and another answered](clients/headers-name-another-generation.md)
+- [The transport gave up without trying a healthy gateway](clients/no-second-failover.md)
+- [The Node example ended a stream early with no error](clients/node-example-ends-early.md)
+- [The transports hung up on a gateway that was stopping in good order](clients/stopping-gateway-is-abandoned.md)
