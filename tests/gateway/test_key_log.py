@@ -10,7 +10,7 @@ import pytest
 from ringserve.gateway import key_log
 from ringserve.gateway.key_keeper import KeyKeeper
 from ringserve.protocol.control import Bound
-from ringserve.protocol.keys import RETENTION_S
+from ringserve.protocol.keys import RETENTION_S, ForKeyLog
 from tests.usage.world import full, until
 
 NOW, TERM, OFF_S = 1.8e9, 7, 2 * RETENTION_S
@@ -70,3 +70,32 @@ def test_no_answer_leaves_under_a_key_whose_lack_cannot_even_be_noted(log, monke
         return heard
 
     assert asyncio.run(main()) == [key(2, generation=0)]
+
+
+def test_a_log_that_could_not_begin_takes_no_key_until_it_can(tmp_path, monkeypatch):
+    log = key_log.KeyLog(tmp_path)
+    with monkeypatch.context() as patch:
+        patch.setattr(key_log, "write_durably", full)
+        with pytest.raises(OSError, match="No space"):
+            log.begin(TERM)
+        with pytest.raises(FileNotFoundError):
+            log.add(key(1))
+    log.add(key(2))
+    assert (list(log.newest_first()), log.begun_in()) == ([key(2)], TERM)
+
+
+@pytest.mark.parametrize(("own", "begun_in"), [([], TERM), ([key(2)], math.inf)])
+def test_only_a_gateway_s_own_keys_leave_a_hole(log, monkeypatch, own, begun_in):
+    monkeypatch.setattr(key_log, "open", full, raising=False)
+
+    async def main():
+        keeper, heard = KeyKeeper(log), []
+        for each in own:
+            keeper.keep(each)
+        keeper.hear(ForKeyLog(NOW, [key(1)]))
+        running = asyncio.create_task(keeper.run(heard.append))
+        await until(lambda: heard)
+        running.cancel()
+
+    asyncio.run(main())
+    assert log.begun_in() == begun_in

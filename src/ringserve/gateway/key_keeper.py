@@ -26,6 +26,8 @@ class KeyKeeper:
     def __init__(self, key_log: KeyLog) -> None:
         self._log = key_log
         self._waiting: list[Bound] = []
+        self._only_copies = True
+        """This gateway answers under none of those, so its log is whole without them."""
         self._wanted: tuple[Send, SendKeys] | None = None
         self._sending: tuple[Send, SendKeys] | None = None
         """The link and the recovery that `_rest` is for. Any other gets the log from its start."""
@@ -40,15 +42,16 @@ class KeyKeeper:
             self._first_term = term
             self._due.set()
 
-    def keep(self, key: Bound) -> None:
+    def keep(self, key: Bound, *, is_copy: bool = False) -> None:
         if len(self._waiting) < MAX_WAITING:
+            self._only_copies &= is_copy
             self._waiting.append(key)
             self._due.set()
 
     def hear(self, news: ForKeyLog) -> None:
         self._log.sure = news.sure
         for key in news.copies:
-            self.keep(key)  # It answers no question here, so the core ignores it.
+            self.keep(key, is_copy=True)  # It answers no question here, so the core ignores it.
 
     def send_page(self, send: Send, order: SendKeys) -> None:
         self._wanted = send, order
@@ -59,12 +62,15 @@ class KeyKeeper:
             await self._due.wait()
             self._due.clear()
             keys, self._waiting = self._waiting, []
+            only_copies, self._only_copies = self._only_copies, True
             wanted, self._wanted = self._wanted, None
             if self._first_term and not self._has_begun:
                 self._has_begun = True
                 with suppress(OSError):  # The first key tries again, and reports a failure.
                     await asyncio.to_thread(self._log.begin, self._first_term)
-            if to_log := [key for key in keys if key.generation]:
+            if keys and only_copies:
+                await asyncio.to_thread(self._log.try_add, *keys)
+            elif to_log := [key for key in keys if key.generation]:
                 try:
                     # Safeguard: a key is logged before its answer leaves
                     await asyncio.to_thread(self._log.add, *to_log)

@@ -62,8 +62,13 @@ class KeyLog:
 
     def add(self, *keys: Bound) -> None:
         """Raise `OSError` if the disk takes neither the keys nor a note of their lack."""
+        if not self.try_add(*keys):
+            (self._folder / f"{_hour_of(keys)}{HOLE}").touch()
+
+    def try_add(self, *keys: Bound) -> bool:
+        """Return whether the disk took them."""
         entries = [ENTRY.pack(*astuple(key)[1:]) for key in keys]
-        hour = int(max(time.time(), *(key.at for key in keys)) // HOUR_S)
+        hour = _hour_of(keys)
         try:
             if hour > self._hour:
                 self.begin(self._term)
@@ -79,10 +84,9 @@ class KeyLog:
                 log.warning("this gateway keeps no copy of new idempotency keys: %s", error)
             self._failing = True
             self._hour = 0
-            if self._folder.exists():
-                (self._folder / f"{hour}{HOLE}").touch()
         else:
             self._failing = False
+        return not self._failing
 
     def newest_first(self) -> Iterator[Bound]:
         """Raise `OSError` at a file that cannot be read, since the rest is not the whole log."""
@@ -110,6 +114,10 @@ class KeyLog:
                 if begun < hour:
                     path.unlink()
             self._expired_hour = hour
+
+
+def _hour_of(keys: tuple[Bound, ...]) -> int:
+    return int(max(time.time(), *(key.at for key in keys)) // HOUR_S)
 
 
 def _format_of(path: Path) -> tuple[struct.Struct, Callable[..., Bound]]:
