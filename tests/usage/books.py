@@ -55,7 +55,12 @@ class Books:
 
     def share(self):
         journaled = Journaled(self.journal, self.generations, self.recovered, self.named)
-        for number in self.ledger.follow_journal(journaled, self.now):
+        on_disk = {
+            (role, node): [each.report.run for each in self._logs[node]]
+            for role, node in self.named
+            if node not in self.silent
+        }
+        for number in self.ledger.follow_journal(journaled, self.now, on_disk):
             if number not in self.runs.values():
                 del self.journal[number]
 

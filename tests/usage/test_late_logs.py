@@ -102,6 +102,51 @@ def test_an_absent_node_whose_gap_is_accepted_is_listed_until_it_returns(books):
     assert books.export(**period) == exported and not books.ask(since=books.now - 1)[1].gaps
 
 
+@pytest.mark.parametrize("has_its_disk", [True, False])
+def test_a_run_in_a_backup_does_not_vouch_for_an_absent_node_s_new_disk(has_its_disk):
+    books = Books(InMemory())
+    books.checkpoint(10)
+    books.report("h6", closed=(Closed(books.runs["h6"], 0, whole=True),))
+    books.silent.add("h6")
+    del books.journal[books.runs["h6"]]
+    books.checkpoint(10)
+    books.named = (("agent", "h6"),)
+    books.lose_ledger(books.db.image())
+    books.checkpoint(10)
+    books.accept_loss()
+    if not has_its_disk:
+        del books._logs["h6"], books._unsent["h6"]
+    books.restart("h6")
+    books.checkpoint(10)
+    assert books.gaps() == "" if has_its_disk else "h6 lost power or its disk" in books.gaps()
+
+
+@pytest.mark.parametrize("event", ["a recovery", "an upgrade"])
+def test_a_log_that_was_written_off_is_billed_long_after(books, event):
+    books.begin("g2")
+    books.checkpoint(10)
+    books.silent = {"g", "h6"}
+    books.send(1)
+    books.checkpoint(600)
+    if event == "a recovery":
+        del books.journal[books.runs["g"]], books.journal[books.runs["h6"]]
+        books.named = ("agent", "h6"), ("gateway", "g")
+        books.lose_ledger()
+    books.deliver(ended(2, "completed", "other", books.now), node="g2")
+    books.checkpoint(10)
+    books.accept_all()
+    if event == "an upgrade":
+        with books.db.transaction():
+            books.db.execute("DROP TABLE usage_absences")
+            books.db.execute("UPDATE usage_ledger SET version = 7")
+    books.checkpoint(8 * 86_400)
+    books.expire()
+    assert books.head().expired > NOW + 600
+    books.silent.clear()
+    books.checkpoint(1)
+    assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "")
+
+
 def test_a_gateway_that_is_away_during_a_recovery_is_awaited(cluster):
     def causes():
         return [g["cause"] for g in cluster.json("usage")["gap_details"] if not g["accepted"]]

@@ -5,6 +5,8 @@ import sqlite3
 import time
 from contextlib import closing, suppress
 
+import pytest
+
 from ringserve.proof.local import wait_for
 from tests.usage.bills import RING, ask
 
@@ -30,6 +32,20 @@ def test_no_period_is_final_until_half_of_the_nodes_have_stored_its_mark(cluster
         [(commits,)] = ledger.execute("SELECT commits FROM usage_ledger")
     cluster.run(*export)
     assert all(json.loads(path.read_text())["ledger"] >= commits for path in marks[:2])
+
+
+@pytest.mark.xfail(strict=True, reason="each repeat waits for the nodes to store the newest mark")
+def test_a_final_period_is_reported_again_though_no_node_can_store_a_mark(cluster):
+    cluster.up(cluster.plan(RING))
+    ask(cluster, 3)
+    export = "usage", "--by", "tenant", "--csv", "--require-complete", "--until", time.time()
+    first = cluster.run(*export).stdout
+    for name in "h1", "h2", "h3", "gw1":
+        path = cluster.node(name).state_dir / "mark.json"
+        wait_for(lambda path=path: block(path), "a folder to take the mark's place")
+    cluster.run("usage")
+    again = cluster.run(*export, check=False)
+    assert again.stdout == first, again.stderr
 
 
 def test_a_rebuilt_ledger_repeats_an_export_or_calls_it_incomplete(cluster):

@@ -111,6 +111,8 @@ class LedgerService:
         """By run."""
         self._waiting: list[_Waiting] = []
         self._offers: list[dict[int, int]] = []
+        self._on_disk: dict[tuple[str, str], tuple[int, ...]] = {}
+        """The runs that each node last offered."""
         self._answering_offers = asyncio.Lock()
         self._work = asyncio.Event()
         self._hurry = asyncio.Event()
@@ -305,6 +307,7 @@ class LedgerService:
             return
         node.free_since = math.inf
         if isinstance(message, wire.Offer):
+            self._on_disk[node.name] = message.runs
             booked = await self._positions(message.runs)
             self._send_collect(node)  # The ledger is open now, so this one has the horizon.
         elif self._stopped:
@@ -380,7 +383,7 @@ class LedgerService:
     async def _share(self) -> None:
         await self._loader.ask()
         journaled = self._loader.journaled
-        follow = partial(self._ledger.follow_journal, journaled, self._now())
+        follow = partial(self._ledger.follow_journal, journaled, self._now(), dict(self._on_disk))
         self._loader.drop_runs(await self._call(follow))
         self._latest, found = await self._call(partial(self._ledger.follow_clock, self._now))
         self._rewinds = [gap for gap in found if gap.cause == gaps.CLOCK]

@@ -17,8 +17,8 @@ from ringserve.migrate.runs import Cut, Run
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage import final, gaps, tables
-from ringserve.usage.runs import Account, make_gap, write_accounts
+from ringserve.usage import final, gaps, spared, tables
+from ringserve.usage.runs import Account, decode_account, make_gap, write_accounts
 from ringserve.usage.tables import TIME, Head
 
 GONE_S = 600
@@ -86,7 +86,16 @@ def upgrade(db: Database, version: int) -> Head:
         tables.create(db, Head(tables.VERSION, *row[1:]))
     head = tables.lock(db)
     final.keep_unknown(db, max(head.closed, head.upgraded))
+    _note_absences(db, head)
     return head
+
+
+def _note_absences(db: Database, head: Head) -> None:
+    """The log of a run that an earlier release wrote off may still come."""
+    for (state,) in db.execute("SELECT state FROM usage_accounts WHERE settled = 1"):
+        account = decode_account(state)
+        if gap := replace(account, written_off_at=0).gap(account.written_off_at):
+            spared.note_absence(db, head, account, gap)
 
 
 def _from_before_counts(db: Database, version: int, old: _Head) -> None:

@@ -6,14 +6,14 @@ which does not show that the node has stopped. So later reports go on listing it
 log could come. Use this inside a `transaction`.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
 from ringserve.protocol.usage import NEVER, Gap, Run
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage.runs import Account, decode_account, make_gap, read_accounts, write_accounts
+from ringserve.usage.runs import Account, make_gap, read_accounts, write_accounts
 from ringserve.usage.tables import update
 
 Node = tuple[str, str]
@@ -26,19 +26,17 @@ def stand_in(db: Database, named: Iterable[Node], runs: Iterable[Run], now: floa
     write_accounts(db, [Account(run, stands_in=True) for run in made_up])
 
 
-def note_returns(db: Database) -> None:
+def note_returns(db: Database, on_disk: Mapping[Node, Iterable[int]]) -> None:
+    """Only the runs that a node still has count. A backup also knows those of its earlier disks."""
     unsettled = read_accounts(db).values()
     waiting = [each for each in unsettled if each.stands_in] + _written_off(db)
     reported = {_node(each) for each in unsettled if each.through}
     if not any(_node(each) in reported for each in waiting):
         return
-    every = [decode_account(state) for (state,) in db.execute("SELECT state FROM usage_accounts")]
-    real: dict[Node, list[Account]] = {}
-    for each in every:
-        if not each.stands_in:
-            real.setdefault(_node(each), []).append(each)
+    real = read_accounts(db, {run for each in waiting for run in on_disk.get(_node(each), ())})
     for account in waiting:
-        own, since = real.get(_node(account), []), account.run.since
+        node, since = _node(account), account.run.since
+        own = [real[n] for n in on_disk.get(node, ()) if n in real and _node(real[n]) == node]
         # A node sends its oldest log first, and each run that is known is awaited in its own name.
         if any(each.through >= since for each in own) and any(a.run.since <= since for a in own):
             account.whole = True

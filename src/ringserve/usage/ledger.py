@@ -52,8 +52,13 @@ class Ledger:
         with transaction(db) as head:
             return rewind.follow(db, head, now()), gaps.rewinds(db) + gaps.open_losses(db)
 
-    def follow_journal(self, journaled: Journaled, now: float) -> list[int]:
-        """Return the runs that the journal may drop."""
+    def follow_journal(
+        self,
+        journaled: Journaled,
+        now: float,
+        on_disk: Mapping[absent.Node, Sequence[int]] | None = None,
+    ) -> list[int]:
+        """Return the runs that the journal may drop. `on_disk` has each node's last offer."""
         db = self._db
         with transaction(db) as head:
             # Safeguard: a recovery is a gap
@@ -76,7 +81,7 @@ class Ledger:
                 tables.put_generations(db, head, new)
                 update(db)
             if journaled.named:
-                absent.note_returns(db)
+                absent.note_returns(db, on_disk or {})
         return [number for number, account in accounts.items() if account.is_settled]
 
     def _follow(self, account: Account, run: Run, closed: float) -> bool:

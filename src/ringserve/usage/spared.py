@@ -19,7 +19,9 @@ Key = tuple[bytes, int]
 
 def note_absence(db: Database, head: Head, account: Account, gap: Gap) -> None:
     if not account.is_dead:  # Otherwise the next run on its disk has sent all that there was.
-        since = max(gap.since - LONG_S, math.nextafter(head.expired, math.inf))
+        # A stand-in's gap begins at the recovery, but the ledger may lack its node's whole log.
+        lacks_since = 0 if account.stands_in else gap.since - LONG_S
+        since = max(lacks_since, math.nextafter(head.expired, math.inf))
         row = account.run.number, since, gap.until
         db.execute("INSERT INTO usage_absences VALUES (?, ?, ?)", row)
 
