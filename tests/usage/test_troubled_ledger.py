@@ -77,7 +77,7 @@ def test_only_a_ledger_that_writes_and_cannot_book_goes_without_confirmations(
 
         monkeypatch.setattr(Ledger, "follow_journal", fail)
         monkeypatch.setattr(
-            Ledger, "advance", lambda *_, is_full=False: forced.append(is_full) or 0
+            Ledger, "advance", lambda *_, is_full=False, **__: forced.append(is_full) or 0
         )
         monkeypatch.setattr(service, "EXPIRE_AFTER_S", 0)
         async with world.loader():
