@@ -199,6 +199,8 @@ def test_a_key_is_not_confirmed_at_a_second_try_while_no_replica_has_it():
     with closing(Postgres()) as server:
         url = server.database()
         with opened(url):
+            # A store with keys but no commits would write on opening, and wait there.
+            change(url, "UPDATE keys_clock SET commits = 1")
             server.execute("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
         server.crash()
         server.start()
