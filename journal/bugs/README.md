@@ -189,6 +189,8 @@ and not all of those have an entry.
 
 ## Usage and bills
 
+- [A backup vouched for an absent node's new disk](usage/a-backup-vouched-for-an-absent-nodes-new-disk.md)
+- [A late log was dropped after a recovery or an upgrade](usage/a-late-log-was-dropped-after-a-recovery-or-upgrade.md)
 - [A node that was absent at a recovery had no gap](usage/absent-node-after-recovery.md)
 - [Accepting a clock's gap reopened an exported period](usage/accepted-clock-reopened-an-export.md)
 - [A backup copied ledger rows that no report could read](usage/backup-of-unreadable-rows.md)
@@ -257,6 +259,8 @@ and not all of those have an entry.
 
 ## Resends and idempotency keys
 
+- [A hole for a copy stopped new keys](resends/a-hole-for-a-copy-stopped-new-keys.md)
+- [A key log that could not begin passed for whole](resends/a-key-log-that-could-not-begin-passed-for-whole.md)
 - [A damaged `keys.sqlite` was in no `status`, and moving it away gave a key a second answer](resends/damaged-keys-file.md)
 - [After a loss of the store, an expired key could beat a later binding of the same key](resends/expired-key-beats-its-successor.md)
 - [A gateway's fast clock deleted its key log, which still passed for whole](resends/fast-clock-deleted-the-key-log.md)
