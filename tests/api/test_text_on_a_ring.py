@@ -27,6 +27,8 @@ SCRIPTS = [
     ["<json>", '{"city": "Lund",', "\n\n", ' "unit": "°C"}'],
     ["<json>", '{"city": "Lund",', "\n\n", ' "unit": "°C"}'],
     ["<json>", '{"city": "Lund",', ' "unit": "°C"}'],
+    ["<tags>", "<tool_call>", '\n{"name": "f", "arguments": {"city": "Rome"}}', "</tool_call>"],
+    ["<mention>", "I will look for <think> tags.", CALL.replace("{}", '{"city": "Bern"}')],
 ]
 SCHEMA = {"type": "json_schema", "json_schema": {"name": "place", "schema": PLACE}}
 
@@ -96,6 +98,38 @@ def test_json_under_a_schema_cannot_be_continued(ask):
 def test_a_stop_token_does_not_cut_json(ask, gateway):
     found = ask("<json>", response_format=SCHEMA, stop_token_ids=tokens(gateway, prompt="\n\n"))
     assert json.loads(found.message.content) == {"city": "Lund", "unit": "°C"}
+
+
+def test_a_stop_token_that_a_schema_needs_gets_400(ask, gateway):
+    seven = {"type": "json_schema", "json_schema": {"name": "seven", "schema": {"const": 7}}}
+    with pytest.raises(openai.BadRequestError, match="allow no token"):
+        ask("<json>", response_format=seven, stop_token_ids=tokens(gateway, prompt="7"))
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_call_s_closing_tag_may_be_a_stop_token(ask, gateway, strict):
+    stop = tokens(gateway, prompt="</tool_call>")
+    found = ask("<tags>", tools=tools(strict=strict), stop_token_ids=stop, logprobs=True)
+    assert found.finish_reason == "tool_calls"
+    assert len(found.logprobs.content) == 2
+
+
+def test_a_result_waits_for_an_earlier_call_s_across_other_messages(gateway):
+    def shown(*rest):
+        return tokens(gateway, messages=[*HI, calling("a", "b"), *rest], tools=tools())
+
+    a, b, note = result("a", "5"), result("b", "900"), say("user", "In euros.")
+    assert shown(b, note, a) == shown(note, a, b)
+
+
+def test_a_stop_string_that_discards_a_waiting_call_says_so(ask):
+    found = ask("<late>", tools=tools(), stop="</tool_call>")
+    assert (found.finish_reason, found.message.tool_calls) == ("length", None)
+
+
+@pytest.mark.xfail(strict=True, reason="at a stop string, it looks like a draft in late thinking")
+def test_a_call_after_a_mention_is_made_at_a_stop_string(ask):
+    assert ask("<mention>", tools=tools(), stop="</tool_call>").finish_reason == "tool_calls"
 
 
 @pytest.mark.parametrize("n", [1, 2])

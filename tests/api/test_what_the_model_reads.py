@@ -136,7 +136,6 @@ def test_a_result_may_come_after_the_user_has_typed_again(tmp_path):
         [calling("a", "b"), result("x", "1")],
         [calling("a", "b"), result("a", "1"), result("a", "2")],
         [calling("a"), *HI, calling("b"), result("a", "1")],
-        [calling("a", "b"), result("b", "2"), *HI, result("a", "1")],
     ],
 )
 def test_a_result_that_would_be_read_as_another_call_s_is_refused_by_name(shown, chat):
@@ -169,3 +168,12 @@ def test_past_thinking_with_no_opening_tag_is_the_template_s_to_drop(tmp_path):
     template = THINKS.replace("m.content", "m.content.split('</think>')[-1]")
     chat = [*HI, say("assistant", "Hm.</think>12"), *HI]
     assert "Hm." not in prompt(scripted(tmp_path, ["<:>"], template=template), chat)
+
+
+@pytest.mark.parametrize("name", CALLING_TEMPLATES)
+def test_results_that_a_message_parts_are_shown_in_the_order_of_calls(tmp_path, name):
+    model = scripted(tmp_path, ["<:>"], template=CALLING_TEMPLATES[name])
+    start, a, b = [*HI, calling("a", "b")], result("a", "ONE"), result("b", "TWO")
+    text = prompt(model, [*start, b, *HI, a], tools=tools())
+    assert text == prompt(model, [*start, *HI, a, b], tools=tools())
+    assert text.index("ONE") < text.index("TWO") and "[no result]" not in text

@@ -7,6 +7,9 @@ from msgspec import Meta, Raw, Struct, msgpack
 
 from ringserve.backends.attachments import MAX_SAMPLER_BYTES
 
+NO_TOKEN = "the request's options allow no token here; does a schema need one of `stop_token_ids`?"
+"""The cause of a failed answer that is the caller's to mend."""
+
 
 class Options(Struct, frozen=True, omit_defaults=True):
     max_tokens: int

@@ -10,7 +10,7 @@ from ringserve.backends.interface import ModelError
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import resolve_model
 from ringserve.gateway.api.endpoints import APIS
-from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.errors import ApiError, failed_answer
 from ringserve.gateway.api.ids import ID_BYTES, CompletionId, Endpoint
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import parse
@@ -76,7 +76,7 @@ def answer(
         else:
             tokens = list(reference.generate(prompt.tokens, prompt.options))
     except ModelError as error:
-        raise ApiError("model_error", str(error)) from None
+        raise failed_answer(str(error)) from None
     text = prompt.answer_text()
     pieces = [text.add(piece, finish) for _, piece, finish in tokens]
     writer = writer_for(prompt.heading(name, ask.model or model, 0), int(time.time()), ask)

@@ -17,7 +17,7 @@ from functools import cache, partial
 from random import Random
 
 from ringserve.backends.answer import Finish
-from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.errors import ApiError, failed_answer
 from ringserve.gateway.api.prompt import Prompt, check_size, prepare
 from ringserve.gateway.api.streams import bad_id
 from ringserve.gateway.arrivals import key_reused, make_request
@@ -138,7 +138,7 @@ class Answers:
                 self._tally.stale_messages += 1
                 continue
             if finish == Finish.FAILED:
-                self.fail(request, ApiError("model_error", text.decode(errors="replace")))
+                self.fail(request, failed_answer(text.decode(errors="replace")))
                 continue
             # Safeguard: no token is repeated
             # Safeguard: no token is skipped

@@ -19,7 +19,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 from msgspec import Struct, msgpack
 
-from ringserve.backends.answer import Finish
+from ringserve.backends.answer import NO_TOKEN, Finish
 from ringserve.backends.attachments import MAX_SAMPLER_BYTES, samplers
 from ringserve.backends.features import Logprob, Sampling
 from ringserve.backends.interface import Floats, PromptError, Token
@@ -30,7 +30,8 @@ from ringserve.backends.sampling.thinking import Thought
 from ringserve.backends.text.vocabulary import Vocabulary
 from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, SCORE, Table, TokenIds
 
-MARKERS = ("<tool_call>", "</tool_call>", "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]")
+CALL_TAGS = ("<tool_call>", "</tool_call>")
+MARKERS = (*CALL_TAGS, "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]")
 SILENT_MARKER = "<|python_tag|>"
 """Llama 3.1 may begin a call with it. It has no text, so a grammar never sees it."""
 MAX_GRAMMAR_BYTES = 2 << 20
@@ -78,11 +79,13 @@ class _Session:
         masks: grammar.Masks | None,
         texts: list[bytes],
         silent: list[int],
+        call_tags: list[int],
     ) -> None:
         """`history` has the tokens up to the first row to sample, with that row's."""
         self.id = session
         self.sampling = sampling = order.sampling
         self.masks = masks
+        self._call_tags = call_tags if CALL_TAGS[0] in sampling.grammar else []
         self._silent = [token for token in silent if token not in sampling.spelled_tokens]
         self.position = len(history)
         """That of the next row."""
@@ -115,7 +118,11 @@ class _Session:
         if self.masks:
             allowed, complete = self.masks.next(len(logits))
             allowed[self._silent] = self.position == self._prompt_tokens
+            # A string takes either tag. Where only the closing one fits, the call's JSON is whole.
+            closes_call = allowed[self._call_tags].tolist() == [False, True]
             allowed[end_tokens + stop_tokens] = complete
+            if closes_call:
+                allowed[self._call_tags[1]] = True
             np.copyto(logits, -np.inf, where=~allowed)
         if self.position - self._prompt_tokens < self._min_tokens:
             logits[stop_tokens] = -np.inf
@@ -139,7 +146,7 @@ class _Session:
         sampling = self.sampling
         best = float(logits.max())
         if not math.isfinite(best):
-            raise GrammarError("the request's options allow no token here")
+            raise GrammarError(NO_TOKEN)
         if temperature >= GREEDY_BELOW and (sampling.top_k or sampling.min_p):
             least = best + temperature * self._log_min_p
             if 0 < sampling.top_k < len(logits):
@@ -167,6 +174,8 @@ class Sampler:
         for token, name in self._names.items():
             if name in MARKERS and token < vocabulary.size and token not in self._end_tokens:
                 self._spelled[token] = name.encode()
+        ids = {self._spelled[token]: token for token in self._names if token < vocabulary.size}
+        self._call_tags = [ids[tag] for tag in map(str.encode, CALL_TAGS) if tag in ids]
         self._grammars = grammar.Grammars(self._spelled)
         self._orders: dict[int, _Order] = {}
         """By session, for the step that is about to run."""
@@ -236,7 +245,9 @@ class Sampler:
         history = self._cache.history(row.slot, row.position).tolist()
         earlier, masks = self._resuming.pop(row.seat, (None, None))
         if not order.sampling.grammar:
-            return _Session(row.session, order, history, None, self._texts, self._silent)
+            return _Session(
+                row.session, order, history, None, self._texts, self._silent, self._call_tags
+            )
         answer = [each for each in history[order.prompt_tokens :] if each not in self._silent]
         wanted = order.sampling.grammar, answer
         if earlier != wanted:
@@ -246,7 +257,9 @@ class Sampler:
             return None
         if masks is None:
             return None
-        return _Session(row.session, order, history, masks, self._texts, self._silent)
+        return _Session(
+            row.session, order, history, masks, self._texts, self._silent, self._call_tags
+        )
 
     def _pick(self, row: _Row, logits: Floats, session: _Session | None) -> tuple[int, bool]:
         """Return a token, and whether it is one with which the model ends the answer."""

@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from ringserve.backends.answer import NO_TOKEN
 from ringserve.system.errors import RingserveError
 
 STATUS = {
@@ -58,3 +59,7 @@ class ApiError(RingserveError):
             kind = "rate_limit_error" if self.status == 429 else "invalid_request_error"
         error = {"message": str(self), "type": kind, "param": self.param, "code": self.code}
         return msgspec.json.encode({"error": error})
+
+
+def failed_answer(cause: str) -> ApiError:
+    return ApiError("invalid_value" if cause == NO_TOKEN else "model_error", cause)

@@ -16,20 +16,23 @@ _Message = dict[str, Any]
 
 
 def in_order_of_calls(messages: list[_Message]) -> list[_Message]:
-    ordered: list[_Message] = []
-    calls: _Calls | None = None
+    turns: list[list[_Message]] = []
+    calls: list[_Calls] = []
     for role, alike in groupby(enumerate(messages), lambda each: each[1]["role"]):
         run = dict(alike)
         if role == "assistant":
-            ordered += _as_one_answer(list(run.values()))
-            if made := ordered[-1].get("tool_calls"):
-                calls = _Calls(made)
+            turns.append(_as_one_answer(list(run.values())))
+            if made := turns[-1][-1].get("tool_calls"):
+                calls.append(_Calls(made))
         # Safeguard: a result goes to its own call
         elif role == "tool" and calls:
-            ordered += calls.answered(run)
+            calls[-1].take(run, len(turns))
+            turns.append([])
         else:  # A history whose start was cut off may have results before any call.
-            ordered += run.values()
-    return ordered
+            turns.append(list(run.values()))
+    for each in calls:
+        each.show_results(turns)
+    return [message for turn in turns for message in turn]
 
 
 def _as_one_answer(run: list[_Message]) -> list[_Message]:
@@ -50,8 +53,8 @@ class _Calls:
 
     def __init__(self, calls: list[dict[str, Any]]) -> None:
         self._ids = [call["id"] for call in calls]
-        self._passed = 0
-        """How many have a result, or a message that says they have none."""
+        self._results: dict[int, tuple[int, _Message]] = {}
+        """By its call's place, each with the turn in which it came."""
         self._places: dict[tuple[str | None, str | None], deque[int]] = defaultdict(deque)
         """By id and name. None stands for any."""
         for place, call in enumerate(calls):
@@ -59,21 +62,26 @@ class _Calls:
                 for name in (call["function"]["name"], None):
                     self._places[call_id, name].append(place)
 
-    def answered(self, results: dict[int, _Message]) -> list[_Message]:
-        """Put neighbouring results in order. Each comes with its index in the request."""
-        placed: dict[int, _Message] = {}
+    def take(self, results: dict[int, _Message], turn: int) -> None:
+        """Pair neighbouring results with calls. Each comes with its index in the request."""
         for index, result in sorted(results.items(), key=lambda each: _vagueness(each[1])):
             call_id = result.get("tool_call_id") or None
             places = self._places.get((call_id, result.get("name")), self._places[call_id, None])
-            while places and (places[0] < self._passed or places[0] in placed):
+            while places and places[0] in self._results:
                 places.popleft()
             if not places:
                 problem = f"has a result for {call_id!r}, but no such call is waiting for one"
                 advice = "send one result for each call, directly after the calls"
                 raise invalid(f"messages[{index}]", f"{problem}; {advice}")
-            placed[places[0]] = result | {"tool_call_id": self._ids[places[0]]}
-        first, self._passed = self._passed, max(placed) + 1
-        return [placed.get(at) or no_result(self._ids[at]) for at in range(first, self._passed)]
+            self._results[places[0]] = turn, result | {"tool_call_id": self._ids[places[0]]}
+
+    def show_results(self, turns: list[list[_Message]]) -> None:
+        """Each waits for those of earlier calls, so that none is shown before it came."""
+        passed = latest = 0
+        for place, (turn, result) in sorted(self._results.items()):
+            latest = max(latest, turn)
+            turns[latest] += [*map(no_result, self._ids[passed:place]), result]
+            passed = place + 1
 
 
 def _vagueness(result: _Message) -> tuple[bool, bool]:

@@ -163,6 +163,7 @@ class CallParser:
                 self._events += doubt.events
             else:
                 self._take_for_draft(doubt)
+                self._malformed |= finish == Finish.STOP_STRING  # They may have been meant.
 
     def _watch_tags(self, character: str) -> None:
         if self._doubt:
