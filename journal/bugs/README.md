@@ -417,6 +417,7 @@ and not all of those have an entry.
 - [An answer that mentioned `<think>` lost its tool call](models/mention-of-think.md)
 - [A repeated key counted towards minProperties](models/min-properties-repeats.md)
 - [`multipleOf` let invalid numbers through](models/multiple-of-lets-invalid-numbers-through.md)
+- [A stop token that a grammar needed was barred](models/needed-stop-token-was-barred.md)
 - [A tokenizer's normalizer could make a control token of a user's text](models/normalizer-makes-a-token.md)
 - [Parameters that may be null escaped a strict tool's schema](models/nullable-parameters.md)
 - [A step or a bound led a model into zeros without end](models/number-led-into-endless-zeros.md)
@@ -440,12 +441,14 @@ and not all of those have an entry.
 - [Costly schemas held up every new schema in the last stage](models/schemas-block-the-last-stage.md)
 - [Streams under a schema were silent for 25 s after a kill](models/slow-resumed-masks.md)
 - [A schema's mask steers some valid answers](models/steered-answers.md)
+- [A stop string hid a waiting call](models/stop-string-hid-a-waiting-call.md)
 - [The manual did not say that `min_tokens` outranks `stop`](models/stop-string-within-min-tokens.md)
 - [A stop token cut JSON, with `stop`](models/stop-token-cuts-json.md)
 - [A template that edits text let a user forge a turn](models/template-joins-a-token.md)
 - [Thinking could not be turned off where the model opens it](models/thinking-off-ignored.md)
 - [A panic in the tokenizer ended the gateway](models/tokenizer-panic.md)
 - [Gateways with different versions of `tokenizers` gave different prompts](models/tokenizers-version.md)
+- [A result whose call was waiting got 400](models/waiting-result-was-refused.md)
 - [A line break after a call forced another call](models/white-space-forces-another-call.md)
 
 ## Upgrades
