@@ -242,6 +242,7 @@ and not all of those have an entry.
 - [A replay on a colder ring added the cached prompt to `rows`](usage/replay-added-to-rows.md)
 - [A resend was counted twice once its first sending was forgotten](usage/resend-counted-twice.md)
 - [A resend of a completed request raised its bill](usage/resend-raised-the-bill.md)
+- [A hedged request's own prompt was billed as cached](usage/hedge-billed-as-cached.md)
 - [A resend under a loader with a slower clock took the first sending's bill back](usage/resend-under-slower-clock-unbilled.md)
 - [A host's time with no ring outlived a wrong clock](usage/rest-outlives-a-wrong-clock.md)
 - [Agents that restarted again and again stopped all expiry](usage/restarts-stop-expiry.md)
