@@ -1,7 +1,6 @@
 """What a slow reader gets, and is billed: the site over a real socket, with no ring."""
 
 import asyncio
-import select
 import socket
 import ssl
 import struct
@@ -16,6 +15,7 @@ from ringserve.gateway.tenants import BUDGET_BYTES
 from ringserve.gateway.web.connection import UNREAD_S
 from ringserve.gateway.web.output import SEND_BYTES, Output
 from ringserve.proof.local import HANG_S
+from tests.descriptors import is_readable
 from tests.gateway.fronts import TOKENS, WORD, serving, until
 from tests.gateway.wire import HELLO, post
 
@@ -224,7 +224,7 @@ def late_reader(front, sock):
 
     def book_and_read(word):
         book(word)
-        while word.is_last and select.select([sock], [], [], 0.3)[0]:
+        while word.is_last and is_readable(sock, 0.3):
             if not (data := sock.recv(1 << 20)):
                 break
             late.append(data)

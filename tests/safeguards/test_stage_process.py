@@ -3,7 +3,6 @@
 import mmap
 import os
 import secrets
-import select
 import signal
 import socket
 import subprocess
@@ -40,6 +39,7 @@ from ringserve.rows import STAMP
 from ringserve.system import clock
 from ringserve.system.linux import Descriptor, memory_file
 from ringserve.usage import record
+from tests.descriptors import is_readable
 
 RING = RingId(7, 1234, "east")
 READY = Ready(StandIn().layout(None, None, range(2)))
@@ -152,7 +152,7 @@ def test_a_stage_paused_in_mid_batch_has_recorded_it_and_releases_nothing_withou
     slot.arena.lease_until = clock.now()
     slot.process.send_signal(signal.SIGCONT)
     assert slot.hear() == Held()
-    assert not select.select([slot.channel], [], [], 0.5)[0]
+    assert not is_readable(slot.channel, 0.5)
     slot.arena.lease_until = clock.now() + 1000
     assert isinstance(slot.hear(), Done)
 
@@ -212,7 +212,7 @@ def test_even_a_stopped_stage_dies_with_its_lifeline(slot):
     slot.process.send_signal(signal.SIGSTOP)
     slot.lifeline = slot.lifelines = None
     ended = Descriptor(os.pidfd_open(slot.process.pid))
-    assert select.select([ended.number], [], [], 10)[0]
+    assert is_readable(ended.number, 10)
 
 
 def test_a_child_whose_lifeline_was_dropped_first_exits():
@@ -238,7 +238,7 @@ sys.stdin.read()
         node = os.pidfd_open(int(launcher.stdout.readline()))
         signal.pidfd_send_signal(node, signal.SIGSTOP)
     try:
-        assert select.select([node], [], [], 10)[0]
+        assert is_readable(node, 10)
     finally:
         with suppress(ProcessLookupError):
             signal.pidfd_send_signal(node, signal.SIGKILL)
