@@ -486,6 +486,7 @@ and not all of those have an entry.
 ## Commands
 
 - [An argument that was not UTF-8 gave a traceback](commands/argument-not-utf-8.md)
+- [Ctrl-C just after a save gave a traceback and no JSON](commands/early-ctrl-c.md)
 - [`bench` ran Python files from a model's folder](commands/bench-imports-from-the-model.md)
 - [A canary hid an outage from `status --check`](commands/canary-hides-an-outage.md)
 - [`check` expected no outage from a swap that stopped all service](commands/check-misses-a-swaps-outage.md)

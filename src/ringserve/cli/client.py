@@ -105,7 +105,11 @@ class Client:
             return 0
 
     def call(self, request: OperatorToLoader, answer: type[T]) -> T:
-        return asyncio.run(self.ask(request, answer))
+        try:
+            return asyncio.run(self.ask(request, answer))
+        except asyncio.CancelledError:
+            # asyncio forgets a Ctrl-C that comes just as it starts, but still cancels the task.
+            raise KeyboardInterrupt from None
 
     async def ask(self, request: OperatorToLoader, answer: type[T]) -> T:
         give_up_at = clock.now() + PATIENCE_S
