@@ -77,7 +77,7 @@ def test_no_body_is_read_without_a_key(keyed, line, framing):
 
 def test_strangers_unfinished_heads_hold_little_and_get_no_tenant_refused(tmp_path):
     def send(site, *parts):
-        connection = Connection(site, Flusher())
+        connection = Connection(site, flusher)
         connection.connection_made(transport)
         for part in parts:
             connection.data_received(part)
@@ -96,7 +96,7 @@ def test_strangers_unfinished_heads_hold_little_and_get_no_tenant_refused(tmp_pa
         assert transport.write.call_args.args[0].startswith(b"HTTP/1.1 200")
 
     (path := tmp_path / "keys.toml").write_text(KEYS)
-    transport = Mock(**{"is_closing.return_value": False})
+    transport, flusher = Mock(**{"is_closing.return_value": False}), Flusher()
     asyncio.run(main())
 
 
