@@ -40,4 +40,6 @@ So a gateway is full when three of its last five ticks were over 40 ms late, and
 meanwhile. It overshoots the knee by about a second of arrivals. The price is throughput: 34,000 tokens a second
 against 46,000 when every stream lags by seconds.
 
+On a part of a core it now [waits a few seconds first](../bugs/gateway/passing-surge-was-refused.md).
+
 A tenant with under half of an equal share is still let in, or one tenant's flood would shut out all others.

@@ -36,6 +36,10 @@ def after(ticks):
         pytest.param([(0.01, 0.95)] * 9, False, id="busy but in time"),
         pytest.param([(2, 1), (0.1, 1)], False, id="one burst"),
         pytest.param([(0.5, 0.05)] * 9, False, id="a machine that stutters"),
+        pytest.param([(0.08, 0.7)] * 5, False, id="a surge on a busy machine"),
+        pytest.param([(0.2, 0.35)] * 10, False, id="a surge beside a neighbour on its core"),
+        pytest.param([(0.2, 0.35)] * 16, True, id="still behind beside that neighbour"),
+        pytest.param([(0.1, 1)] * 3 + [(0, 0.3)] * 5 + [(0.2, 0.35)] * 3, True, id="full again"),
     ],
 )
 def test_a_gateway_is_full_only_if_its_own_work_keeps_it_behind(ticks, is_full):
