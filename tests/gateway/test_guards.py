@@ -76,7 +76,7 @@ def test_no_body_is_read_without_a_key(keyed, line, framing):
 
 
 def test_strangers_unfinished_heads_hold_little_and_get_no_tenant_refused(tmp_path):
-    def send(site, *parts):
+    def send(site, flusher, *parts):
         connection = Connection(site, flusher)
         connection.connection_made(transport)
         for part in parts:
@@ -86,17 +86,18 @@ def test_strangers_unfinished_heads_hold_little_and_get_no_tenant_refused(tmp_pa
     async def main():
         rig, access = Rig(), Access(ApiKeys(path), Origins(keys=True), False)
         site = Site(rig.core, rig.drain, access, 10_000, Mock(), Mock())
+        flusher = Flusher()
         head = b"GET /v1/models HTTP/1.1\r\nHost: x\r\nCookie: "
         sizes = [32_000] * 1100 + [1000] * 40
-        held = sum(size for size in sizes if send(site, head + b"c" * size).is_reading)
+        held = sum(size for size in sizes if send(site, flusher, head + b"c" * size).is_reading)
         assert STRANGERS_BYTES / 2 < held < STRANGERS_BYTES
         await asyncio.sleep(0)
         transport.write.reset_mock()
-        send(site, head + b"c" * 4000, b"\r\nx-api-key: sk-ann\r\n\r\n")
+        send(site, flusher, head + b"c" * 4000, b"\r\nx-api-key: sk-ann\r\n\r\n")
         assert transport.write.call_args.args[0].startswith(b"HTTP/1.1 200")
 
     (path := tmp_path / "keys.toml").write_text(KEYS)
-    transport, flusher = Mock(**{"is_closing.return_value": False}), Flusher()
+    transport = Mock(**{"is_closing.return_value": False})
     asyncio.run(main())
 
 
