@@ -4,8 +4,9 @@ from ringserve.cli.status import render
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.operator import LoadRow, NodeRow, Problem, RingRow, StageRow, Status
+from ringserve.protocol.plan.file import read_plan
 from ringserve.protocol.traffic import RecentTraffic
-from tests.weights.sources import rot
+from tests.weights.sources import error_of_load, rot
 
 
 def fleet(problems):
@@ -51,10 +52,9 @@ def test_a_rejected_checkpoint_is_a_note_and_no_problem(cluster):
     east = ring("east", "h1 h2", 12)
     cluster.up(cluster.plan(east))
     plan = cluster.plan(east, model=cluster.model(2))
-    manifest = cluster.root / "manifest.json"
-    manifest.write_text(cluster.run("plan", "manifest", plan).stdout)
+    read = read_plan(plan.path)
     rot(plan.model / "model.safetensors")
-    assert cluster.load(plan, "--manifest", manifest, check=False).error
+    assert error_of_load(cluster, *read)
     wait_for(lambda: not cluster.run("status", "--check", check=False).returncode, "no problem", 30)
     assert "Note: generation 2 failed" in cluster.run("status").stdout
 

@@ -10,6 +10,7 @@ from ringserve.backends.stand_in.weights import read_tensors
 from ringserve.proof.history import LoadCommand, now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.protocol.plan.file import read_plan
 from tests.faults.scenario import (
     BRISK,
     EAST,
@@ -21,7 +22,7 @@ from tests.faults.scenario import (
     in_background,
     never_whole,
 )
-from tests.weights.sources import rot
+from tests.weights.sources import error_of_load, rot
 
 RETIRED = ("generation_retired",)
 NOTHING_LOADED = (*RETIRED, "no_ring", "model_not_found")
@@ -178,8 +179,7 @@ def test_a_host_with_missing_cut_or_different_weights_fails_the_load_by_name(
     for seed, damage in enumerate(["missing", "cut", "different"], start=2):
         model = shutil.copytree(cluster.model(seed), cluster.root / damage)
         plan = cluster.plan(EAST, model=model, **tables)
-        manifest = cluster.root / "manifest.json"
-        manifest.write_text(cluster.run("plan", "manifest", plan).stdout)
+        read = read_plan(plan.path)
         if damage != "missing":
             copy = shutil.copytree(
                 cluster.model(9) if damage == "different" else model, root / model.name
@@ -191,7 +191,7 @@ def test_a_host_with_missing_cut_or_different_weights_fails_the_load_by_name(
         whole = model / "model.safetensors"
         layer = read_tensors(model, ["layers.7"]).tobytes()
         rot(whole, whole.read_bytes().index(layer) + len(layer))
-        error = cluster.load(plan, "--manifest", manifest, check=False).error
+        error = error_of_load(cluster, *read)
         assert "h2" in error and model.name in error, damage
         run.answers(generation=1)
     run.judge()

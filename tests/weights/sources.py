@@ -18,7 +18,10 @@ from urllib.parse import unquote, urlsplit
 import pytest
 
 from ringserve.backends.remote import Source
+from ringserve.cli.changes import new_save
+from ringserve.cli.client import Client, RefusedError
 from ringserve.proof.local import wait_for
+from ringserve.protocol.operator import Saved, Settled, Wait
 from tests.faults.scenario import http_status
 
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-0123456789"
@@ -32,12 +35,25 @@ def streamed(url, name, offset, size):
 
 
 def rot(path, end=None):
-    """Damage that leaves the file's time alone, so that only a host which fetches can find it."""
-    before = path.stat()
     with path.open("r+b") as file:
-        file.seek((end or before.st_size) - 8)
+        file.seek((end or path.stat().st_size) - 8)
         file.write(b"damaged!")
-    os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+def rot_unnoticed(web, path):
+    """The source still gives the ETag of the upload, so only a host that fetches finds this."""
+    uploaded = by_content(path)
+    web.etag = lambda each: uploaded if each.samefile(path) else by_content(each)
+    rot(path)
+
+
+def error_of_load(cluster, plan, pin):
+    """Of a plan that was read earlier, as if its source had been damaged just after that."""
+    client = Client(cluster.folder, patient=True)
+    saved = client.call(new_save(client, plan, pin, {}), Saved)
+    with pytest.raises(RefusedError) as failure:
+        client.call(Wait(saved.generation), Settled)
+    return str(failure.value)
 
 
 def by_content(path):

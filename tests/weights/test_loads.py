@@ -11,7 +11,7 @@ from ringserve.proof.plans import ring
 from ringserve.proof.processes import send_signal, title
 from ringserve.protocol.plan.file import make_manifest
 from tests.faults.scenario import BRISK, KEYLESS, in_background
-from tests.weights.sources import Web, rot
+from tests.weights.sources import Web, by_content, rot_unnoticed
 
 RINGS = ring("east", "h1 h2", 12), ring("west", "h3 h4", [4, 8])
 LAYER = 2_000_000
@@ -21,7 +21,7 @@ SECRET = "hunter2hunter2"
 
 def published(cluster, web, seed, query=f"?token={SECRET}"):
     """A plan whose model is always the same URL. The checker reads the folder behind it."""
-    model = web.folder / f"v{seed}"
+    model, web.etag = web.folder / f"v{seed}", by_content
     write_model(model, 12, seed, LAYER / 1e6)
     manifest = make_manifest(cluster.plan(*RINGS, model=model, stand_in=BRISK).path)
     (model / MANIFEST).write_text(manifest.encode())
@@ -37,7 +37,7 @@ def test_a_fetch_outlives_crashes_and_a_bad_source_disturbs_nothing(cluster, sta
     with Web(tmp_path) as web:
         web.admits = lambda asked: SECRET in asked.path
         bad = published(cluster, web, 2)
-        rot(bad.model / "model.safetensors")
+        rot_unnoticed(web, bad.model / "model.safetensors")
         error = cluster.load(bad, check=False).error.splitlines()[-1]
         assert "tensor padding.11 of model.safetensors" in error and "other bytes" in error
         assert {s.generation for each in run.process_lists() for s in each.stages} == {1}
@@ -128,7 +128,7 @@ def test_recover_fetches_its_plans_model_before_it_stops_anything(cluster, tmp_p
         cluster.restart("loader")
         wait_for(lambda: "halted" in cluster.problems() and cluster.all_joined(), "the halt")
         bad = published(cluster, web, 2)
-        rot(bad.model / "model.safetensors")
+        rot_unnoticed(web, bad.model / "model.safetensors")
         error = cluster.run("recover", "--plan", bad, check=False).stderr
         assert "nothing was changed" in error and "other bytes" in error
         assert "halted" in cluster.problems() and cluster.stages() == stages

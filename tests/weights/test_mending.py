@@ -2,6 +2,7 @@
 
 import asyncio
 import base64
+import os
 import shutil
 import socket
 import subprocess
@@ -17,7 +18,7 @@ from ringserve.backends.pieces import MANIFEST, lacks
 from ringserve.backends.registry import backend_for
 from ringserve.backends.stand_in import write_model
 from ringserve.loader.shell import LoaderNode
-from ringserve.proof.local import wait_for
+from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
@@ -32,7 +33,7 @@ from tests.backends.models import tiny_model
 from tests.faults.scenario import BRISK, in_background
 from tests.weights import couriers
 from tests.weights.couriers import LAYER, in_a_loop, pinned, some_hosts
-from tests.weights.sources import Web
+from tests.weights.sources import Web, by_content
 
 web = couriers.web
 EAST = ring("east", "h1 h2", 12)
@@ -191,9 +192,13 @@ def test_a_load_waits_for_the_host_with_the_folder_which_may_also_come_late(clus
     write_model(tmp_path / "v2", 12, 2)
     plan = cluster.plan(EAST, model=tmp_path / "v2", stand_in=BRISK)
     (manifest := tmp_path / "v2.json").write_text(make_manifest(plan.path).encode())
-    archived = plan.model.rename(tmp_path / "archived")
+    archived = shutil.copytree(plan.model, tmp_path / "archived")
     cluster.kill("h1")
+    cluster.kill("h2")  # So that the folder is gone before anything is fetched.
     loading = in_background(cluster.load, replace(plan, model=archived), "--manifest", manifest)
+    wait_for(lambda: loading.done() or len(cluster.json("history")["loads"]) == 2, "the save")
+    shutil.rmtree(plan.model)
+    cluster.restart("h2")
     wait_for(lambda: loading.done() or "unless h1 does" in cluster.logs(10**6), "h2 to wait")
     shutil.copytree(archived, tmp_path / "h5" / "v2")
     wait_for(
@@ -217,6 +222,7 @@ def test_what_a_failed_load_fetched_is_kept_with_no_budget(cluster, tmp_path):
     last = max(made.pin.inventory.needed(range(6, 12)), key=lambda piece: piece.digest)
     with Web(tmp_path) as web:
         plan = replace(cluster.plan(EAST, model=f"{web.url}/v2", stand_in=BRISK), model=model)
+        web.etag = by_content
         withheld, web.refusal = f"bytes={last.offset}-{last.offset + last.size - 1}", 404
         web.admits = lambda asked: asked.headers["Range"] != withheld
         assert "h2 cannot fetch" in cluster.load(plan, check=False).error
@@ -250,11 +256,6 @@ def test_a_standby_that_cannot_store_the_model_fails_no_reload(cluster, tmp_path
         wait_for(lambda: "standby_unfit" in cluster.problems(), "the standby to be named")
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the command cannot reach the folder, and hosts with the pinned bytes fetch nothing",
-)
 def test_a_stale_manifest_of_a_folder_that_only_a_host_has_is_refused(cluster, tmp_path):
     apart(cluster, tmp_path)
     write_model(tmp_path / "v2", 12, 2)
@@ -264,3 +265,28 @@ def test_a_stale_manifest_of_a_folder_that_only_a_host_has_is_refused(cluster, t
     cluster.run("load", plan.path, "--manifest", manifest)
     write_model(folder, 12, 3)
     assert cluster.run("load", plan.path, "--manifest", manifest, check=False).returncode == 1
+    said = cluster.run("check", plan.path, "--manifest", manifest, "--hosts", check=False).stderr
+    assert "as host h5 sees the model, tensor embed of model.safetensors has changed" in said
+    cluster.kill("h5")
+    hasty = cluster.plan(EAST, model=tmp_path / "v2", stand_in=BRISK, reload={"place_s": 1})
+    done = cluster.run("load", hasty.path, "--manifest", manifest, check=False)
+    assert done.returncode == 1 and "h5 did not compare it" in done.stderr
+
+
+def test_nodes_compare_a_manifest_with_a_url_that_the_command_cannot_read(cluster, tmp_path):
+    cluster.up(cluster.plan(EAST, stand_in=BRISK))
+    write_model(model := tmp_path / "v2", 12, 2)
+    made = make_manifest(cluster.plan(EAST, model=model, stand_in=BRISK).path)
+    (manifest := tmp_path / "v2.json").write_text(made.encode())
+    (netrc := tmp_path / "other-netrc").write_text("default login stranger password unknown")
+    with Web(tmp_path) as web:
+        plan = cluster.plan(EAST, model=f"{web.url}/v2", stand_in=BRISK)
+        argv = [*RINGSERVE, "load", plan.path, "--manifest", manifest, "--cluster", cluster.folder]
+        environment = os.environ | {"NETRC": str(netrc)}
+        load = partial(subprocess.run, argv, env=environment, capture_output=True, text=True)
+        web.admits = lambda asked: not asked.headers["Authorization"]
+        assert load().returncode == 0
+        write_model(model, 12, 3)
+        assert (done := load()).returncode == 1 and "has changed since" in done.stderr
+        web.admits = lambda asked: False
+        assert (done := load()).returncode == 1 and "no node can compare" in done.stderr

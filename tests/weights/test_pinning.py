@@ -115,16 +115,34 @@ def test_an_upload_that_begins_while_a_cached_model_is_read_is_refused(tmp_path,
     assert done.returncode == 1 and "changed while the model was being read" in done.stderr
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="with no manifest, nothing says which shards belong together",
-)
 def test_a_source_that_sits_half_uploaded_is_refused(tmp_path, web, plan):
     web.folder, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
     shutil.copy(new / "model-0.safetensors", web.folder)
     with pytest.raises(PlanError):
         read_plan(plan(web.url))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="with no manifest, only times say which shards belong together",
+)
+def test_a_half_upload_with_even_times_is_refused(tmp_path, web, plan):
+    web.folder, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+    shutil.copy2(new / "model-0.safetensors", web.folder)
+    with pytest.raises(PlanError):
+        read_plan(plan(web.url))
+
+
+def test_shards_of_different_ages_are_loaded_only_by_a_manifest(tmp_path, plan):
+    folder, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+    shutil.copy(new / "model-0.safetensors", folder)
+    with pytest.raises(PlanError, match="only partly uploaded"):
+        read_plan(plan(folder))
+    made = command("plan", "manifest", plan(folder))
+    assert "only partly uploaded" in made.stderr
+    (given := tmp_path / "m.json").write_text(made.stdout)
+    assert read_plan(plan(folder), given)[1] == manifest.decode(made.stdout).pin
 
 
 @ETAGS
@@ -189,11 +207,6 @@ def test_a_manifest_of_an_earlier_commit_is_refused(tmp_path, hub, plan):
         read_plan(path, given)
 
 
-UNSEEN = pytest.mark.xfail(
-    strict=True, reason="with the same time and size, and no hash from the source, it is sampled"
-)
-
-
 @pytest.mark.parametrize(
     ("where", "whole", "at"),
     [
@@ -201,7 +214,7 @@ UNSEEN = pytest.mark.xfail(
         *((where, False, LONG_AGO + 1) for where in ("published", "url", "folder")),
         ("published with hashes", False, LONG_AGO),
         ("published by 0.8.0", False, LONG_AGO),
-        pytest.param("published", False, LONG_AGO, marks=UNSEEN),
+        *((where, False, LONG_AGO) for where in ("published", "url", "folder")),
     ],
 )
 def test_a_manifest_is_stale_once_one_tensor_changes(tmp_path, web, plan, where, whole, at):
@@ -228,6 +241,16 @@ def test_a_manifest_is_stale_once_a_template_is_added(tmp_path, web, plan):
     (folder / "chat_template.jinja").write_text("{{ messages }}")
     with pytest.raises(PlanError, match=r"chat_template\.jinja has changed since"):
         read_plan(plan(web.url))
+
+
+def test_a_manifest_is_stale_once_a_stand_in_s_config_changes(tmp_path, plan):
+    write_model(folder := tmp_path / "v1", 3, 1)
+    (given := tmp_path / "m.json").write_text(make_manifest(plan(folder)).encode())
+    read_plan(plan(folder), given)
+    config = folder / "config.json"
+    config.write_text(config.read_text().replace("3", "2"))
+    with pytest.raises(PlanError, match=r"config\.json has changed since"):
+        read_plan(plan(folder), given)
 
 
 def test_a_manifest_is_stale_once_its_link_leads_to_other_weights(tmp_path, plan):

@@ -73,6 +73,7 @@ def test_a_url_is_read_once_until_it_changes(model, web, plan, etags, copies):
 
 @pytest.mark.parametrize("later_s", [0, 5])
 def test_a_published_manifest_saves_the_download_unless_it_is_stale(model, web, plan, later_s):
+    web.etag = by_content
     (model / MANIFEST).write_text(make_manifest(plan(model)).encode())
     assert read_plan(plan(f"{web.url}/v7"))[1] == read_plan(plan(model))[1]
     assert web.sent < SIZE / 100

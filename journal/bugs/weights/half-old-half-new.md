@@ -10,9 +10,7 @@ hashed had the same fault.
 
 **Fix.** After the last file, the source must still have every one, and must still lack the absent ones. A folder's files must
 keep their stamps from before the pin until after the inventory. Otherwise the command refuses. It does not start over, since a
-second try could fall between two files of an upload. A source that stands still half uploaded cannot be told from a model, unless
-it has a manifest: the same files, with the same times, could be a release that tuned only the first shard. No rule about times or
-waiting was tried. `test_a_source_that_sits_half_uploaded_is_refused` is an expected failure.
+second try could fall between two files of an upload. For a source that stands still, see [half uploaded](half-uploaded-source.md).
 
 **Tests.** `test_a_url_that_is_republished_meanwhile_is_refused` and `test_a_folder_that_is_rewritten_meanwhile_is_refused` in
 `tests/weights/test_pinning.py`.

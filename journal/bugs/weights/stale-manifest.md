@@ -7,19 +7,28 @@
 **Cause.** Hosts check only what they fetch, and they had every pinned piece. The command sampled one piece of each file, and
 nothing at all for `--manifest`. It did not notice an added file.
 
-**Fix.** A manifest records each file's likely ETags, its time, a sample of each tensor, and the usual files that were absent. A
-matching ETag settles a file. One with no hash from the source, and the same time or none, is sampled. Any other is read in full.
-`--manifest` gets the same check where the model is in reach, and one of the hub must be of the current commit. **Still open:** a
-change that keeps a file's size and time and misses every sample, at a source that gives no hash. Nor can a command check
-`--manifest` against a model that it cannot reach.
+**First fix, in part.** A manifest recorded each file's likely ETags, its time and a sample of each tensor. A file with no hash
+from its source and an unchanged time was only sampled. Three holes stayed: a change that missed the samples, a model that the
+command could not reach, and a stand-in's `config.json`, which is in no inventory.
 
-**Tried.** On paper only. Always reading everything would close the rest, but the source would then send tensors that every host
-holds, against another promise (`failed-fetch-is-thrown-away.py` measures just that, on a server with no ETags). Comparing a
-file's time with the manifest's own fails when a stale manifest is uploaded along with new weights.
+**Fix.** Samples and times are gone. A file is settled by an ETag that is one of its hashes, or else read in full. `config.json` is
+compared even if no host needs it. If the command cannot reach the model, `load` sends `CheckManifest`: the loader looks on its own
+machine, and then asks the hosts, in waves that double (`loader/manifests.py`). A silent host that might hold the only copy is waited
+for, and then the load is refused. This comes before the load is judged a repeat.
 
-**Tests.** `test_a_manifest_is_stale_once_one_tensor_changes`, whose last case is expected to fail,
-`test_a_manifest_is_stale_once_a_template_is_added` and `test_a_manifest_of_an_earlier_commit_is_refused` in
-`tests/weights/test_pinning.py`.
+**Weighed, on paper only.** Having hosts check while they fetch would miss a repeated load, which reaches no host. Refusing every
+manifest that the command cannot compare breaks the promise that it needs no weights. Refusing when any host's copy differs would
+let one damaged copy block a load that a peer can mend.
 
-**Cost.** `plan manifest` reads the model once more, for three hashes. Each command reads the whole model if the manifest is from
-0.8.0, if a copy changed the files' times, or if the bucket's ETags are of another kind.
+**What no check can settle.** If two nodes have different releases at the plan's path, the manifest chooses between them. A source
+whose ETag is a hash of other bytes than it sends is found out only by a host that fetches.
+
+**Tests.** In `tests/weights/`: `test_a_manifest_is_stale_once_one_tensor_changes`,
+`test_a_manifest_is_stale_once_a_stand_in_s_config_changes`, `test_a_manifest_is_stale_once_a_template_is_added`,
+`test_a_manifest_of_an_earlier_commit_is_refused`, and on real processes
+`test_a_stale_manifest_of_a_folder_that_only_a_host_has_is_refused` and
+`test_nodes_compare_a_manifest_with_a_url_that_the_command_cannot_read`.
+
+**Cost.** `plan manifest` reads the model once more, for three hashes. Each `check` and `load` reads all of a folder, or of a source
+whose ETags are no hashes, such as nginx. Such a source thus sends one more copy, also of tensors that every host holds. While a
+host is silent, a manifest whose folder no other machine has cannot be loaded.

@@ -1,34 +1,27 @@
 """Whether a manifest still describes its source.
 
 Hosts check only the bytes that they fetch. Under a stale manifest they would fetch nothing, and
-serve the old weights. So each file is compared first, in the cheapest way that its source allows:
-
-- An ETag that is one of the file's hashes settles it.
-- If the source gives no hash, and the same time or none, the start of every tensor is compared.
-- Any other file is read in full, and not stored.
+serve the old weights. So each file is compared first. An ETag that is one of the file's hashes
+settles it. Any other file is read in full, and not stored: no size, time or sample shows that its
+bytes are the same.
 """
 
 import hashlib
-import re
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from msgspec import Struct
 
+from ringserve.backends import hub
 from ringserve.backends.download import likely_etags, receipt_of
-from ringserve.backends.folder import USUAL_FILES, check_readable, digest, is_present, read_header
+from ringserve.backends.folder import CONFIG, USUAL_FILES, check_readable, is_present
 from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Inventory, Piece
 from ringserve.backends.pieces import HASHING_THREADS, read_range
-from ringserve.backends.remote import MissingError, RefusedError, Source, Version
-
-SAMPLE_BYTES = 1024
-SMALL_FILE_BYTES = 64 << 20
-"""A file with no tensors, such as a tokenizer's, is never just sampled unless it is larger."""
+from ringserve.backends.remote import MissingError, RefusedError, Source, Version, is_url
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -38,9 +31,25 @@ class Traits(Struct, frozen=True):
     """How to know one file again without reading it all."""
 
     etags: tuple[str, ...]
-    modified: int
-    samples: dict[int, str]
-    """By offset, the digest of the bytes that start there."""
+
+
+class Look(Struct, frozen=True, tag=True):
+    """Compare a manifest with its model: `View`."""
+
+    model: str
+    """A folder, a URL with any credentials, or a name on the hub."""
+    inventory: Inventory
+    traits: dict[str, Traits | None]
+
+
+class View(Struct, frozen=True):
+    """What one machine can tell of a model's files."""
+
+    same: frozenset[str] = frozenset()
+    changed: dict[str, str] = {}
+    """By file, a name for what differs."""
+    unread: str = ""
+    """Why some files are in neither."""
 
 
 class Folder:
@@ -67,76 +76,84 @@ class Folder:
             return dict(threads.map(lambda key: (key, work(key)), keys))
 
 
+def version_at_source(folder: Path, inventory: Inventory, name: str) -> Version:
+    """Of a file that has just been pinned in this folder."""
+    receipt = receipt_of(folder, name) if inventory.copy else None
+    return receipt.version if receipt else Folder(folder).peek(name)
+
+
 def take_traits(folder: Path, inventory: Inventory) -> dict[str, Traits | None]:
     """By file. None stands for one that a back end would have read, had it been there."""
+
+    def traits(name: str) -> Traits:
+        version = version_at_source(folder, inventory, name)
+        is_settled = version.names_content and name in pinned
+        return Traits((version.etag,) if is_settled else likely_etags(folder / name))
+
+    pinned = dict(inventory.files)
     absent = dict.fromkeys(name for name in USUAL_FILES if not is_present(folder / name))
-    return absent | Folder(folder).each(partial(_traits, folder, inventory), dict(inventory.files))
+    return absent | Folder(folder).each(traits, dict.fromkeys([*pinned, CONFIG]))
 
 
-def _traits(folder: Path, inventory: Inventory, name: str) -> Traits:
-    path = folder / name
-    receipt = receipt_of(folder, name) if inventory.copy else None
-    version = receipt.version if receipt else Folder(folder).peek(name)
-    pieces = [piece for piece in inventory.pieces if inventory.path(piece) == name]
-    starts = {piece.offset for piece in pieces}
-    if any(piece.tensor for piece in pieces):
-        # A piece may be a run of tensors. Experts are too many to sample, so one stands for all.
-        data, header = read_header(path)
-        kinds = {re.sub(r"experts\.\d+", "", key): each for key, each in header.items()}
-        starts |= {data + each.data_offsets[0] for each in kinds.values()}
-    elif version.size <= SMALL_FILE_BYTES:
-        starts = set()
-    samples = {at: digest(*read_range(path, at, SAMPLE_BYTES)) for at in sorted(starts)}
-    etags = (version.etag,) if version.names_content else likely_etags(path)
-    return Traits(etags, version.modified, samples)
+def view(look: Look) -> View:
+    """A machine need have no access to the model."""
+    model, inventory = look.model, look.inventory
+    try:
+        if is_url(model):
+            with suppress(MissingError, RefusedError):  # Either is an answer.
+                Source(model, probing=True).peek(CONFIG)
+            return compare(Source(model), inventory, look.traits)
+        if inventory.hub:
+            has_moved = hub.has_moved(model, inventory.hub)
+            files = frozenset(dict(inventory.files))
+            return View(changed={model: model}) if has_moved else View(files)
+        if not Path(model).is_dir():
+            return View(unread=f"there is no {model}")
+        return compare(Folder(Path(model)), inventory, look.traits)
+    except (ModelError, OSError) as error:
+        return View(unread=str(error))
 
 
-def first_change(
+def compare(
     source: Source | Folder, inventory: Inventory, traits: dict[str, Traits | None]
-) -> str:
-    """Name something that the source has otherwise than the manifest, if there is anything."""
-
-    def version_of(name: str) -> Version | None:
-        # To a caller who may not list a bucket, S3 refuses what it does not have.
-        with suppress(MissingError, RefusedError):
+) -> View:
+    def version_of(name: str) -> Version | str:
+        try:
             return source.peek(name)
-        return None
+        # To a caller who may not list a bucket, S3 refuses what it does not have.
+        except (MissingError, RefusedError) as error:
+            return str(error)
+
+    def hashed(name: str, offset: int, size: int) -> str:
+        state = hashlib.sha256()
+        for data in source.chunks(name, offset, size):
+            state.update(data)
+        return state.hexdigest()
 
     def differs(piece: Piece) -> bool:
-        state = hashlib.sha256()
-        for data in source.chunks(inventory.path(piece), piece.offset, piece.size):
-            state.update(data)
         # Safeguard: a published manifest is compared with its files
-        return state.hexdigest()[:32] != piece.digest
+        return hashed(inventory.path(piece), piece.offset, piece.size)[:32] != piece.digest
 
-    sizes = {name: size for name, size in inventory.files if size}
-    asked = source.each(version_of, [*sizes, *(name for name in traits if not traits[name])])
-    versions = {name: version for name, version in asked.items() if version}
-    if changed := [name for name in versions if versions[name].size != sizes.get(name)]:
-        return changed[0]
-    due = [
-        piece
-        for name, version in versions.items()
-        for piece in _to_compare(inventory, name, version, traits.get(name))
-    ]
-    # The sample of a short header reaches into the first tensor, which is the one to name.
-    due.sort(key=lambda piece: not piece.tensor)
-    if piece := next(filter(source.each(differs, due).get, due), None):
-        return inventory.described(piece)
-    # This raises why a file cannot be read, unless it has come since.
-    return min(source.each(source.peek, sizes.keys() - versions.keys()), default="")
+    def is_vouched_for(name: str) -> bool:
+        known = traits.get(name)
+        return bool(known and versions[name].etag in known.etags)
 
+    def has_other_outline(name: str) -> bool:
+        if name not in sizes and (known := traits.get(name)):  # Only the command reads it.
+            return hashed(name, 0, versions[name].size) not in known.etags
+        return versions[name].size != sizes.get(name)
 
-def _to_compare(
-    inventory: Inventory, name: str, version: Version, known: Traits | None
-) -> list[Piece]:
-    pieces = [piece for piece in inventory.pieces if inventory.path(piece) == name]
-    if known and version.may_be_hash:
-        return [] if version.etag in known.etags else pieces
-    if not (known and known.samples and version.modified in (0, known.modified)):
-        return pieces
-    tensors = {piece.offset: piece.tensor for piece in pieces}
-    return [
-        Piece(pieces[0].file, at, min(SAMPLE_BYTES, version.size - at), own, 0, tensors.get(at, ""))
-        for at, own in known.samples.items()
-    ]
+    sizes = dict(inventory.files)
+    filled = [name for name in sizes if sizes[name]]
+    asked = source.each(version_of, [*filled, *(name for name in traits if name not in sizes)])
+    versions = {name: found for name, found in asked.items() if isinstance(found, Version)}
+    if changed := {name: name for name in versions if has_other_outline(name)}:
+        return View(changed=changed)
+    unsettled = {name for name in versions if not is_vouched_for(name)}
+    due = [piece for piece in inventory.pieces if inventory.path(piece) in unsettled]
+    for piece in filter(source.each(differs, due).get, due):
+        changed.setdefault(inventory.path(piece), inventory.described(piece))
+    unread = next((str(asked[name]) for name in filled if name not in versions), "")
+    # Only a whole copy shows that the model lacks a file.
+    seen = versions if unread else asked
+    return View(frozenset(seen.keys() - changed.keys()), changed, unread)

@@ -5,11 +5,14 @@ import secrets
 from pathlib import Path
 from typing import Literal, TypedDict
 
+from ringserve.backends.freshness import Look, View
 from ringserve.backends.interface import Pin
 from ringserve.cli import options
 from ringserve.cli.client import Client, RefusedError, whoami
 from ringserve.cli.terminal import listed, say, show_result
 from ringserve.protocol.operator import (
+    CheckManifest,
+    Compared,
     Fetched,
     GetHistory,
     GetLoad,
@@ -87,9 +90,15 @@ def add_model(parser: argparse.ArgumentParser) -> None:
 
 
 def given_plan(
-    args: argparse.Namespace, *, patient: bool = False, amends: bool = False
+    args: argparse.Namespace, *, asks_nodes: bool, patient: bool = False, amends: bool = False
 ) -> tuple[Plan, Pin]:
-    plan, pin = read_plan(args.plan, args.manifest)
+    """`asks_nodes`: they compare a manifest with the model, if this machine cannot."""
+
+    def on_nodes(plan: Plan, pin: Pin, look: Look) -> View:
+        client = Client(args.cluster, patient=patient)
+        return client.call(CheckManifest(plan, pin.bare, look), Compared).view
+
+    plan, pin = read_plan(args.plan, args.manifest, on_nodes if asks_nodes else None)
     return on_given_hosts(args, plan, patient=patient, amends=amends), pin
 
 

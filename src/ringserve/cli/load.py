@@ -40,7 +40,8 @@ def run(args: argparse.Namespace) -> None:
         raise OptionError("--amend makes no new generation, so there is none to --hold")
     if args.replace and (args.amend or args.hold is not None):
         raise OptionError("--replace gives a model another name, which takes a plain load")
-    plan, pin = changes.given_plan(args, patient=True, amends=args.amend)
+    # An amendment keeps the weights that run, so it needs no source.
+    plan, pin = changes.given_plan(args, asks_nodes=not args.amend, patient=True, amends=args.amend)
     client = Client(args.cluster, patient=True)
     signed = changes.signature(args)
     if args.amend:

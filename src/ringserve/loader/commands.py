@@ -1,6 +1,14 @@
 """Which module carries out each of an operator's requests."""
 
-from ringserve.loader import amendments, loads, maintenance, placements, recovery, summary
+from ringserve.loader import (
+    amendments,
+    loads,
+    maintenance,
+    manifests,
+    placements,
+    recovery,
+    summary,
+)
 from ringserve.loader.review import Review
 from ringserve.protocol import operator
 from ringserve.protocol.operator import LoaderToOperator, OperatorToLoader
@@ -41,6 +49,8 @@ def handle(
             return maintenance.slow(review, request, begun)
         case operator.CheckHosts():
             return maintenance.check_hosts(review, request, link)
+        case operator.CheckManifest():
+            return manifests.check(review, request, link)
         case operator.GetOffer():
             return recovery.offer(review, request)
         case operator.GetHistory():

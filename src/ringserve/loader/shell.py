@@ -13,6 +13,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
+from ringserve.backends.freshness import view
 from ringserve.loader import records
 from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
 from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
@@ -23,6 +24,7 @@ from ringserve.loader.store import DeposedError, Store
 from ringserve.loader.waiting_room import WaitingRoom
 from ringserve.protocol import credentials
 from ringserve.protocol.control import (
+    STATUS_S,
     AgentToLoader,
     Assignment,
     Bind,
@@ -35,12 +37,12 @@ from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.marks import Mark
-from ringserve.protocol.operator import OperatorToLoader, Status
+from ringserve.protocol.operator import CheckManifest, OperatorToLoader, Progress, Status
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import LOSES_COMMITS, FileGoneError, StoreError
 from ringserve.system.sql_worker import Worker
-from ringserve.weights.courier import Courier
+from ringserve.weights.courier import Courier, localized
 
 LOAD_ENDED = "the load ended"
 RESIGN_S = 1.0
@@ -88,6 +90,8 @@ class Leadership:
             if peer.purpose == "operator":
                 while True:
                     request = await link.receive(FROM_OPERATOR)
+                    if isinstance(request, CheckManifest):
+                        request = await _with_own_view(request, link)
                     core.operator_asked(clock.now(), number, request)
             elif peer.purpose == "control":
                 core.node_connected(clock.now(), number, peer, _source(link))
@@ -323,6 +327,18 @@ async def _until_one_ends(*jobs: Coroutine[Any, Any, object]) -> None:
         await asyncio.wait(tasks)
     for task in done:
         task.result()
+
+
+async def _with_own_view(request: CheckManifest, link: Link) -> CheckManifest:
+    with closing(Worker(lambda: None)) as worker:
+        look = partial(localized, request.look, request.plan, None)
+        looking = asyncio.ensure_future(worker.call(lambda: view(look()), within_s=None))
+        try:
+            while not (await asyncio.wait([looking], timeout=STATUS_S))[0]:
+                link.send(Progress("the loader is comparing the manifest with the model"))
+        finally:
+            looking.cancel()
+    return msgspec.structs.replace(request, own=looking.result())
 
 
 def _source(link: Link) -> str:

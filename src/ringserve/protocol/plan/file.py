@@ -1,9 +1,10 @@
 """Reads a plan file, and pins the model that it names."""
 
 import logging
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from datetime import UTC, datetime
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 from ringserve.backends import hub
 from ringserve.backends.folder import CONFIG
 from ringserve.backends.footprint import Footprint
-from ringserve.backends.freshness import Folder, first_change, take_traits
+from ringserve.backends.freshness import Look, View, compare, take_traits, version_at_source, view
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.pieces import MANIFEST, take_inventory, unchanging
 from ringserve.backends.registry import (
@@ -24,7 +25,8 @@ from ringserve.backends.registry import (
     renewed,
     resolve_model,
 )
-from ringserve.backends.remote import MissingError, RefusedError, Source, is_url, public
+from ringserve.backends.remote import MissingError, Source, is_url, public
+from ringserve.backends.uploads import uneven
 from ringserve.protocol.plan import manifest
 from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.manifest import Manifest
@@ -35,6 +37,9 @@ from ringserve.system.errors import RingserveError
 
 MAX_FILE_CHARACTERS = 4_000_000
 log = logging.getLogger(__name__)
+
+Elsewhere = Callable[[Plan, Pin, Look], View]
+"""Has other machines compare a manifest with a model that this one cannot reach."""
 
 
 @contextmanager
@@ -78,6 +83,14 @@ def _pin_model(path: Path, written: Plan, *, with_traits: bool = False) -> Manif
         elif hub.is_name(model, base):
             inventory = replace(inventory, hub=hub.commit_url(model, folder.name))
         traits = take_traits(folder, inventory) if with_traits else {}
+        files = {name: version_at_source(folder, inventory, name) for name, _ in inventory.files}
+    if not inventory.hub and (doubt := uneven(files)):  # A commit is whole.
+        if not with_traits:
+            raise PlanError(
+                f"{doubt}; let the upload end, or if these shards belong together, give them one "
+                "time or load by a manifest from `ringserve plan manifest`"
+            )
+        log.warning("%s; this manifest says that the shards belong together", doubt)
     where = model if is_url(model) else str(folder)
     pin = replace(pin, inventory=inventory)
     return Manifest(model=model, folder=where, settings=settings, pin=pin, traits=traits)
@@ -98,44 +111,44 @@ def _published_manifest(written: Plan) -> Manifest | None:
     found = _for_plan(found, name, written)
     inventory = found.pin.inventory
     assert inventory
-    _refuse_stale(name, first_change(source, inventory, found.traits))
+    _refuse_stale(name, seen := compare(source, inventory, found.traits))
+    if seen.unread:
+        raise ModelError(seen.unread)
     # Whoever publishes a model names its bytes, but no folder or other URL for nodes to read.
     return replace(found, pin=replace(found.pin, inventory=replace(inventory, copy="", hub="")))
 
 
-def _read_manifest(path: Path, written: Plan, base: Path) -> Manifest:
+def _read_manifest(path: Path, written: Plan) -> Manifest:
     with naming(path):
         found = manifest.decode(read_file(path))
-    found = _for_plan(found, path, written)
-    try:
-        change = _visible_change(found, written.model, base)
-    except (ModelError, OSError) as error:  # This machine need have no access to the model.
-        log.warning("%s was not compared with the model: %s", path, error)
-    else:
-        _refuse_stale(path, change)
-    return found
+    return _for_plan(found, path, written)
 
 
-def _visible_change(given: Manifest, model: str, base: Path) -> str:
+def _check_fresh(
+    path: Path, given: Manifest, model: str, base: Path, ask_others: Callable[[Look], View] | None
+) -> None:
     if not (inventory := given.pin.inventory):
-        return ""
-    if is_url(model):
-        with suppress(MissingError, RefusedError):  # Either is an answer.
-            Source(model, probing=True).peek(CONFIG)
-        return first_change(Source(model), inventory, given.traits)
-    if inventory.hub:
-        return model if hub.has_moved(model, inventory.hub) else ""
-    folder = Path(given.folder)
-    # A link may lead elsewhere than it did when the manifest was made.
-    if not hub.is_name(model, base) and (meant := resolve_model(model, base)).is_dir():
-        folder = meant
-    change = first_change(Folder(folder), inventory, given.traits) if folder.is_dir() else ""
-    return change and f"in {folder} on this machine, {change}"
+        return
+    look = here = Look(model, inventory, given.traits)
+    where = ""
+    if not (is_url(model) or inventory.hub):
+        look = here = replace(look, model=given.folder)
+        # A link may lead elsewhere than it did when the manifest was made.
+        if not hub.is_name(model, base) and (meant := resolve_model(model, base)).is_dir():
+            here = replace(look, model=str(meant))
+        if Path(model).is_absolute():
+            look = replace(look, model=model)
+        where = f"in {here.model} on this machine, "
+    _refuse_stale(path, seen := view(here), where)
+    if seen.unread and ask_others:
+        _refuse_stale(path, seen := ask_others(look))
+    if seen.unread:
+        log.warning("%s was not compared with the model: %s", path, seen.unread)
 
 
-def _refuse_stale(name: Path | str, change: str) -> None:
-    if change:
-        raise PlanError(f"{change} has changed since {name} was made; make that again")
+def _refuse_stale(name: Path | str, seen: View, where: str = "") -> None:
+    for change in seen.changed.values():
+        raise PlanError(f"{where}{change} has changed since {name} was made; make that again")
 
 
 def _for_plan(found: Manifest, path: Path | str, written: Plan) -> Manifest:
@@ -161,16 +174,21 @@ def private_url(path: Path) -> str:
     return model if is_url(model) else ""
 
 
-def read_plan(path: Path, manifest_path: Path | None = None) -> tuple[Plan, Pin]:
+def read_plan(
+    path: Path, manifest_path: Path | None = None, elsewhere: Elsewhere | None = None
+) -> tuple[Plan, Pin]:
     """The model's digests come from the manifest if there is one, and else from its folder."""
     with naming(path):
         document = parse_toml(read_file(path))
         written = parse_plan(document)
-        if manifest_path:
-            model = _read_manifest(manifest_path, written, path.absolute().parent)
-        else:
+        if not manifest_path:
             model = _published_manifest(written) or _pin_model(path, written)
-        return _completed(document, written, model), model.pin
+            return _completed(document, written, model), model.pin
+        model = _read_manifest(manifest_path, written)
+        plan = _completed(document, written, model)
+        ask_others = partial(elsewhere, plan, model.pin) if elsewhere else None
+        _check_fresh(manifest_path, model, written.model, path.absolute().parent, ask_others)
+        return plan, model.pin
 
 
 def outline_plan(path: Path) -> tuple[Plan, Pin, dict[tuple[range, str], Footprint]]:

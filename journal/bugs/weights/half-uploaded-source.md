@@ -1,0 +1,20 @@
+# A source that sat half uploaded was loaded as it was
+
+**Found by** the model that fixed [half old, half new](half-old-half-new.md).
+
+**How it showed.** One shard of v2 lay among those of v1, and nothing changed while the command read them. It pinned the mixture.
+
+**Cause.** With no manifest, no byte says which shards belong together.
+
+**Fix, in part.** The shards' times are the only evidence (`backends/uploads.py`). With no manifest, a folder or URL is refused if
+a shard follows the one before by more than a minute plus the time to send the largest at 1 MB/s. `plan manifest` only warns, since
+a release that changed one shard needs some way in. A commit of the hub is whole.
+
+**Still open.** Shards with equal or close times, as from `rsync -a` of a build with fixed times, and a new `config.json` or tokenizer
+beside old shards. No reader can mend those: the same bytes and times are also a whole release that changed only that file. Refusing
+every source with no manifest would, but it would refuse every plain folder too.
+
+**Tests.** `test_a_source_that_sits_half_uploaded_is_refused` and `test_shards_of_different_ages_are_loaded_only_by_a_manifest` in
+`tests/weights/test_pinning.py`. `test_a_half_upload_with_even_times_is_refused` is expected to fail.
+
+**Cost.** A download that was resumed the next day, or a release that changed only some shards, needs a `touch` or a manifest.
