@@ -263,3 +263,23 @@ def test_every_generations_colour_can_be_read(served, page, scheme):
     page.wait_for_selector(".load")
     ratios = [chip.evaluate(CONTRAST) for chip in page.locator(".load .chip").all()]
     assert len(ratios) == 3 and min(ratios) >= 4.5
+
+
+def test_with_two_models_a_ring_shows_its_model_and_is_found_by_it(served, page):
+    status = fleet(1, 4, reloading=1)
+    first, second = status.loads
+    move = Event(0, "move", 8, "ring r0 from h1 to h7")
+    served.status = replace(status, loads=(first, replace(second, name="mini")), moves=(move,))
+    page.goto(served.link)
+    page.fill("#filter", "mini")
+    [found] = page.locator(".ring").all_inner_texts()
+    assert "mini" in found and "generation 8 (mini)" in page.locator("#moves").inner_text()
+
+
+def test_the_token_gap_shows_during_a_long_answer_and_the_title_a_lost_loader(served, page):
+    served.status = replace(fleet(1, 4), token_gap_s=None)
+    page.goto(served.link)
+    assert "150 ms" in page.locator(".figures").inner_text()
+    served.status = None
+    page.wait_for_selector("#stale")
+    assert page.title() == "Out of contact · ringserve"

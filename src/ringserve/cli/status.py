@@ -117,7 +117,9 @@ def _problems(status: Status, everything: bool) -> list[str]:
 def _loads(status: Status, everything: bool) -> list[str]:
     def state(row: LoadRow) -> str:
         held = row.share is not None and row.state in ("placing", "serving")
-        return f"{row.state}, held at {(row.share or 0) * 100:g}%" if held else row.state
+        text = f"{row.state}, held at {(row.share or 0) * 100:g}%" if held else row.state
+        up = [r.healthy for r in status.rings if r.generation == row.generation and _in_service(r)]
+        return text + (", DOWN" if up and not any(up) else "")
 
     def cost(row: LoadRow) -> str:
         return f"{row.step_s * 1e3:,.0f} ms + {row.row_s * 1e6:,.0f} us a row" if row.step_s else ""
@@ -130,6 +132,10 @@ def _loads(status: Status, everything: bool) -> list[str]:
             if everything or row.state not in ("retired", "failed") or row is status.loads[-1]
         ),
     )
+
+
+def _in_service(row: RingRow) -> bool:
+    return row.state in ("serving", "draining")
 
 
 def _traffic(status: Status) -> list[str]:
@@ -161,7 +167,7 @@ def _rings(rings: list[RingRow], stages: list[StageRow], everything: bool) -> li
             ready[stage.generation, stage.ring].append(stage.state == "ready")
 
     def state(row: RingRow) -> str:
-        down = row.state in ("serving", "draining") and not row.healthy
+        down = _in_service(row) and not row.healthy
         return row.state + (", DOWN" if down else "") + (", drained" if row.drained else "")
 
     def cells(row: RingRow) -> tuple[object, ...]:

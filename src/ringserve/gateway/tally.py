@@ -90,6 +90,7 @@ class Tally:
         """Count for the models that are in force, and forget generations that ended long ago."""
         names = (*rings.names, *(each.model for each in rings.generations.values()))
         self.models = {name: self.of_model(name) for name in names}
+        self.recent.follow({number: each.model for number, each in rings.generations.items()})
         ended = sorted(self.generations.keys() - rings.generations.keys() - {0})
         for number in ended[:-MAX_GENERATIONS]:
             del self.generations[number]
@@ -99,6 +100,7 @@ class Tally:
         return self.models.get(model) or ModelTally()
 
     def first_token(self, now: float, request: Request, draft: Draft) -> None:
+        self.recent.began(request.arrived_at, draft.generation.number)
         if request.arrival.position:
             return  # The gateway that began the stream has counted it.
         model = self.of_model(draft.generation.model)

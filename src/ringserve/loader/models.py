@@ -36,6 +36,13 @@ def names(state: State, lineage: int) -> list[str]:
     return [name for name in sorted(own) if owners.get(name, lineage) == lineage]
 
 
+def about(state: State, generation: int, text: str) -> str:
+    """Two models may give their rings one name, so a text about a ring then names its model."""
+    if len({load.lineage for load in state.live.values()}) < 2:
+        return text
+    return f"model {state.live[generation].model}: {text}"
+
+
 def known(state: State) -> dict[str, int]:
     """Also the models that were unloaded, which `rollback` can bring back."""
     loads = sorted(state.recent.values(), key=lambda load: load.generation)

@@ -63,8 +63,12 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
         rounds = max((e.ready // READERS for e in staged if e.ready < e.total), default=0)
         spent_s = max(spent_s, rounds * live.load.pin.load_s)  # This loader may be new.
         done, left_s = _by_the_clock(spent_s, reads_s) if reads_s else (ready / max(1, total), None)
+        hosts = {host for ring in rings for host in ring.hosts}
+        done *= len(hosts & review.fleet.agents.keys()) / len(hosts)
     elif phase == "placing":
         done, left_s = _placing(checks, rings, spent_s, from_disk="staging" not in began)
+        if live.within(RingState.WAITING) and (drains_s := _drains_left_s(checks, going)):
+            left_s = drains_s if drains_s <= LONGEST_FORECAST_S * len(going) else None
     else:
         done, left_s = _draining(checks, draining, spent_s)
     ends = [*began.values(), review.now][1:]
@@ -114,6 +118,18 @@ def _placing(
         return _by_the_clock(spent_s, load_s - spent_s)
     gained = loaded - checks.review.first(("loaded", checks.live.generation), loaded)
     return loaded, spent_s * (1 - loaded) / gained if gained > 0 and loaded < 1 else None
+
+
+def _drains_left_s(checks: LoadChecks, going: list[LiveRing]) -> float:
+    """Rings that change in turn each wait for their longest answer. That takes longest."""
+    review, times = checks.review, []
+    for ring in going:
+        if report := review.fleet.report(ring):
+            drained_s = review.drained_s(ring) if ring.state == RingState.DRAINING else 0
+            limit_s = drains.limit_s(review.state, ring) - drained_s
+            times.append(max(0, min(report.tokens_left * report.lap_s, limit_s)))
+    at_a_time = max(1, checks.live.load.plan.reload.rings_at_a_time)
+    return sum(sorted(times, reverse=True)[::at_a_time])
 
 
 def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Estimate:

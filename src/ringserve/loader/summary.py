@@ -74,7 +74,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         tuple(symptoms.traffic(fleet)),
         symptoms.traffic_s(fleet),
         symptoms.token_gap_s(fleet),
-        (*_notes(review), *troubles.uncovered(review)),
+        (*_notes(review), *troubles.uncovered(review), *troubles.returned(review)),
         tuple(row for row in symptoms.traffic(fleet, before=True) if row.generation in followed),
         tuple(event for event in state.events if event.action == "move")[-MOVES_SHOWN:],
     )
@@ -366,21 +366,25 @@ def _node_problems(review: Review) -> Iterator[Problem]:
 
 def _ring_problems(state: State, fleet: Fleet) -> Iterator[Problem]:
     for ring in state.rings():
-        if not ring.state.has_stages or state.is_off(ring):
-            continue
-        if ring.state >= RingState.SERVING and not fleet.healthy(ring):
-            lost = "".join(fleet.silent(ring.hosts)[:1])
-            yield Problem("ring_broken", f"{ring.id} cannot answer: {trouble(fleet, ring)}", lost)
-        report = fleet.report(ring)
-        for index, stage in enumerate(fleet.stages(ring)):
-            where = place(ring, index)
-            host = ring.ring.stages[index].host
-            if stage and stage.state == "hung":
-                yield Problem("stage_hung", f"{where} is hung", host)
-            elif stage and (stage.state == "failed" or (stage.state == "starting" and stage.error)):
-                yield Problem("stage_failed", f"{where} failed: {stage.error}", host)
-            elif report and index in report.slow_stages:
-                yield Problem("stage_slow", f"{where} is slow, and holds its ring back", host)
+        if ring.state.has_stages and not state.is_off(ring):
+            for problem in _faults(fleet, ring):
+                yield replace(problem, text=models.about(state, ring.id.generation, problem.text))
+
+
+def _faults(fleet: Fleet, ring: LiveRing) -> Iterator[Problem]:
+    if ring.state >= RingState.SERVING and not fleet.healthy(ring):
+        lost = "".join(fleet.silent(ring.hosts)[:1])
+        yield Problem("ring_broken", f"{ring.id} cannot answer: {trouble(fleet, ring)}", lost)
+    report = fleet.report(ring)
+    for index, stage in enumerate(fleet.stages(ring)):
+        where = place(ring, index)
+        host = ring.ring.stages[index].host
+        if stage and stage.state == "hung":
+            yield Problem("stage_hung", f"{where} is hung", host)
+        elif stage and (stage.state == "failed" or (stage.state == "starting" and stage.error)):
+            yield Problem("stage_failed", f"{where} failed: {stage.error}", host)
+        elif report and index in report.slow_stages:
+            yield Problem("stage_slow", f"{where} is slow, and holds its ring back", host)
 
 
 def _full_gateways(fleet: Fleet) -> Iterator[Problem]:

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from ringserve.loader import moves
+from ringserve.loader import models, moves, standbys
 from ringserve.loader.review import Review, cannot_reach, listed
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Problem
@@ -52,6 +52,7 @@ def _moves(review: Review) -> Iterator[Problem]:
         if ring.move and ring.move.automatic:
             substitutions = ring.substitutions()
             text = f"{ring.id} is moving {moves.described(substitutions)} ({ring.move.reason})"
+            text = models.about(review.state, ring.id.generation, text)
             yield Problem("ring_moving", text, next(iter(substitutions)))
 
 
@@ -62,13 +63,13 @@ def _rings_with_no_standby(review: Review) -> Iterator[Problem]:
         checks = review.standby_checks.get(ring.id.generation)
         if ring.state != RingState.SERVING or not checks or checks.idle & set(ring.ring.standby):
             continue
-        left = [host for host in state.given_up if state.replaced.get(host) in ring.hosts]
+        left = [host for host in state.given_up if standbys.has_left(state, ring, host)]
         if ring.ring.standby or left:
             text = f"{ring.id.unplaced} has no standby left"
             for agent in filter(None, map(review.fleet.agents.get, left)):
                 if agent.unproven:
                     text += f"; {agent} is not yet sound: {agent.unproven}"
-            yield Problem("no_standby", text)
+            yield Problem("no_standby", models.about(state, ring.id.generation, text))
 
 
 def _rings_out(review: Review) -> Iterator[Problem]:
@@ -98,6 +99,16 @@ def uncovered(review: Review) -> Iterator[Problem]:
             rings = f"generation {generation} {listed('ring', names)}"
             text = f"no standby holds all the weights of {rings}"
             yield Problem("uncovered", f"{text}, so a takeover may take a whole load time")
+
+
+def returned(review: Review) -> Iterator[Problem]:
+    """Hosts that were given up and are back, but in no ring's list yet."""
+    state = review.state
+    serving = (ring for ring in state.rings() if ring.state == RingState.SERVING)
+    for host in sorted({host for ring in serving for host in standbys.returning(state, ring)}):
+        if agent := review.fleet.agents.get(host):
+            text = f"host {host} is back, and becomes a standby once it has stayed sound"
+            yield Problem("returned", text + (agent.unproven and f"; now {agent.unproven}"), host)
 
 
 def _standbys(review: Review) -> Iterator[Problem]:

@@ -3,7 +3,7 @@
 - Counts and histograms add up across gateways. Percentiles would not, so the loader takes those.
 - Problems come from the short window, so that they show and clear within seconds. A canary is
   judged by the long one, which holds enough of its few requests.
-- The long window begins no earlier than the newest generation's first request ended, so that
+- A model's long windows begin no earlier than its newest generation's first request, so that its
   generations are compared over the same time. A canary may slow the generation that it shares hosts
   with, so that one's long window up to then is kept too.
 """
@@ -41,15 +41,42 @@ class Traffic(Struct, frozen=True):
     long: Window
     long_s: float = LONG_S
     before: Window = field(default_factory=Window)
-    """Its long window when the newest generation began."""
+    """Its long window when its model's newest generation began."""
 
 
 class RecentTraffic:
     def __init__(self) -> None:
         self._slices: defaultdict[tuple[int, int], Window] = defaultdict(Window)
         self._before: dict[int, Window] = {}
-        self._newest = 0
-        self._newest_since_s = -math.inf
+        self._models: dict[int, str] = {}
+        self._newest: dict[str, int] = {}
+        self._newest_since_s: dict[str, float] = {}
+
+    def follow(self, models: dict[int, str]) -> None:
+        """`models` names each generation in force. Others are kept while they have counts."""
+        kept = {generation for generation, _ in self._slices} | models.keys()
+        self._models = {n: name for n, name in self._models.items() if n in kept} | models
+        self._before = {n: window for n, window in self._before.items() if n in kept}
+        for name in self._newest.keys() - self._models.values():
+            del self._newest[name]
+            self._newest_since_s.pop(name, None)
+
+    def began(self, at: float, generation: int) -> None:
+        """The generation has worked on a request that arrived then."""
+        model = self._model(generation)
+        newest, first = self._newest.get(model, 0), int(at // SLICE_S)
+        if generation <= newest:
+            return
+        self._newest[model] = generation
+        if newest:
+            self._newest_since_s[model] = first * SLICE_S
+            numbers = range(first - LONG_S // SLICE_S + 1, first + 1)
+            for older in {n for n, _ in self._slices if self._model(n) == model}:
+                windows = (self._slices.get((older, number)) for number in numbers)
+                self._before[older] = merged(filter(None, windows))
+
+    def _model(self, generation: int) -> str:
+        return self._models.get(generation, "")
 
     def ended(self, now: float, generation: int, ending: Ending, code: str = "") -> None:
         window = self._window(now, generation)
@@ -69,13 +96,14 @@ class RecentTraffic:
             window.token_gap[_bin(token_gap_s)] += 1
 
     def _window(self, now: float, generation: int) -> Window:
-        number = int(now // SLICE_S)
-        if generation > self._newest:
-            if self._newest:
-                self._before = {each.generation: each.long for each in self.report(now)}
-                self._newest_since_s = number * SLICE_S
-            self._newest = generation
-        return self._slices[generation, number]
+        self.began(now, generation)
+        return self._slices[generation, int(now // SLICE_S)]
+
+    def _long_s(self, now: float, generation: int) -> float:
+        """Requests with no generation may be for any model, so they follow the latest."""
+        own = self._model(generation)
+        starts = (at for name, at in self._newest_since_s.items() if name == own or not generation)
+        return min(LONG_S, now - max(starts, default=-math.inf))
 
     def report(self, now: float) -> tuple[Traffic, ...]:
         ages: defaultdict[int, list[tuple[float, Window]]] = defaultdict(list)
@@ -85,13 +113,13 @@ class RecentTraffic:
                 del self._slices[generation, number]
             else:
                 ages[generation].append((age_s, window))
-        long_s = min(LONG_S, now - self._newest_since_s)
+        spans = {generation: self._long_s(now, generation) for generation in ages}
         return tuple(
             Traffic(
                 generation,
                 merged(window for age_s, window in windows if age_s <= SHORT_S),
-                merged(window for age_s, window in windows if age_s <= long_s),
-                long_s,
+                merged(window for age_s, window in windows if age_s <= spans[generation]),
+                spans[generation],
                 self._before.get(generation, Window()),
             )
             for generation, windows in sorted(ages.items())

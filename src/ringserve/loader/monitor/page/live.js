@@ -45,7 +45,8 @@ function draw() {
     ? `${latest.loader} · term ${latest.term} · ${latest.version}`
     : "";
   const problems = latest?.problems.length;
-  document.title = problems ? `${plural(problems, "problem")} · ringserve` : "ringserve";
+  const state = byId("stale").hidden ? problems && plural(problems, "problem") : "Out of contact";
+  document.title = state ? `${state} · ringserve` : "ringserve";
 }
 
 function warn(why) {

@@ -35,10 +35,20 @@ const chip = (kind, text) => h("span", `chip ${kind}`, text);
 const isInService = (ring) => ["serving", "draining"].includes(ring.state);
 const isDown = (ring) => isInService(ring) && !ring.healthy;
 const stateOf = (ring) => (ring.drained ? "drained" : isDown(ring) ? "down" : ring.state);
+const isLive = (load) => !["retired", "failed"].includes(load.state);
 const isAtFault = (stage) => FAULTS.includes(stage.state);
 
+// Two models may give their rings one name. With only one, its name would be noise.
+function modelOf({ loads }, { generation }) {
+  const names = new Set(loads.filter(isLive).map((load) => load.name));
+  return (names.size > 1 && loads.find((load) => load.generation === generation)?.name) || "";
+}
+const ofModel = (status, row) => modelOf(status, row) && ` (${modelOf(status, row)})`;
+
 function view(status, choices) {
-  const rings = new Map(status.rings.map((ring) => [keyOf(ring), { ...ring, stages: [] }]));
+  const rings = new Map(
+    status.rings.map((ring) => [keyOf(ring), { ...ring, model: modelOf(status, ring), stages: [] }]),
+  );
   for (const stage of status.stages) {
     if (!OUT_OF_RING.includes(stage.state)) rings.get(keyOf(stage))?.stages.push(stage);
   }
@@ -79,14 +89,15 @@ function problems({ problems }) {
   );
 }
 
-function underWay({ rings, notes }) {
+function underWay(status) {
+  const { rings, notes } = status;
   const busy = rings.filter((ring) => ring.activity);
   const item = ({ ring, generation, activity: { text, done } }) =>
     h(
       "li",
       { "--hue": hue(generation) },
       h("b", {}, `Ring ${ring}`),
-      ` of generation ${generation}, ${text}`,
+      ` of generation ${generation}${ofModel(status, { generation })}, ${text}`,
       done !== null && h("div", "meter", h("i", { class: "placing", "--size": 1, "--done": done })),
     );
   return h(
@@ -124,6 +135,8 @@ function figures(status, rings) {
   const role = (name) => status.nodes.filter((node) => node.role === name);
   const answering = rings.filter((ring) => ring.healthy);
   const running = sum(answering, (ring) => ring.running);
+  // Gateways time only answers that have ended.
+  const gap = status.token_gap_s || sum(answering, (ring) => ring.running * ring.lap_s) / running;
   const inService = rings.filter(isInService); // A reload's new rings are not yet expected to work.
   return h(
     "dl",
@@ -131,7 +144,7 @@ function figures(status, rings) {
     figure("Tokens/s", number(Math.round(sum(answering, (ring) => ring.tokens_per_s)))),
     figure("Sessions running", number(running)),
     figure("Waiting", number(sum(rings, (r) => r.waiting) + sum(status.nodes, (n) => n.held))),
-    figure("Token gap", running && status.token_gap_s ? duration(status.token_gap_s) : "–"),
+    figure("Token gap", running && gap ? duration(gap) : "–"),
     figure("Rings serving", ...ringsServing(status, rings)),
     share(
       "Stages ready",
@@ -144,7 +157,7 @@ function figures(status, rings) {
 }
 
 function loads(status, rings) {
-  const live = status.loads.filter((load) => !["retired", "failed"].includes(load.state));
+  const live = status.loads.filter(isLive);
   const cards = live.map((load) =>
     loadCard(load, rings.filter((r) => r.generation === load.generation), status),
   );
@@ -247,7 +260,7 @@ function urgency(ring) {
 function ringList(rings, { filter, opened }, sick) {
   const matches = (name) => name.toLowerCase().includes(filter);
   const found = rings.filter(
-    (ring) => [ring.ring, ...ring.standby, ...ring.stages.map((stage) => stage.host)].some(matches),
+    (ring) => [ring.ring, ring.model, ...ring.standby, ...ring.stages.map((stage) => stage.host)].some(matches),
   );
   // A ring that waits for its turn has nothing to draw, and its generation's card counts it.
   const drawn = found.filter((ring) => ring.stages.length);
@@ -320,6 +333,7 @@ function ringCard(ring, open, filter, sick) {
       "button",
       { "data-ring": keyOf(ring), "aria-expanded": String(open) },
       h("b", { class: "name", title: ring.ring }, ring.ring),
+      ring.model && chip("own", ring.model),
       chip("own", `${wide ? "generation" : "gen"} ${ring.generation}`),
       (wide || state !== "serving") && chip(state === "down" ? "fault" : "", state),
       wide && ring.placement && chip("", `placement ${ring.placement}`),
@@ -413,13 +427,14 @@ function stageCell(stage, open) {
   );
 }
 
-function moves({ moves }) {
+function moves(status) {
+  const { moves } = status;
   const item = ({ at, generation, detail, by, reason }) =>
     h(
       "li",
       {},
       h("span", "quiet", `${new Date(at * 1000).toLocaleString()} `),
-      `${by} moved generation ${generation} ${detail}${reason && ` (${reason})`}`,
+      `${by} moved generation ${generation}${ofModel(status, { generation })} ${detail}${reason && ` (${reason})`}`,
     );
   return h(
     "section",

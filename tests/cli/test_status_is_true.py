@@ -1,0 +1,129 @@
+"""What `status` and the live page say is true, and names what it is about."""
+
+from msgspec.structs import replace
+
+from ringserve.cli.status import render
+from ringserve.protocol.control import RingState
+from tests.gateway.rig import END, SERVING, Rig, load
+from tests.loader.scenes import PAIR, TWO, loaded, lose, with_standbys
+from tests.loader.world import World, plan
+
+
+def lines(world):
+    return render(world.status(), False, None)
+
+
+def complete(rig, count, **options):
+    for _ in range(count):
+        client = rig.ask(**options)
+        rig.give(rig.opens[-1], 0, finish=END)
+        assert client.finish
+    rig.wait(4)
+
+
+def traffic(rig, generation):
+    return next(each for each in rig.status.traffic if each.generation == generation)
+
+
+OLD, CANARY = load(1, a=SERVING), load(2, b=SERVING, share=0.4)
+
+
+def canary_after_six_requests():
+    rig = Rig(OLD)
+    complete(rig, 6)
+    rig.assign(OLD, CANARY)
+    return rig
+
+
+def test_the_traffic_before_a_canary_has_none_that_ran_beside_it():
+    rig = canary_after_six_requests()
+    rig.ask(generation=2)
+    rig.give(slow := rig.opens[-1], 0)
+    complete(rig, 24, generation=1)
+    rig.give(slow, 1, finish=END)
+    rig.wait(2)
+    assert traffic(rig, 1).before.endings["completed"] == 6
+
+
+def test_another_model_s_load_leaves_a_canary_s_comparison_alone():
+    rig = canary_after_six_requests()
+    complete(rig, 5, generation=2)
+    assert traffic(rig, 2).long.endings["completed"] == 5
+    rig.assign(OLD, CANARY, load(3, name="mini", c=SERVING), models=("m", "mini"))
+    complete(rig, 1, model="mini")
+    assert traffic(rig, 2).long.endings["completed"] == 5
+
+
+class Rolling(World):
+    """Each old ring's longest answer ends at a known time."""
+
+    def __init__(self):
+        self.ends_at = {}
+        super().__init__()
+
+    def left_s(self, ring_id):
+        return max(0, self.ends_at.get(ring_id.ring, 0) - self.now) * (ring_id.generation == 1)
+
+    def step(self):
+        draining = (at for *_, at, state in self["g1"].rings() if state == RingState.DRAINING)
+        self["g1"].busy = all(map(self.left_s, draining))
+        super().step()
+
+    def _stages_and_reports(self, node):
+        stages, reports = super()._stages_and_reports(node)
+        return stages, tuple(
+            replace(r, tokens_left=round(10 * self.left_s(r.ring)), lap_s=0.1) for r in reports
+        )
+
+
+def test_the_time_left_of_a_rolling_reload_does_not_rise_while_its_answers_end_on_time():
+    world, told = Rolling(), []
+    world.load(plan("a", TWO))
+    world.ends_at = {"east": world.now + 15, "west": world.now + 17}
+    world.save(plan("b", TWO, rings_at_a_time=1))
+    for _ in range(6):
+        world.run(2)
+        told.append(world.status().loads[-1].progress.left_s)
+    assert None not in told
+    assert told[-1] <= told[0]
+
+
+def test_a_broken_ring_s_problem_names_its_model_when_there_are_two():
+    world = loaded("a", PAIR)
+    world.load(replace(plan("x", {"east": "h3"}), name="mini"))
+    assert world.states() == {1: "serving", 2: "serving"}
+    lose(world, "h3")
+    assert "mini" in world.problems()["ring_broken"]
+
+
+def test_a_host_that_has_returned_is_shown_while_it_waits_to_be_a_standby():
+    world = with_standbys("h7")
+    lose(world, "h2")
+    world["h2"].up = True
+    world.run(20)
+    status = world.status()
+    assert len(status.moves) == 1
+    assert "h2" in "\n".join(render(replace(status, moves=()), False, None))
+
+
+def test_a_generation_whose_rings_are_all_broken_is_not_just_called_serving():
+    world = loaded("a", PAIR)
+    lose(world, "h2")
+    assert "no_ring" in world.problems()
+    assert ["1", "serving", "m"] not in [line.split()[:3] for line in lines(world)]
+
+
+def test_a_load_that_waits_for_an_absent_host_is_not_shown_as_fully_staged():
+    world = loaded("a", PAIR)
+    world.save(plan("b", {"east": "h1 absent"}))
+    world.run(3)
+    progress = world.status().loads[-1].progress
+    assert progress.phase == "staging" and progress.fraction <= 0.5
+
+
+def test_a_model_that_never_had_a_standby_is_not_said_to_have_none_left():
+    world = with_standbys("h7")
+    lose(world, "h2")
+    world.load(replace(plan("x", {"east": "h7"}), name="mini"), beside=True)
+    texts = [each.text for each in world.status().problems if each.kind == "no_standby"]
+    assert texts == ["model m: generation 1 ring east has no standby left"]
