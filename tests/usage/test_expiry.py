@@ -212,7 +212,7 @@ def test_a_late_resend_through_a_gateway_that_was_written_off_is_a_gap(books, de
     """The operator's word that the gateway is gone stands in for its confirmation."""
     books.send(1)
     if details == "gone":
-        books.checkpoint(1200)
+        books.pass_minutes(20)
     books.silent.add("g")
     books.checkpoint(1)
     books.accept_all()
@@ -223,7 +223,7 @@ def test_a_late_resend_through_a_gateway_that_was_written_off_is_a_gap(books, de
     for batch in batches.get(its_rows, [[rows, copy]]):
         books.ledger.book(batch)
     books.checkpoint(1)
-    is_known = details == "spared" and its_rows != "come first"
+    is_known = details == "spared"
     assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "" if is_known else LATE)
     assert books.ask("tenant", tenant="acme")[0][0]["repeated_rows"] == 10
 
@@ -340,16 +340,7 @@ def test_whatever_resends_gateways_admit_each_request_is_billed_once(seed):
     assert refused and books.size("requests") < len(most)
 
 
-@pytest.mark.parametrize(
-    "sending",
-    [
-        Sending.FIRST,
-        pytest.param(
-            Sending.RESENT,
-            marks=pytest.mark.xfail(strict=True, reason="a resumed stream holds no horizon back"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("sending", [Sending.FIRST, Sending.RESENT])
 def test_an_excess_of_details_moves_no_horizon_past_a_stream_that_may_be_resumed(story, sending):
     async def tell(world):
         born = world.journal.runs_known_at - 3600

@@ -184,7 +184,6 @@ def test_a_neighbour_leaves_a_crashed_gateway_s_counts_however_old_they_are(clus
     assert cluster.json("usage", "--by", "tenant")["tenants"][0]["completion_tokens"] >= 20
 
 
-@pytest.mark.xfail(strict=True, reason="only the details of the accepted gap's time are set aside")
 def test_what_a_node_serves_after_it_was_written_off_is_billed_however_late():
     books = Books(InMemory())
     books.silent = {"g", "h6"}

@@ -5,8 +5,8 @@
   never in a closed period.
 - A request's details are read back and its old count taken back, so a repeat changes nothing.
 - Details outlast every run that could repeat them (see `expiry`), unless that run was written off.
-  Those of its gap are then `spared`. Without details a repeat cannot be told from news, so such a
-  fact makes a gap, and adds nothing to a bill.
+  They are then `spared`. Without details a repeat cannot be told from news, so such a fact
+  makes a gap, and adds nothing to a bill.
 """
 
 import math
@@ -343,8 +343,9 @@ class Booking:
         sql = "SELECT request, generation, details, began, latest FROM usage_requests WHERE request"
         stored = {row[:2]: row for row in db.among(sql, (request for request, _ in keys))}
         aged = [key for key in keys if self._news[key].born <= self._expired]
-        aside = spared.read(db, aged)
-        absences = spared.absences(db) if aged else []
+        spared_since = spared.since(db)
+        # A row does not say when its request was born.
+        aside = spared.read(db, keys if spared_since <= self._expired else aged)
         filed: list[tuple[object, ...]] = []
         grown: list[tuple[object, ...]] = []
         for key in keys:
@@ -357,8 +358,7 @@ class Booking:
             if request.has_shed:
                 read_repeats(db, key, request, {each[0] for each in news.ranges})
             if is_aged := news.born <= self._expired:
-                is_spared = any(since <= news.born <= until for since, until in absences)
-                is_aged = not is_spared or bool(row and key in aside)
+                is_aged = news.born < spared_since or bool(row and key in aside)
             # Safeguard: a report that is older than its details is not booked
             if is_aged and not self._drop_aged(key, request, news):
                 continue

@@ -39,7 +39,7 @@ def advance(
     A stream that has been `running_since` must stay open to resuming, whatever the excess.
     """
     was = head
-    spared.end_absences(db, math.inf if is_full else now - AWAITED_S)
+    spared.end_absences(db, head, math.inf if is_full else now - AWAITED_S)
     if head.confirmed_at > now + SKEW_S or head.horizon > max(now, head.expired):
         head = head._replace(horizon=0, confirmed=0, confirmed_at=0, cleared=0)  # A faster clock's.
     # A dead run's whole log is booked: the next run on its disk sends it before it says so.

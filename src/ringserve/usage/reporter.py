@@ -30,7 +30,6 @@ from ringserve.protocol.usage import (
     Delivery,
     LedgerToNode,
     Offer,
-    Sending,
     Trouble,
     Witness,
 )
@@ -50,6 +49,8 @@ SILENT_S = 10.0
 LIFE_S = 20.0
 """A node says something this often, so that the ledger keeps its link."""
 FLUSH_S = 2.0
+RESUMED_S = 24 * 3600
+"""A later resend does not keep its request open to another, or one client could defeat `Keep`."""
 MAX_WAITING = 200_000
 """Deliveries that may wait for a stalled disk. Any more are lost, and the ledger names a gap."""
 REAL_DISK = Disk()
@@ -198,8 +199,7 @@ class Reporter:
             running = self.running()
             # Safeguard: a request that is under way holds its details back
             horizon = min([self._horizon, *(each.born for each in running)])
-            # Resends do not count, or a client could hold the horizon back for as long as it liked.
-            births = (each.born for each in running if each.sending is not Sending.RESENT)
+            births = (each.born for each in running if each.began < each.born + RESUMED_S)
             self._running_since = min(births, default=NEVER)
             facts = self._now(), self._asked, running, horizon
             await self._writer.call(partial(scribe.checkpoint, *facts, last=last))
