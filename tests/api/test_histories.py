@@ -101,7 +101,8 @@ def test_inline_thinking_that_the_prompt_opened_is_thinking_when_it_is_sent_back
     chat = [*HI, choice(model, **inline)["message"], *HI]
     assert chat[1]["content"] == "Hm.</think>12"
     assert "assistant<:>12<|end|>" in prompt(model, chat, **inline)
-    assert "assistant<:>Hm.</think>12<|end|>" in prompt(model, chat), "this one mentions the tag"
+    chat = [*HI, say("assistant", "Use </think> 12"), *HI]
+    assert "assistant<:>Use </think> 12<|end|>" in prompt(model, chat), "this one mentions the tag"
 
 
 def test_an_answer_is_not_cut_at_the_thinking_of_the_one_that_it_is_joined_with(tmp_path):

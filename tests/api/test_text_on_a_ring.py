@@ -23,6 +23,7 @@ SCRIPTS = [
     ["<quotes>", '<tool_call>{"name": "f", "arguments": ', "{'city': 'Oslo'}", "}</tool_call>"],
     ["<advice>", CALL + "\n", '{"name": "f", "advice": "never"}'],
     ["<late>", "Well.", "<think>", "I could@", CALL, " No.", "</think>", "I will", " not."],
+    ["<unsure>", "Well:", "<think>", "I could@", CALL, " No.", "</think>", "I will", " not."],
     ["<first>", "<think>", "I could@", CALL, " No.", "</think>", "I will", " not."],
     ["<json>", '{"city": "Lund",', "\n\n", ' "unit": "°C"}'],
     ["<json>", '{"city": "Lund",', "\n\n", ' "unit": "°C"}'],
@@ -80,13 +81,14 @@ def test_json_after_a_call_is_text(ask):
 @pytest.mark.parametrize("strict", [False, True])
 def test_a_draft_in_late_or_continued_thinking_is_not_made(ask, strict):
     said = ask("<late>", tools=tools(strict=strict)).message
-    assert (said.content, said.tool_calls) == ("".join(SCRIPTS[3][1:]), None)
+    assert (said.content, said.tool_calls) == ("Well.I will not.", None)
+    assert said.reasoning == f"I could@{CALL} No."
     chat = [*HI, say("assistant", "<think>I could@")]
     said = ask("<first>", chat, tools=tools(strict=strict), continue_final_message=True).message
     assert (said.reasoning, said.content, said.tool_calls) == (CALL + " No.", "I will not.", None)
     chat = [*HI, say("assistant", "Well.<think>I could@")]
     said = ask("<late>", chat, tools=tools(strict=strict), continue_final_message=True).message
-    assert (said.content, said.tool_calls) == ("".join(SCRIPTS[3][4:]), None)
+    assert (said.reasoning, said.content, said.tool_calls) == (CALL + " No.", "I will not.", None)
 
 
 def test_json_under_a_schema_cannot_be_continued(ask):
@@ -123,11 +125,10 @@ def test_a_result_waits_for_an_earlier_call_s_across_other_messages(gateway):
 
 
 def test_a_stop_string_that_discards_a_waiting_call_says_so(ask):
-    found = ask("<late>", tools=tools(), stop="</tool_call>")
+    found = ask("<unsure>", tools=tools(), stop="</tool_call>")
     assert (found.finish_reason, found.message.tool_calls) == ("length", None)
 
 
-@pytest.mark.xfail(strict=True, reason="at a stop string, it looks like a draft in late thinking")
 def test_a_call_after_a_mention_is_made_at_a_stop_string(ask):
     assert ask("<mention>", tools=tools(), stop="</tool_call>").finish_reason == "tool_calls"
 

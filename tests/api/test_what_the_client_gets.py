@@ -116,7 +116,7 @@ def test_just_the_calls_that_were_made_are_returned_and_all_else_is_text(model):
             if kind == "prose":
                 piece = random.choice(PROSE)
             elif kind == "draft":
-                piece = f"Well.<think>{piece}{random.choice(['', ' No, too risky.'])}</think>"
+                piece = f"Well:<think>{piece}{random.choice(['', ' No, too risky.'])}</think>"
             text += gap * bool(place) + piece
             if kind == "call" and not (content and model.format == "llama3"):
                 calls.append(call)
@@ -183,6 +183,7 @@ def test_log_probabilities_spell_just_the_content(tmp_path, shown):
     tokenizer, random = scripted(tmp_path, ["<:>"]).tokenizer, Random(1)
     for _ in range(300):
         text = random.choice(["", "<think>\nSecret é\n</think>\n\n", " <think>Secret"])
+        text = random.choice(["", "", "Voilà. "]) + text
         text += "".join(random.choices(["No", " idé", " ST", "OP", "\n", "<thi"], k=6))
         body = {"logprobs": True, "top_logprobs": 1, "reasoning_format": shown}
         body["stop"] = random.choice([None, "STOP", "é\n"])
@@ -221,13 +222,6 @@ def test_a_new_message_loses_the_space_that_the_folder_s_decoder_removes(tmp_pat
     assert content({"role": "assistant", "content": "Oh."}) == " Yes"
 
 
-@pytest.mark.parametrize(("least", "content"), [(1, "a"), (2, "a.b"), (3, "a.b"), (4, "a.b..c")])
-def test_a_stop_string_within_min_tokens_is_text_as_in_vllm(tmp_path, least, content):
-    model = scripted(tmp_path, ["<:>", "a", ".", "b", "..", "c"])
-    assert choice(model, stop=".", min_tokens=least)["message"]["content"] == content
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="min_tokens outranks a stop string")
 def test_a_stop_string_within_min_tokens_is_not_sent(tmp_path):
     model = scripted(tmp_path, ["<:>", "a", ".", "b", "..", "c"])
     assert "." not in choice(model, stop=".", min_tokens=3)["message"]["content"]
@@ -248,7 +242,6 @@ def test_a_model_that_begins_its_json_with_a_space_is_not_steered_to_a_call(tmp_
     assert found["finish_reason"] == "stop"
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from an answer that shows the tags")
 def test_thinking_that_follows_some_text_comes_back_apart(tmp_path):
     model = scripted(tmp_path, ["<:>", "Well.", "<think>", "Hm.", "</think>", "12"])
     assert choice(model)["message"].get("reasoning") == "Hm."
@@ -259,7 +252,59 @@ def test_a_call_that_a_stop_string_cuts_at_its_marker_is_said_to_be_cut(tmp_path
     assert answer == ("", "<tool_call>", [], True)
 
 
-@pytest.mark.xfail(strict=True, reason="the stage spells each special token that a stop names")
 def test_a_stop_string_that_never_matches_changes_nothing(tmp_path):
     model = scripted(tmp_path, ["<:>", "Yes.", "<|turn|>", " Bye."], special=["<|turn|>"])
     assert choice(model, stop="<|turn|>user")["message"]["content"] == "Yes. Bye."
+
+
+def test_late_thinking_comes_apart_by_every_api_and_a_shown_block_stays(model):
+    for _ in range(30):
+        draft = model.call()[0].replace("</think>", "")
+        block = f"<think>\n{draft} No.\n</think>\n\n"
+        assert model.answer(f"Well. {block}12") == (f"{draft} No.", "Well. 12", [], False)
+        assert model.answer(f"Well.{block}12")[:2] == (f"{draft} No.", "Well.\n\n12")
+        assert model.answer("Well.<think>Hm", Finish.LENGTH) == ("Hm", "Well.", [], True)
+        for shown in (
+            "Like this:\n<think>a</think>b",
+            "See.\n```\nHi.\n<think>a</think>\n```",
+            "Yes. <think> and </think> are tags.",
+            "Yes. <think></think> is empty.",
+            "Yes. <think>...</think> is a block.",
+            "So. " * 70 + "<think>a</think>",
+        ):
+            assert model.answer(shown) == ("", shown, [], False)
+
+
+@pytest.mark.parametrize("logprobs", [False, True])
+@pytest.mark.parametrize(
+    ("stop", "content"),
+    [("<|turn|> Bye!", "Yes. Bye."), ("<|turn|> Bye", "Yes."), ("s.<|turn|> B", "Ye")],
+)
+def test_a_special_token_is_matched_but_never_sent(tmp_path, stop, content, logprobs):
+    model = scripted(tmp_path, ["<:>", "Yes.", "<|turn|>", " Bye."], special=["<|turn|>"])
+    found = choice(model, stop=stop, logprobs=logprobs)
+    assert found["message"]["content"] == content
+    if logprobs:
+        assert (
+            bytes(b for e in found["logprobs"]["content"] for b in e["bytes"]).decode() == content
+        )
+
+
+def test_a_closing_tag_as_a_stop_token_cuts_no_enum_that_spells_it(tmp_path):
+    begun, tag = '\n{"name": "f", "arguments": {"tag": "', "</tool_call>"
+    model = scripted(tmp_path, ["<asked>", "<tool_call>", begun, tag])
+    schema = {"properties": {"tag": {"enum": [tag]}}, "required": ["tag"], "type": "object"}
+    function = {"name": "f", "strict": True, "parameters": schema | {"additionalProperties": False}}
+    found = choice(
+        model,
+        tools=[{"type": "function", "function": function}],
+        stop_token_ids=model.tokenizer.text(tag, False).tolist(),
+        max_tokens=300,
+    )
+    assert json.loads(found["message"]["tool_calls"][0]["function"]["arguments"]) == {"tag": tag}
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from an answer that shows the tags")
+def test_thinking_after_a_colon_comes_back_apart(tmp_path):
+    model = scripted(tmp_path, ["<:>", "Well:", "<think>", "Hm.", "</think>", "12"])
+    assert choice(model)["message"].get("reasoning") == "Hm."

@@ -163,7 +163,6 @@ def test_ids_that_end_alike_stay_apart_where_a_template_wants_short_ones(tmp_pat
     assert len(set(re.findall(r"\[CALL_ID\](.{9})\[", text))) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from an answer that mentions the tag")
 def test_past_thinking_with_no_opening_tag_is_the_template_s_to_drop(tmp_path):
     template = THINKS.replace("m.content", "m.content.split('</think>')[-1]")
     chat = [*HI, say("assistant", "Hm.</think>12"), *HI]
@@ -177,3 +176,12 @@ def test_results_that_a_message_parts_are_shown_in_the_order_of_calls(tmp_path, 
     text = prompt(model, [*start, b, *HI, a], tools=tools())
     assert text == prompt(model, [*start, *HI, a, b], tools=tools())
     assert text.index("ONE") < text.index("TWO") and "[no result]" not in text
+
+
+@pytest.mark.parametrize(
+    "said", ["Hm, use </think>.", "Hm.\n```\n</think>\n```", "Hm.\n</think> closes it."]
+)
+def test_a_past_answer_that_shows_a_closing_tag_loses_nothing(tmp_path, said):
+    template = THINKS.replace("m.content", "m.content.split('</think>')[-1]")
+    chat = [*HI, say("assistant", said), *HI]
+    assert said in prompt(scripted(tmp_path, ["<:>"], template=template), chat)

@@ -24,9 +24,9 @@ def divided(draw):
     return [data[start:end] for start, end in zip([0, *cuts], [*cuts, len(data)], strict=True)]
 
 
-def expected(tokens, stops, min_tokens):
+def expected(tokens, stops):
     data = b""
-    for count, token in enumerate(tokens, 1):
+    for token in tokens:
         known, data = len(data), data + token
         starts = [
             at
@@ -34,7 +34,7 @@ def expected(tokens, stops, min_tokens):
             for at in range(len(data))
             if data.startswith(stop, at) and at + len(stop) > known
         ]
-        if starts and count >= min_tokens:
+        if starts:
             return data[: min(starts)].decode(errors="replace")
     return data.decode(errors="replace")
 
@@ -51,7 +51,7 @@ def test_the_pieces_add_up_to_the_answer_through_a_replay(tokens, stops, min_tok
         released += text.add(token, finish)
         if finish:
             break
-    assert released == expected(tokens, stops, min_tokens)
+    assert released == expected(tokens, stops)
 
 
 def test_only_what_may_become_a_stop_string_is_held():

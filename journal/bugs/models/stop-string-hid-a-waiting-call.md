@@ -6,9 +6,14 @@ Found by an independent tester, a model: part `fixes-text`, script `mention-of-t
 
 **Cause.** Waiting calls were discarded with no note.
 
-**Fix, in part.** Such an answer finishes with `length`.
+**Fix.** A tag that stands as a word of a sentence, after a word and a space and before a space or punctuation, is a mention
+(`backends/think_tags.py`). Calls after it still wait for a closing tag, but are made however the model or a stop string ends the
+answer. That also mends a call that more text followed. After any other open tag, a stop string gives `length`.
 
-**Test.** `test_a_stop_string_that_discards_a_waiting_call_says_so`, on real processes.
+**What cannot be mended.** At a stop string, `Well:<think>I could CALL` is the start both of a draft that would be rejected and of a
+call. The explicit `length` stays there. Making such calls was the tester's other suggestion, and would run rejected drafts.
 
-**Still open.** The call is not made, so the script still fails. At the stop it looks like a draft that the model was about to reject.
-`test_a_call_after_a_mention_is_made_at_a_stop_string` is expected to fail.
+**Tests.** `test_a_call_after_a_mention_is_made_at_a_stop_string` and `test_a_stop_string_that_discards_a_waiting_call_says_so`, on
+real processes.
+
+**Cost.** A model that begins to think in mid-sentence, with a space after the tag, and is stopped at its draft, has that draft made.

@@ -14,7 +14,7 @@ NO_TOKEN = "the request's options allow no token here; does a schema need one of
 class Options(Struct, frozen=True, omit_defaults=True):
     max_tokens: int
     min_tokens: int = 0
-    """The answer's least length, which includes the token that ends it."""
+    """The answer's least length, with the token that ends it, unless a stop string comes first."""
     ignore_eos: bool = False
     stop: tuple[bytes, ...] = ()
     """Stop strings, in UTF-8. None is empty."""
@@ -75,9 +75,7 @@ class Ending:
             known = len(self._tail)
             tail = self._tail + (text_of(text) if options.logprobs else text)
             self._tail = tail[-max(map(len, options.stop)) :]
-            if self.count >= options.min_tokens and any(
-                stop in tail[max(0, known - len(stop) + 1) :] for stop in options.stop
-            ):
+            if any(stop in tail[max(0, known - len(stop) + 1) :] for stop in options.stop):
                 return Finish.STOP_STRING
         if ends:
             return Finish.END_TOKEN

@@ -19,6 +19,8 @@ THINK, THOUGHT = "<think>", "</think>"
 ThinkTags = tuple[str, str]
 UNASKED = "unasked"
 """An effort that turns off a template's switch for thinking, but adds nothing to its prompt."""
+CALL_TAGS = ("<tool_call>", "</tool_call>")
+MARKERS = (*CALL_TAGS, "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]")
 RESULT_TAGS = ("<tool_response>", "</tool_response>")
 """What some clients put around a tool's result themselves."""
 

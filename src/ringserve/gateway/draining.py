@@ -200,7 +200,7 @@ def _lingers(now: float, ring: RingView, for_s: float = 0) -> bool:
 
 
 def _least_tokens(ask: Ask) -> int:
-    return (ask.max_tokens if ask.ignore_eos and not ask.stop else 0) or ask.min_tokens
+    return 0 if ask.stop else (ask.max_tokens if ask.ignore_eos else 0) or ask.min_tokens
 
 
 def _tokens_until_start(ring: RingView) -> float:

@@ -105,8 +105,8 @@ class Oracle:
                 del text[min(start for start in starts if start >= 0) :]
             if finish:
                 reason = "length" if finish is Finish.LENGTH else "stop"
-                return Expected(_said(text, thinking, last=True), count, reason)
-            if len(text) > enough and len(known := _said(text, thinking, last=False)) > enough:
+                return Expected(_said(text, thinking, finish), count, reason)
+            if len(text) > enough and len(known := _said(text, thinking, finish)) > enough:
                 return Expected(known, count, None)
         raise AssertionError("the reference ends every answer")
 
@@ -141,11 +141,11 @@ def _difference(exchange: Exchange, expected: Expected) -> str:
     return ""
 
 
-def _said(written: bytearray, thinking: Thinking | None, *, last: bool) -> str:
+def _said(written: bytearray, thinking: Thinking | None, finish: Finish) -> str:
     text = written.decode(errors="replace")
-    if not last:
+    if not finish:
         text = text[:-1]  # The last character may be only half there.
-    return "".join(ThoughtParser(thinking).feed(text, last)) if thinking else text
+    return "".join(ThoughtParser(thinking).feed(text, finish)) if thinking else text
 
 
 def _joined(content: str | list[dict[str, str]], between: str) -> str:

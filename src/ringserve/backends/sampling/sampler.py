@@ -11,17 +11,19 @@ The options apply in vLLM's order: the grammar, `logit_bias`, the penalties, the
 """
 
 import math
+import re
 import time
 import zlib
 from collections import Counter
+from contextlib import suppress
 from typing import NamedTuple, Protocol
 
 import numpy as np
-from msgspec import Struct, msgpack
+from msgspec import Raw, Struct, json, msgpack
 
 from ringserve.backends.answer import NO_TOKEN, Finish
 from ringserve.backends.attachments import MAX_SAMPLER_BYTES, samplers
-from ringserve.backends.features import Logprob, Sampling
+from ringserve.backends.features import CALL_TAGS, MARKERS, Logprob, Sampling
 from ringserve.backends.interface import Floats, PromptError, Token
 from ringserve.backends.sampling import grammar
 from ringserve.backends.sampling.draw import GREEDY_BELOW, exact_log, log_total, pick
@@ -30,11 +32,10 @@ from ringserve.backends.sampling.thinking import Thought
 from ringserve.backends.text.vocabulary import Vocabulary
 from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, SCORE, Table, TokenIds
 
-CALL_TAGS = ("<tool_call>", "</tool_call>")
-MARKERS = (*CALL_TAGS, "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]")
 SILENT_MARKER = "<|python_tag|>"
 """Llama 3.1 may begin a call with it. It has no text, so a grammar never sees it."""
 MAX_GRAMMAR_BYTES = 2 << 20
+_CALL_START = re.compile(rb'<tool_call>\s*(\{\s*"name")')
 
 
 class _Row(NamedTuple):
@@ -93,6 +94,10 @@ class _Session:
         self._min_tokens = order.min_tokens
         answer = history[order.prompt_tokens :]
         self._counts = Counter(answer)
+        self._texts, self._text = texts, bytearray()
+        """The answer so far, if its grammar has calls in tags."""
+        for token in answer if self._call_tags else ():
+            self._spell(token)
         self._thought = Thought(sampling.thinking, texts, answer) if sampling.thinking else None
         self._seen = np.unique(
             np.array(history if sampling.repetition_penalty != 1 else [], np.intp)
@@ -101,10 +106,15 @@ class _Session:
         self._bias = np.array(list(sampling.logit_bias.values()), np.float32)
         self._log_min_p = exact_log(sampling.min_p)
 
+    def _spell(self, token: int) -> None:
+        self._text += CALL_TAGS[0].encode() if token == self._call_tags[0] else self._texts[token]
+
     def take(self, token: int) -> None:
         """Note the token of the row that is to be sampled."""
         if self.position >= self._prompt_tokens:
             self._counts[token] += 1
+            if self._call_tags:
+                self._spell(token)
             if self.masks and token not in self._silent:
                 self.masks.take(token)
             if self._thought:
@@ -118,8 +128,8 @@ class _Session:
         if self.masks:
             allowed, complete = self.masks.next(len(logits))
             allowed[self._silent] = self.position == self._prompt_tokens
-            # A string takes either tag. Where only the closing one fits, the call's JSON is whole.
-            closes_call = allowed[self._call_tags].tolist() == [False, True]
+            # Free text takes either tag. An `enum` or a `pattern` may take only the closing one.
+            closes_call = allowed[self._call_tags].tolist() == [False, True] and self._has_call()
             allowed[end_tokens + stop_tokens] = complete
             if closes_call:
                 allowed[self._call_tags[1]] = True
@@ -129,6 +139,14 @@ class _Session:
         forced = self._thought.forced() if self._thought else None
         if forced is not None and logits[forced] > -np.inf:  # A grammar first ends a character.
             logits[:forced] = logits[forced + 1 :] = -np.inf
+
+    def _has_call(self) -> bool:
+        """Whether the answer ends with a call's whole JSON. Within a string, quotes are escaped."""
+        for start in _CALL_START.finditer(self._text):
+            with suppress(ValueError, RecursionError):
+                json.decode(self._text[start.start(1) :], type=Raw)
+                return True
+        return False
 
     def weigh(self, logits: Floats) -> None:
         sampling = self.sampling

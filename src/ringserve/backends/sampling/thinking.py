@@ -1,10 +1,11 @@
 """Ends a model's thinking at the request's budget, by making the closing tag its only choice."""
 
 from ringserve.backends.features import ThinkingBudget
+from ringserve.backends.think_tags import opens_thinking
 
 
 class Thought:
-    """One answer so far. As at the gateway, thinking is only what begins it."""
+    """One answer so far. Its thinking is what the gateway takes for that."""
 
     def __init__(self, budget: ThinkingBudget, texts: list[bytes], answer: list[int]) -> None:
         self._budget = budget
@@ -19,10 +20,10 @@ class Thought:
     def forced(self) -> int | None:
         """The closing tag's next token, if the budget is spent and the model still thinks."""
         budget, tokens = self._budget, self._tokens
-        opener, closer = (tag.encode() for tag in budget.tags)
-        if len(tokens) < budget.tokens or closer in self._text:
+        opener, closer = budget.tags
+        if len(tokens) < budget.tokens or closer.encode() in self._text:
             return None
-        if not (budget.opened or self._text.lstrip(b" \t\r\n").startswith(opener)):
+        if not (budget.opened or opens_thinking(self._text.decode(errors="replace"), opener)):
             return None
         closing = list(budget.closing)
         begun = (count for count in range(1, len(closing)) if tokens[-count:] == closing[:count])

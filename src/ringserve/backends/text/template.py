@@ -33,6 +33,7 @@ from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.text.files import TextFiles
 from ringserve.backends.text.turns import FORMS, Form
 from ringserve.backends.text.vocabulary import Vocabulary
+from ringserve.backends.think_tags import ends_a_thought
 
 FILES = {"default": "chat_template.jinja", "tool_use": "additional_chat_templates/tool_use.jinja"}
 
@@ -223,7 +224,7 @@ class ChatTemplate:
         raise refusals[0]
 
     def _without_stray_tags(self, chat: Chat) -> tuple[Chat, dict[str, str]]:
-        """Thinking is only what begins an answer, but templates cut one at any thinking tag.
+        """An answer has at most one block of thinking, but templates cut it at any thinking tag.
 
         Return the chat with a number for each other tag, and the tag of each number.
         """
@@ -234,6 +235,8 @@ class ChatTemplate:
             block, text = "", message["content"]
             if message["role"] == "assistant" and (think in text or thought in text):
                 opened = chat.inline_thinking and self._opens_thinking
+                if not (opened or message.get("reasoning_content") or message.get("thinking")):
+                    opened = ends_a_thought(text, think, thought)
                 if opened or text.lstrip().startswith(think):
                     thinking, end, text = text.partition(thought)
                     block = thinking + end

@@ -22,6 +22,7 @@ from msgspec.structs import replace
 from tokenizers import Tokenizer
 
 from ringserve.backends.features import (
+    MARKERS,
     RESULT_TAGS,
     CallFormat,
     Chat,
@@ -31,7 +32,7 @@ from ringserve.backends.features import (
 )
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.prompts import checked_ids
-from ringserve.backends.sampling.sampler import MARKERS, pack
+from ringserve.backends.sampling.sampler import pack
 from ringserve.backends.text.files import TextFiles
 from ringserve.backends.text.parts import PartTokenizer
 from ringserve.backends.text.template import ChatTemplate, load_template

@@ -11,9 +11,10 @@ from msgspec.json import encode
 from msgspec.structs import replace
 
 from ringserve.gateway.api.events import Arguments, Call, Content, End, Event, Reasoning
+from ringserve.gateway.api.reading import Style
 from ringserve.gateway.api.response import Body, Encoder
 from ringserve.gateway.api.text import AnswerText
-from ringserve.gateway.api.thinking import Thinking, ThoughtParser
+from ringserve.gateway.api.thinking import ThoughtParser
 
 Opener = Reasoning | Content | Call
 """The event with which a block begins."""
@@ -35,8 +36,9 @@ class SummarizedText(AnswerText):
 
     __slots__ = ("_finish", "_thinking_tokens", "_thoughts", "_tokens")
 
-    def __init__(self, stops: tuple[bytes, ...], thinking: Thinking | None) -> None:
-        super().__init__(stops)
+    def __init__(self, stops: tuple[bytes, ...], style: Style) -> None:
+        super().__init__(stops, None, style)
+        thinking = style.thinking
         self._thoughts = ThoughtParser(replace(thinking, shown="inline")) if thinking else None
         self._finish = self._tokens = self._thinking_tokens = 0
 
@@ -44,8 +46,9 @@ class SummarizedText(AnswerText):
         text = AnswerText.add(self, token, finish)
         self._finish = finish
         if self._thoughts:
-            self._tokens += 1
-            if self._thoughts.feed(text, finish != 0)[0]:
+            before, thought, _ = self._thoughts.feed(text, finish)
+            self._tokens = 0 if before and not thought else self._tokens + 1
+            if thought:
                 self._thinking_tokens = self._tokens
             if self._thoughts.is_past:
                 self._thoughts = None

@@ -49,7 +49,7 @@ class ChoicesText(AnswerText):
             AnswerText(
                 choices.options[choice // choices.n].stop,
                 notes(len(several.echoes[choice // choices.n].text)) if notes else None,
-                style.thinking,
+                style,
             )
             for choice, style in enumerate(several.styles)
         ]

@@ -7,6 +7,7 @@ A note spells its token, so it waits for that token's text, and says no more tha
 
 from abc import ABC, abstractmethod
 from collections import deque
+from collections.abc import Container
 from functools import cached_property
 from typing import Any
 
@@ -30,20 +31,23 @@ class Notes(ABC):
         self._written: list[bytes] = []
         self._waiting: deque[tuple[int, bytes, list[Logprob]]] = deque()
         """Where each token's text begins, that text, and its log probabilities."""
-        self._size = self._shown_from = 0
+        self._size = 0
+        self._hidden = range(0)
 
-    def add(self, packed: bytes) -> bytes:
-        """Take a token as the last stage packed it, and return its text."""
-        text, logprobs = _unpack(packed)
-        if text or not logprobs[0][0]:  # Otherwise it is one of the `stop_token_ids`.
+    def add(self, packed: bytes, silent: Container[bytes] = ()) -> bytes:
+        """Take a token as the last stage packed it, and return its text. See `Style.silent`."""
+        spelled, logprobs = _unpack(packed)
+        text = b"" if spelled in silent else spelled
+        if spelled or not logprobs[0][0]:  # Otherwise it is one of the `stop_token_ids`.
             self._waiting.append((self._size, text, logprobs))
         self._size += len(text)
-        return text
+        return spelled
 
-    def hide(self, size: int) -> None:
-        """This many bytes at the answer's start are not sent."""
-        self._shown_from = size
-        self.release(size)
+    def hide(self, part: range) -> None:
+        """These bytes of the answer are not sent."""
+        if part:
+            self._hidden = part
+            self.release(part.stop)
 
     def release(self, size: int, is_cut: bool = False) -> None:
         """This many bytes of the answer are settled. `is_cut`: no more will be sent."""
@@ -52,12 +56,13 @@ class Notes(ABC):
             if at >= size if is_cut else at + len(text) > size:
                 return
             self._waiting.popleft()
+            start, end = max(0, self._hidden.start - at), max(0, self._hidden.stop - at)
             # Safeguard: log probabilities spell only what is sent
-            sent = text[max(0, self._shown_from - at) : size - at]
+            sent = text[:start] + text[end : size - at]
             if sent != text:
                 part = sent, *logprobs[0][1:]
                 logprobs = [part if each == logprobs[0] else each for each in logprobs]
-            if sent or at >= self._shown_from:
+            if sent or at not in self._hidden:
                 self._written.append(self._note(logprobs[0], logprobs[1:]))
 
     def take(self) -> bytes:
@@ -113,7 +118,7 @@ class EchoNotes(CompletionNotes):
         self._text = text
         self._written.append(self._cells((first_token[0], 0, first_token[1]), None, None))
 
-    def add(self, packed: bytes) -> bytes:
+    def add(self, packed: bytes, silent: Container[bytes] = ()) -> bytes:
         chosen, *likeliest = _unpack_score(packed)
         self._written.append(self._note(chosen, likeliest))
         return b""

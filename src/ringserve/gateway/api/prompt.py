@@ -14,7 +14,7 @@ from msgspec.structs import asdict, replace
 
 from ringserve.backends.answer import Options
 from ringserve.backends.choices import Choices
-from ringserve.backends.features import Chat, Features, ThinkingBudget
+from ringserve.backends.features import MARKERS, Chat, Features, Sampling, ThinkingBudget
 from ringserve.backends.interface import PromptError, Tokenizer
 from ringserve.gateway.api.blocks import BlockEncoder, SummarizedText
 from ringserve.gateway.api.choices import ChoicesText, Echo, Several
@@ -66,11 +66,11 @@ class Prompt(Struct, frozen=True):
     def answer_text(self) -> AnswerText:
         encoder = APIS[self.endpoint].encoder
         if issubclass(encoder, BlockEncoder):
-            return SummarizedText(self.options.stop, self.style.thinking)
+            return SummarizedText(self.options.stop, self.style)
         if self.several:
             return ChoicesText(self.several, encoder.NOTES if self.options.logprobs else None)
         notes = encoder.NOTES() if self.options.logprobs else None
-        return AnswerText(self.options.stop, notes, self.style.thinking)
+        return AnswerText(self.options.stop, notes, self.style)
 
 
 def check_size(ask: Ask, context_tokens: int) -> None:
@@ -300,7 +300,8 @@ def _with_extras(prompt: Prompt, ask: Ask, features: Features) -> Prompt:
         sampler = features.sampler(sampling, len(prompt.tokens), ask.min_tokens)
     logprobs = sampling.logprobs is not None
     options = replace(prompt.options, sampler=sampler, logprobs=logprobs)
-    prompt = replace(prompt, options=options, style=Style(thinking, calling, logprobs))
+    silent = _silent(sampling, features) if ask.extras.skip_special_tokens else frozenset()
+    prompt = replace(prompt, options=options, style=Style(thinking, calling, logprobs, silent))
     return replace(prompt, style=_style(prompt, options.seed))
 
 
@@ -338,6 +339,14 @@ def _spelled_tokens(ask: Ask, features: Features) -> tuple[int, ...]:
     if features.silent_tokens is None:
         raise unsupported("skip_special_tokens", "is not supported by this model")
     return features.silent_tokens
+
+
+def _silent(sampling: Sampling, features: Features) -> frozenset[bytes]:
+    tokens = [each for each in sampling.spelled_tokens if each in (features.silent_tokens or ())]
+    if not tokens:
+        return frozenset()
+    markers = MARKERS if sampling.spell_markers or sampling.grammar else ()
+    return frozenset(name.encode() for name in features.pieces(tokens) if name not in markers)
 
 
 def _beyond_plain(extras: Extras) -> str | None:

@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from ringserve.backends.answer import Finish
-from ringserve.gateway.api.events import Content, End, Event, Reasoning
+from ringserve.gateway.api.events import Content, End, Event, Reasoning, joined
 from ringserve.gateway.api.thinking import Thinking, ThoughtParser
 from ringserve.gateway.api.tool_calls import Calling, CallParser
 
@@ -14,15 +14,18 @@ class Style(Struct, frozen=True):
     thinking: Thinking | None = None
     calling: Calling | None = None
     logprobs: bool = False
+    silent: frozenset[bytes] = frozenset()
+    """Special tokens that are spelled only so that a stop string can match them."""
 
 
 class Reader:
-    __slots__ = ("_calls", "_shown", "_thoughts", "hidden")
+    __slots__ = ("_calls", "_has_spoken", "_shown", "_thoughts", "hidden")
 
     def __init__(self, style: Style) -> None:
         self._thoughts = ThoughtParser(style.thinking) if style.thinking else None
         self._shown = style.thinking.shown if style.thinking else None
         self._calls = CallParser(style.calling) if style.calling else None
+        self._has_spoken = False
         self.hidden = 0
         """How many characters at the answer's start are thinking that no event shows."""
 
@@ -31,17 +34,25 @@ class Reader:
         events: list[Event] = []
         if self._thoughts:
             given = len(text)
-            thought, text = self._thoughts.feed(text, finish != 0)
-            self.hidden += (given - len(text)) * (self._shown == "hidden")
-            if thought and self._shown != "hidden":
-                events.append(Reasoning(thought) if self._shown == "apart" else Content(thought))
-        if self._calls:
-            events += self._calls.feed(text, finish)
-        elif text:
-            events.append(Content(text))
+            before, thought, text = self._thoughts.feed(text, finish)
+            self._has_spoken |= bool(before)
+            if self._shown == "hidden" and not self._has_spoken:
+                self.hidden += given - len(text)
+            if not thought:
+                text = before + text
+            else:
+                events += self._said(before, 0) + (self._calls.pause() if self._calls else [])
+                if self._shown != "hidden":
+                    events.append((Reasoning if self._shown == "apart" else Content)(thought))
+        events = joined(events + self._said(text, finish)) if events else self._said(text, finish)
         if finish:
             events.append(self._end(finish))
         return events
+
+    def _said(self, text: str, finish: int) -> list[Event]:
+        if self._calls:
+            return self._calls.feed(text, finish)
+        return [Content(text)] if text else []
 
     def _end(self, finish: int) -> End:
         if finish == Finish.LENGTH:

@@ -8,7 +8,10 @@ from codecs import utf_8_decode
 
 from ringserve.backends.answer import Finish
 from ringserve.gateway.api.logprobs import Notes
-from ringserve.gateway.api.thinking import Thinking, ThoughtParser
+from ringserve.gateway.api.reading import Style
+from ringserve.gateway.api.thinking import ThoughtParser
+
+_PLAIN = Style()
 
 
 class AnswerText:
@@ -18,19 +21,26 @@ class AnswerText:
         "_longest",
         "_notes",
         "_released",
+        "_said",
+        "_silent",
+        "_silent_at",
         "_stops",
         "stopped_by",
         "tail",
     )
 
     def __init__(
-        self, stops: tuple[bytes, ...], notes: Notes | None = None, thinking: Thinking | None = None
+        self, stops: tuple[bytes, ...], notes: Notes | None = None, style: Style = _PLAIN
     ) -> None:
         self._notes = notes
         self._hidden = None
-        if notes and thinking and thinking.shown == "hidden":
+        if notes and (thinking := style.thinking) and thinking.shown == "hidden":
             self._hidden = ThoughtParser(thinking)
-        self._released = 0
+        self._released = self._said = 0
+        """How many bytes have been returned, and how many of them came before any thinking."""
+        self._silent = style.silent
+        self._silent_at: list[range] = []
+        """Where their names lie in what is held."""
         self._stops = stops
         self._longest = max(map(len, stops), default=0)
         self._held = self.stopped_by = b""
@@ -40,8 +50,10 @@ class AnswerText:
     def add(self, token: bytes, finish: int) -> str:
         """Take the next token's text and its `Finish`, and return what it releases."""
         if self._notes:
-            token = self._notes.add(token)
+            token = self._notes.add(token, self._silent)
         pending = safe = self._held + token
+        if self._silent and token in self._silent:
+            self._silent_at.append(range(len(self._held), len(pending)))
         if self._stops:
             self.tail = (self.tail + token)[-self._longest :]
             if finish == Finish.STOP_STRING:
@@ -51,16 +63,36 @@ class AnswerText:
                 safe = pending[: self._possible_stop_at(pending)]
         text, used = utf_8_decode(safe, "replace", finish != 0)
         self._held = pending[used:]
+        unfinished = len(safe) - used
+        if self._silent_at:
+            spoken = self._spoken(safe[:used])
+            text, used = spoken.decode(errors="replace"), len(spoken)
         if self._notes:
-            settled, self._released = self._released + len(safe), self._released + used
+            self._released += used
             if self._hidden:
-                thought, said = self._hidden.feed(text, finish != 0)
-                if thought or said or finish:
-                    self._notes.hide(self._released - len(said.encode()))
-                self._hidden = None if said else self._hidden
+                self._hide(self._notes, self._hidden, text, finish)
             if not self._hidden:
-                self._notes.release(settled, finish == Finish.STOP_STRING)
+                self._notes.release(self._released + unfinished, finish == Finish.STOP_STRING)
         return text
+
+    def _spoken(self, released: bytes) -> bytes:
+        """Leave out the special tokens, which no stop string has matched."""
+        silent, size = {at for each in self._silent_at for at in each}, len(released)
+        later = (each for each in self._silent_at if each.stop > size)
+        self._silent_at = [range(each.start - size, each.stop - size) for each in later]
+        return bytes(byte for at, byte in enumerate(released) if at not in silent)
+
+    def _hide(self, notes: Notes, thoughts: ThoughtParser, text: str, finish: int) -> None:
+        before, thought, after = thoughts.feed(text, finish)
+        if before:
+            # The parser may have held or removed white space at its start.
+            rest = text.partition(before.lstrip() or before)[2]
+            self._said = self._released - len(rest.encode())
+            notes.release(self._said)
+        if thought or after or finish:
+            notes.hide(range(self._said, self._released - len(after.encode())))
+        if after or (finish and self._said):
+            self._hidden = None
 
     def take_notes(self) -> bytes:
         """Return the log probabilities since the last call. Joined notes are notes too."""

@@ -1,8 +1,11 @@
 """Divides an answer's text into the model's thinking and the rest, as the text arrives.
 
-Thinking is known by its position alone. A block exists only if the prompt opened it or the answer
-begins with the opening tag, and the first closing tag ends it. Any other tag is text, though
-`tool_calls` makes no call between two of them. A continued message counts from its own beginning.
+An answer has at most one block: the prompt opened it, or the answer does (see `think_tags`). The
+first closing tag ends it. Any other tag is text, though `tool_calls` makes no call between two of
+them. A continued message counts from its own beginning.
+
+A block that follows some text is held until it closes. If the model ends its answer first, the tag
+was only mentioned.
 """
 
 from typing import Literal
@@ -10,13 +13,15 @@ from unicodedata import normalize
 
 from msgspec import Struct
 
+from ringserve.backends import think_tags
+from ringserve.backends.answer import Finish
 from ringserve.backends.features import THINK, THOUGHT, Features, ThinkTags
 from ringserve.rows import TokenIds
 
 Shown = Literal["apart", "inline", "hidden"]
 """Where thinking goes: in a field of its own, in the content with its tags, or nowhere."""
 
-_SPACE = " \t\r\n"
+_Place = Literal["start", "tag", "inside", "past"]
 _BREAKS = "\r\n"
 """Line breaks next to a tag belong to the tag. Other white space may be a line's indentation."""
 
@@ -38,22 +43,27 @@ def thinking_after(
     opener, closer = tags = getattr(features, "think_tags", (THINK, THOUGHT))
     padded = getattr(features, "pads_text", False) and not begun
     ending = features.decode(prompt[-16 - len(begun.encode()) :].tolist()) if features else ""
+    has_opened = think_tags.opens_thinking(begun, opener)
     # The tokenizer may have normalized the text, and the template may have trimmed it.
     ending, begun = ("".join(normalize("NFKC", text).split()) for text in (ending, begun))
     # Safeguard: a prompt can open thinking
-    opened = ending.removesuffix(begun).endswith(opener) or begun.startswith(opener)
+    opened = ending.removesuffix(begun).endswith(opener) or has_opened
     return Thinking(tags, opened and closer not in begun, shown, padded)
 
 
 class ThoughtParser:
-    __slots__ = ("_after_tag", "_breaks", "_held", "_keeps_tags", "_padded", "_place", "_tags")
+    __slots__ = (
+        "_after_tag", "_breaks", "_held", "_keeps_tags", "_padded", "_place", "_preamble", "_tags",
+    )  # fmt: skip
 
     def __init__(self, thinking: Thinking) -> None:
         self._tags = thinking.tags
         self._padded = thinking.padded
         self._keeps_tags = thinking.shown == "inline"
         self._breaks = "" if self._keeps_tags else _BREAKS
-        self._place: Literal["start", "inside", "past"] = "inside" if thinking.opened else "start"
+        self._place: _Place = "inside" if thinking.opened else "start"
+        self._preamble = ""
+        """The text that has been released at the start."""
         self._after_tag = thinking.opened
         """Only line breaks have come since a tag."""
         self._held = ""
@@ -64,37 +74,61 @@ class ThoughtParser:
         """Whether no later text can be thinking."""
         return self._place == "past"
 
-    def feed(self, text: str, last: bool) -> tuple[str, str]:
-        """Take more text, and return the thinking and then the other text that it releases."""
-        thought = ""
+    def feed(self, text: str, finish: int) -> tuple[str, str, str]:
+        """Take more text, and the `Finish` of its last token.
+
+        Return what that releases: text before the thinking, the thinking, and text after it.
+        """
         if self._padded and text:
             self._padded, text = False, text.removeprefix(" ")
+        before = thought = ""
         if self._place == "start":
-            thought, text = self._at_start(self._held + text, last)
+            before, text = self._at_start(self._held + text, finish != 0)
+        if self._place == "tag":
+            thought, text = self._at_tag(text, finish)
         if self._place == "inside":
-            more, text = self._inside(self._held + text, last)
+            more, text = self._inside(self._held + text, finish != 0)
             thought += more
-        return thought, self._trimmed(text) if self._after_tag else text
+        return before, thought, self._trimmed(text) if self._after_tag else text
 
     def _at_start(self, text: str, last: bool) -> tuple[str, str]:
-        opener, begun = self._tags[0], text.lstrip(_SPACE)
-        self._held = ""
-        # Safeguard: only a tag that comes first opens thinking
-        if begun.startswith(opener):
-            self._place, self._after_tag = "inside", True
-            space, _, rest = text.partition(opener)
-            return space + opener if self._keeps_tags else "", rest
-        if opener.startswith(begun) and not last:
+        opener, self._held = self._tags[0], ""
+        before = text.partition(opener[0])[0]
+        preamble, rest = self._preamble + before, text[len(before) :]
+        if not preamble.strip(think_tags.SPACE):
+            before = preamble = ""  # White space belongs to a tag that comes first.
+        may_open = opener.startswith(rest[: len(opener)])
+        if preamble and rest:
+            may_open &= think_tags.is_preamble(preamble)
+        is_early = len(rest) < len(opener) + think_tags.LOOKAHEAD * bool(preamble)
+        self._preamble, text = preamble, text[len(before) :]
+        if may_open and is_early and len(preamble) <= think_tags.MAX_PREAMBLE and not last:
             self._held = text
-            return "", ""
-        self._place = "past"
-        return "", text
+            return before, ""
+        # Safeguard: a tag that is mentioned opens no thinking
+        self._place = "tag" if think_tags.opens_thinking(preamble + text, opener) else "past"
+        return before, text
+
+    def _at_tag(self, more: str, finish: int) -> tuple[str, str]:
+        opener, closer = self._tags
+        text, self._held = self._held + more, ""
+        if self._preamble and closer not in text[-len(more) - len(closer) :]:
+            if not finish:
+                self._held = text
+                return "", ""
+            if finish == Finish.END_TOKEN:
+                self._place = "past"
+                return "", text
+        self._place, self._after_tag = "inside", True
+        space, _, rest = text.partition(opener)
+        return space + opener if self._keeps_tags else "", rest
 
     def _inside(self, text: str, last: bool) -> tuple[str, str]:
         closer = self._tags[1]
         thought, closed, rest = self._trimmed(text).partition(closer)
         if closed:
-            self._place, self._after_tag = "past", True
+            # Line breaks stay where nothing else parts two texts.
+            self._place, self._after_tag = "past", not self._preamble[-1:].strip()
             return thought + closer if self._keeps_tags else thought.rstrip(_BREAKS), rest
         if last:
             return thought, ""

@@ -13,9 +13,10 @@
 - Under a `response_format`, only what begins as the grammar's calls do is a call. The rest is JSON.
 - After a marker, arguments are passed on as the model writes them. If more follows within the call,
   it is added to them, so that they are no JSON. Only `all_whole` says that calls are fit to run.
-- Thinking that begins an answer never comes here. A later opening tag may begin more thinking, or
-  be only a mention. So calls after it wait, and are content if a closing tag follows. With none,
-  they are made only if the model ends its answer with them. A tag in quotes opens nothing.
+- An answer's block of thinking never comes here. Another opening tag may begin more thinking, or be
+  only a mention. So calls after it wait, and are content if a closing tag follows. With none, they
+  are made if the tag was a word of a sentence, or if the model ends its answer with them. A tag in
+  quotes opens nothing.
 - What turns out to be no call is content. No text is lost but the calls' own framing.
 """
 
@@ -28,6 +29,7 @@ import msgspec
 
 from ringserve.backends.answer import Finish
 from ringserve.backends.features import THINK, THOUGHT, CallFormat, ThinkTags
+from ringserve.backends.think_tags import is_a_word
 from ringserve.gateway.api.constraints import NAME
 from ringserve.gateway.api.events import Arguments, Call, Content, Event, joined
 from ringserve.gateway.api.ids import digest
@@ -108,7 +110,10 @@ class CallParser:
         self._recent = ""
         """The end of the text, if it may be a thinking tag."""
         self._previous = self._before_tag = ""
+        """The last two characters, and the two before that tag."""
         self._after_tag = False
+        self._may_think = False
+        """One of the tags that are open was more than a word of a sentence."""
         self._doubt: _Doubt | None = None
         self._events: list[Event] = []
         for character in calling.lead:
@@ -132,7 +137,7 @@ class CallParser:
             # Most text is far from any call or tag, and need not be read a character at a time.
             plain = text.partition("<")[0].partition("[")[0].rstrip(_SPACE)
             self._say(plain)
-            self._previous, text = plain[-1:] or self._previous, text[len(plain) :]
+            self._previous, text = (self._previous + plain)[-2:], text[len(plain) :]
         for character in text:
             self._read(character)
             self._watch_tags(character)
@@ -140,6 +145,11 @@ class CallParser:
             self._end(finish)
         events, self._events = self._events, []
         return joined(events)
+
+    def pause(self) -> list[Event]:
+        """Thinking comes next, and only white space can be held before it."""
+        held, self._held = self._held, ""
+        return [Content(held)] if held else []
 
     def _end(self, finish: int) -> None:
         if finish == Finish.STOP_STRING and self._read in (self._before_call, self._in_name):
@@ -158,8 +168,9 @@ class CallParser:
             self._give_up()
         if doubt := self._doubt:
             ends_in_calls = self.all_whole and not any(type(e) is Content for e in doubt.events)
+            was_mentioned = not self._may_think and finish != Finish.LENGTH
             # Safeguard: thinking that was cut off makes no call
-            if ends_in_calls and finish == Finish.END_TOKEN:
+            if was_mentioned or (ends_in_calls and finish == Finish.END_TOKEN):
                 self._events += doubt.events
             else:
                 self._take_for_draft(doubt)
@@ -171,15 +182,17 @@ class CallParser:
         if self._in_string or not self._opener:
             return
         opening, closing = self._calling.tags
-        if self._recent == opening:
-            self._after_tag |= not (character == self._before_tag and character in _QUOTES)
+        is_quoted = character in _QUOTES and self._before_tag.endswith(character)
+        if self._recent == opening and not is_quoted:
+            self._after_tag = True
+            self._may_think |= not is_a_word(self._before_tag, character)
         if character == opening[0]:  # It occurs only once in a tag.
             self._recent, self._before_tag = "", self._previous
-        recent, self._previous = self._recent + character, character
+        recent, self._previous = self._recent + character, self._previous[-1:] + character
         self._recent = recent if opening.startswith(recent) or closing.startswith(recent) else ""
         # Safeguard: a call between thinking tags is a draft
         if recent == closing:
-            self._after_tag = False
+            self._after_tag = self._may_think = False
             if self._doubt:
                 self._take_for_draft(self._doubt)
 

@@ -1,0 +1,15 @@
+# A past `thought</think>answer` kept its thought in the prompt
+
+Known bug K30, which the model that hid stray tags from templates had recorded as a cost.
+
+**How it showed.** A history from a server that leaves thinking in the content got another prompt than `transformers` renders.
+
+**Cause.** Every closing tag with no opening one was hidden from the template, so that a mention would lose no text.
+
+**Fix.** The first closing tag is the template's if it follows the end of a sentence or a line, outside backticks, no space or
+punctuation follows it, and the message has no thinking of its own (`ends_a_thought`). Any other stays text: a thought that ends in
+mid-sentence is the same text as a mention, and keeping too much loses nothing.
+
+**Tests.** `test_past_thinking_with_no_opening_tag_is_the_template_s_to_drop` and `test_a_past_answer_that_shows_a_closing_tag_loses_nothing`.
+
+**Cost.** A past answer that shows the bare tag on a line of its own, outside code, loses what precedes it, as in `transformers`.

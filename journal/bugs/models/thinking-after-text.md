@@ -1,0 +1,24 @@
+# Thinking that followed some text came back as content
+
+Known bug K29, which the model that wrote the reader had recorded as a cost.
+
+**How it showed.** `Well.<think>Hm.</think>12` was all content, also with thinking hidden.
+
+**Cause.** Only a tag that came first opened thinking.
+
+**Fix, in part.** An answer's first tag also opens thinking after up to 256 characters of whole sentences with no sign of code or
+quotation, unless a space, punctuation or the closing tag follows it (`backends/think_tags.py`). The reader, the log probabilities,
+continued messages and the budget share that rule. The block is held until it closes. If the model ends its answer first it is text,
+and if the answer is cut it is thinking.
+
+**Weighed.** Taking every closed block for thinking would empty an answer that shows the format, or a regular expression for it.
+Not holding the block would hide the rest of an answer, and its calls, after a stray tag.
+
+**Still open.** A second block, or one after code, a colon or a long text. `Like this:<think>a</think>` is the same tokens whether the
+model thinks or shows the tags, so no reader is right for both. It stays text, and no call in it is made.
+
+**Tests.** `test_thinking_that_follows_some_text_comes_back_apart`, `test_late_thinking_comes_apart_by_every_api_and_a_shown_block_stays`,
+and on real processes `test_a_draft_in_late_or_continued_thinking_is_not_made`. `test_thinking_after_a_colon_comes_back_apart` is
+expected to fail.
+
+**Cost.** Late thinking is not streamed. A bare example block right after an answer's first sentences is taken for thinking.

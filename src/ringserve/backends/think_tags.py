@@ -1,0 +1,44 @@
+"""Which thinking tags are meant, and which are only mentioned.
+
+The gateway's readers, the budget for thinking and the chat template all ask here. Text that is
+taken for thinking may be hidden or dropped, so a tag in any doubt is text.
+"""
+
+import re
+
+SPACE = " \t\r\n"
+MAX_PREAMBLE = 256
+LOOKAHEAD = 2
+"""So many characters after a late opening tag decide whether it opens thinking."""
+IN_A_SENTENCE = " .,;:!?)\u2026"
+"""What follows a tag that is used as a word."""
+
+_STOPS = ".!?\u3002\uff01\uff1f"
+_PREAMBLE = re.compile(rf'[^`"{{}}\[\]<>=|#]*[{_STOPS}][{SPACE}]*')
+"""Whole sentences, with no sign of code, a quotation or a call."""
+_THOUGHT = re.compile(rf"[^{IN_A_SENTENCE}](?!/)")
+_AFTER_A_WORD = re.compile(r"\w ")
+
+
+def is_preamble(text: str) -> bool:
+    return len(text) <= MAX_PREAMBLE and bool(_PREAMBLE.fullmatch(text))
+
+
+def opens_thinking(answer: str, opener: str) -> bool:
+    """Whether its first opening tag comes first, or begins a thought after a few sentences."""
+    before, tag, after = answer.partition(opener)
+    if not (tag and before.strip(SPACE)):
+        return bool(tag)
+    return is_preamble(before) and bool(_THOUGHT.match(after))
+
+
+def is_a_word(before: str, after: str) -> bool:
+    """Of a tag, by the two characters before it and the one after, as in "the <think> tag"."""
+    return bool(_AFTER_A_WORD.fullmatch(before)) and after in IN_A_SENTENCE
+
+
+def ends_a_thought(answer: str, opener: str, closer: str) -> bool:
+    """Whether its first closing tag ends thinking that the answer's prompt had opened."""
+    before, tag, after = answer.partition(closer)
+    is_quoted = before.count("`") % 2 or after.startswith(tuple(IN_A_SENTENCE))
+    return bool(tag) and before.endswith((*_STOPS, "\n")) and not (opener in before or is_quoted)
