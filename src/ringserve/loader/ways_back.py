@@ -31,8 +31,36 @@ def _changes_only_the_plan(state: State, intent: Intent, target: Target | None) 
     return keeps and not _are_alike(state, good.generation, intent.previous)
 
 
+def _previous(state: State, intent: Intent) -> int:
+    """0 if it names the very weights that are being left, as a journal from before 0.9.0 can.
+
+    Such a journal does not say whether the weights before those were rejected, so none are chosen.
+    """
+    load = state.load(intent.previous)
+    if load is None:
+        return 0
+    if not load.load.pin.digests:  # Nothing shows which weights those were.
+        return load.generation
+    served = sorted(
+        number
+        for number, each in (state.recent | state.live).items()
+        if (each.lineage, each.model) == (load.lineage, load.model) and each.complete
+    )
+    left = intent.good.generation if intent.good else max(served, default=0)
+    if (
+        left not in served
+        or left <= load.generation
+        or not _are_alike(state, load.generation, left)
+    ):
+        return load.generation
+    is_rollback = load.target.release != load.generation
+    had_others = any(n < load.generation and not _are_alike(state, n, left) for n in served)
+    return 0 if not intent.good or (had_others and not is_rollback) else load.generation
+
+
 def default(state: State, intent: Intent) -> int:
     """The generation that `rollback` loads by default, or 0."""
+    intent = replace(intent, previous=_previous(state, intent))
     if all(_changes_only_the_plan(state, intent, target) for target in intent.wanted()):
         return intent.previous
     return intents.way_back(intent)
@@ -74,5 +102,5 @@ def after_unload(state: State, generation: int) -> dict[int, Intent]:
 def inherited(state: State, name: str) -> Intent:
     """A model that is loaded again after its end can still be rolled back to what it had."""
     ended = state.intents.get(models.known(state).get(name, 0), Intent())
-    previous = ended.previous if state.load(ended.previous) else 0
+    previous = _previous(state, ended)
     return Intent(previous=previous, layout=ended.layout if previous else None)
