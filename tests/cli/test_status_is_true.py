@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from ringserve.cli.status import render
 from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import TrafficRow
 from tests.gateway.rig import END, SERVING, Rig, load
 from tests.loader.scenes import PAIR, TWO, loaded, lose, with_standbys
 from tests.loader.world import World, plan
@@ -127,3 +128,9 @@ def test_a_model_that_never_had_a_standby_is_not_said_to_have_none_left():
     world.load(replace(plan("x", {"east": "h7"}), name="mini"), beside=True)
     texts = [each.text for each in world.status().problems if each.kind == "no_standby"]
     assert texts == ["model m: generation 1 ring east has no standby left"]
+
+
+def test_a_model_whose_counts_cover_less_time_says_so():
+    rows = TrafficRow(1, 5, 0, 0, 0, 0, seconds=300), TrafficRow(2, 5, 0, 0, 0, 0, seconds=40)
+    text = "\n".join(render(replace(World().status(), traffic=rows, traffic_s=300), False, None))
+    assert "2, last 40 s" in text and "1, last" not in text

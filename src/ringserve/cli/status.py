@@ -12,6 +12,7 @@ from ringserve.cli import options
 from ringserve.cli.client import Client, NoLoaderError, how_far
 from ringserve.cli.terminal import count, listed, show, show_result, table, when
 from ringserve.protocol.operator import GetStatus, LoadRow, NodeRow, RingRow, StageRow, Status
+from ringserve.protocol.traffic import SHORT_S
 from ringserve.system.errors import OptionError, RingserveError
 
 MAX_ROWS = 24
@@ -142,7 +143,10 @@ def _traffic(status: Status) -> list[str]:
     def times(*values: float | None) -> str:
         return " / ".join(f"{each * 1000:,.0f}" for each in values if each) + " ms" * any(values)
 
-    rows = [(str(row.generation or "none"), row) for row in status.traffic]
+    def span(seconds: float) -> str:
+        return f", last {seconds:.0f} s" if 0 < seconds < status.traffic_s - SHORT_S else ""
+
+    rows = [(f"{row.generation or 'none'}{span(row.seconds)}", row) for row in status.traffic]
     rows += [(f"{row.generation}, before the canary", row) for row in status.traffic_before]
     header = ("GENERATION", "COMPLETED", "LATE", "CANCELLED", "REFUSED", "CUT")
     lines = table(

@@ -38,6 +38,7 @@ def traffic(fleet: Fleet, *, before: bool = False) -> Iterator[TrafficRow]:
             first_token_p95_s=percentile(window.first_token, 0.95),
             token_gap_p50_s=percentile(window.token_gap, 0.5),
             token_gap_p95_s=percentile(window.token_gap, 0.95),
+            seconds=0 if before else max(each.long_s for each in reports),
         )
 
 

@@ -422,6 +422,8 @@ class TrafficRow(Struct, frozen=True):
     first_token_p95_s: float | None = None
     token_gap_p50_s: float | None = None
     token_gap_p95_s: float | None = None
+    seconds: float = 0
+    """How far back they go. That differs between models."""
 
 
 class StageRow(Struct, frozen=True):

@@ -209,7 +209,8 @@ function loadState(load, rings) {
 
 function loadCard(load, rings, status) {
   const own = (rows) => rows.find((row) => row.generation === load.generation);
-  const [traffic, before, seconds] = [own(status.traffic), own(status.traffic_before), status.traffic_s];
+  const [traffic, before] = [own(status.traffic), own(status.traffic_before)];
+  const seconds = traffic?.seconds || status.traffic_s;
   const span = seconds < 120 ? `${Math.round(seconds)} s` : `${Math.round(seconds / 60)} minutes`;
   const cost = `${duration(load.step_s)} a step and ${number(Math.round(load.row_s * 1e6))} µs a row`;
   const state = loadState(load, rings);
