@@ -356,7 +356,7 @@ def test_a_prefix_that_was_computed_twice_is_reused_whole_from_either_copy(agent
     assert first_position(agent, 3, [*A, *C, 0]) == 2 * BLOCK_ROWS
     agent.open(4, [*A, *B, 0])
     linked = list(first["slot"][: 2 * BLOCK_ROWS : BLOCK_ROWS] // BLOCK_ROWS)
-    assert agent.head.work.sessions[4].blocks[:2] == linked
+    assert agent.head.work.sessions[4].blocks[:2].tolist() == linked
 
 
 def test_a_prompt_that_can_never_fit_and_a_session_too_many_are_refused():

@@ -30,6 +30,9 @@ RESERVED_SESSIONS = 0.25
 """The share of `sessions` that is added to it, for tenants that are below their share."""
 FEW_RIVALS = 8
 """So many tenants' queues get no other tenant refused, however slow the ring seems."""
+MOST_WEIGHED = 64
+"""A new prompt is judged against so many of a queue's last ones. Those before them count as a sum
+of rows that is ahead of it, or a burst would cost the head its size squared."""
 MOST_WARMING = 256
 """The most sessions that only fill the prefix cache."""
 
@@ -107,13 +110,15 @@ class Admission:
         would otherwise be the only ones to get in.
         """
         capacity = self._work.capacity
-        timely = [each for queue in queues for each in queue.sessions[: queue.index(Priority.LATE)]]
+        timely = [each for queue in queues for each in queue.last_timely(MOST_WEIGHED)]
         needs = {each: capacity.rows_for(each) for each in (new, *timely)}
-        rows = sum(needs.values())
+        rest = sum(queue.timely_rows for queue in queues) - sum(each.unsent_rows for each in timely)
+        ahead = rest * new.tenant.prompt_rows / capacity.weight
+        rows = ahead + sum(needs.values())
         overdue = sum(each.unsent_rows for queue in queues for each in queue.overdue(now))
         row_s = self._seconds_for(new.tenant, rows + min(rows, overdue)) / max(rows, 1) / SURE_RATE
         lane = Lane.DECODE if self._work.shares.rides(new) else Lane.PREFILL
-        starts_at = now + capacity.transit_s[lane]
+        starts_at = now + capacity.transit_s[lane] + ahead * row_s
         timely.sort(key=ORDER)
 
         def fits(more: float, due: float) -> bool:

@@ -8,16 +8,18 @@
 """
 
 import sys
-from collections.abc import Callable, Collection, Iterable
+from array import array
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from enum import IntEnum, auto
 from functools import cache
 
 from ringserve.head.cache import KvCache
 from ringserve.head.capacity import Capacity
+from ringserve.head.effort import Effort
 from ringserve.head.pool import Pool
 from ringserve.head.queues import Queues
 from ringserve.head.room import Room
-from ringserve.head.session import Priority, Session
+from ringserve.head.session import Priority, Session, Tenant
 from ringserve.head.states import STREAMING, State
 from ringserve.head.tenants import Tenants
 from ringserve.head.tier.mover import Mover
@@ -109,19 +111,22 @@ class Allocator:
 
     def make_room(self) -> None:
         """Find blocks for the streams that have filled theirs, and then for the turns."""
+        victims = self._victims(Right.FIRST_TURN)
         while session := next(iter(self._queues.needs_block), None):
             if self._cache.grow(session):
                 # After a rewind its sampler must go again, which no plain decode row does.
                 self._queues.move(session, State.CATCHING_UP if session.attachment else State.READY)
             elif not self._leaving:
-                self.preempt(self._victim(Right.FIRST_TURN) or session)
+                self.preempt(next(victims, session))
             else:
                 return  # Blocks will come free when their rows are back.
         if self._cache.held > self.most_held:
             self._free(lambda: self._cache.held - self.most_held, Right.FIRST_TURN)
+        effort = Effort()
         for session in [each for each in self.turns if each.state is State.WAITING]:
-            if not self.start(session):
+            if effort.is_spent or not self.start(session):
                 break
+            effort.count(session)
 
     def give_turns(self, silent: Iterable[Session], streamed_s: float) -> None:
         """End the turns that are used up, and give one to each `silent` session."""
@@ -141,16 +146,16 @@ class Allocator:
 
     def _holders(self, below: Right) -> list[tuple[Right, Session]]:
         """The sessions that hold blocks by a weaker right than this."""
-        room = self._room
         rights = (
             (self._right(session, within_share=is_within), session)
             for tenant in (self._tenants.warming, *self._tenants)
-            for is_within in [
-                tenant is not self._tenants.warming and room.holds_its_share_at_most(tenant)
-            ]
+            for is_within in [self._is_within_share(tenant)]
             for session in tenant.started
         )
         return [each for each in rights if each[0] < below]
+
+    def _is_within_share(self, tenant: Tenant) -> bool:
+        return tenant is not self._tenants.warming and self._room.holds_its_share_at_most(tenant)
 
     def _right(self, session: Session, *, within_share: bool) -> Right:
         if session.priority is Priority.WARMING:
@@ -161,26 +166,42 @@ class Allocator:
             return Right.SHARE
         return Right.TURN if session in self.turns else Right.USUAL
 
-    def _victim(self, below: Right) -> Session | None:
-        held = cache(self._room.weighted_blocks)
-        order = {
-            each: (right, -held(each.tenant), -each.opened_at)
-            for right, each in self._holders(below)
-        }
-        return min(reversed(order), key=order.__getitem__, default=None)
+    def _victims(self, below: Right) -> Iterator[Session]:
+        """Yield whom to preempt, while none starts. A step may need hundreds, so it sorts once."""
+
+        @cache
+        def line(tenant: Tenant, is_within: bool) -> list[tuple[Right, Session]]:
+            rights = ((self._right(each, within_share=is_within), each) for each in tenant.started)
+            return sorted(rights, key=lambda each: (-each[0], each[1].opened_at))
+
+        def order(holder: tuple[Right, Session]) -> tuple[float, ...]:
+            right, session = holder
+            return right, -self._room.weighted_blocks(session.tenant), -session.opened_at
+
+        while True:
+            weakest: list[tuple[Right, Session]] = []
+            for tenant in (self._tenants.warming, *self._tenants):
+                holders = line(tenant, self._is_within_share(tenant))
+                while holders and holders[-1][1] not in tenant.started:
+                    holders.pop()
+                weakest += (each for each in holders[-1:] if each[0] < below)
+            if not weakest:
+                return
+            yield min(reversed(weakest), key=order)[1]
 
     def _free(self, lacking: Callable[[], int], right: Right) -> int:
         """Preempt until no blocks will be `lacking`. Return how many could not be found."""
         coming = sum(len(session.blocks) for session in self._leaving)
+        victims = self._victims(right)
         while (blocks := lacking() - coming) > 0:
-            victim = self._victim(right)
+            victim = next(victims, None)
             if victim is None:
                 return blocks
             self.preempt(victim)
             coming += len(victim.blocks)  # It still has them if its rows are in flight.
         return 0
 
-    def estimate(self, session: Session) -> list[int]:
+    def estimate(self, session: Session) -> "array[int]":
         """Note how much of a session that holds no blocks is cached, in either tier.
 
         Return the blocks that it has on the device.
@@ -214,7 +235,7 @@ class Allocator:
         self._queues.move(session, State.PREFILL)
         return True
 
-    def _take_room(self, session: Session, prefix: list[int]) -> bool:
+    def _take_room(self, session: Session, prefix: Sequence[int]) -> bool:
         """Preempt whoever must give way to this session. Return whether it has room already."""
         kv, room = self._cache, self._room
         is_client = session.priority is not Priority.WARMING

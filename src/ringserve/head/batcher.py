@@ -9,6 +9,7 @@ from operator import attrgetter
 from ringserve.backends.attachments import MAX_ATTACHMENT_BYTES
 from ringserve.head.allocator import Allocator
 from ringserve.head.capacity import Capacity
+from ringserve.head.effort import Effort
 from ringserve.head.queues import Queues
 from ringserve.head.room import Room, Shortage
 from ringserve.head.schedule.rounds import MAX_STEP_ROWS
@@ -105,17 +106,22 @@ class Batcher:
             is_barred = only and session not in self._queues.waiting.leading and not only(session)
             return not is_barred and self._may_go(session, lane, shortage)
 
-        waiting = self._queues.waiting
-        while rows >= 1 and (session := waiting.first(may_go, now)):
+        waiting, effort = self._queues.waiting, Effort()
+        while rows >= 1 and not effort.is_spent and (session := waiting.first(may_go, now)):
             if self._will_be_late(session, lane, now):
                 # Run now, it would make those behind it late as well.
                 waiting.make_late(session, now + self._capacity.late_s)
-            elif not (session.started or self._allocator.start(session)):
+            elif not (session.started or self._start(session, effort)):
                 shortage.note(session)
             elif not session.is_fetching:
                 count, rows = self._fitting(session, rows)
                 spans.append(self._take_waiting(session, count, lane, now))
         return spans
+
+    def _start(self, session: Session, effort: Effort) -> bool:
+        if has_started := self._allocator.start(session):
+            effort.count(session)
+        return has_started
 
     def take_warming(self, rows: float, lane: Lane, now: float) -> list[Span]:
         """Likewise for rows that only fill the prefix cache, if no client's prompt waits."""

@@ -13,6 +13,7 @@ Blocks have entries in arrays, and no objects of their own, since the garbage co
 every stream while it walked a hundred thousand of those.
 """
 
+from array import array
 from bisect import bisect_left
 from collections import Counter
 from collections.abc import Iterable, Sequence
@@ -69,6 +70,8 @@ class KvCache:
         self._leaves: Leaves[_Idle] = Leaves(self.reuse)
         self._victim: _Idle | None = None
         self._serial = 0
+        self._found = array("I")
+        """The last prefix that was found, until any block is evicted. Crowds ask for the same."""
 
     @property
     def size(self) -> int:
@@ -88,7 +91,7 @@ class KvCache:
             counts[bisect_left(ages_s, second - since)] += count
         return accumulate(counts)
 
-    def find(self, session: Session) -> list[int]:
+    def find(self, session: Session) -> "array[int]":
         """The session's cached blocks, short of its last row, which must run to give a token."""
 
         def lacks(index: int) -> bool:
@@ -101,25 +104,28 @@ class KvCache:
             bound *= 2
         count = bisect_left(range(min(bound, most)), True, bound // 2, key=lacks)
         if not count:
-            return []
+            return array("I")
         block = last = self._by_key[session.digest(count - 1)]
-        parents = self._parents
-        # Safeguard: a prefix's blocks are those that the stages have linked
-        return [*reversed([block := parents[block] for _ in range(count - 1)]), last]
+        if last not in self._found[-1:]:
+            parents = self._parents
+            # Safeguard: a prefix's blocks are those that the stages have linked
+            blocks = [*reversed([block := parents[block] for _ in range(count - 1)]), last]
+            self._found = array("I", blocks)
+        return self._found
 
     def is_used(self, block: int, writer: int) -> bool:
         return self.writers[block] == writer and self._users[block] > 0
 
-    def in_use(self, prefix: list[int]) -> int:
+    def in_use(self, prefix: Sequence[int]) -> int:
         return bisect_left(prefix, True, key=lambda block: not self._users[block])
 
-    def has_room(self, session: Session, prefix: list[int]) -> bool:
+    def has_room(self, session: Session, prefix: Sequence[int]) -> bool:
         return self.lacking(session, prefix) <= 0
 
-    def lacking(self, session: Session, prefix: list[int]) -> int:
+    def lacking(self, session: Session, prefix: Sequence[int]) -> int:
         return self.held + blocks_for(len(session.tokens)) - self.in_use(prefix) - self.size
 
-    def allocate(self, session: Session, prefix: list[int]) -> None:
+    def allocate(self, session: Session, prefix: "array[int]") -> None:
         """Give the session blocks for all its tokens. The caller has checked `has_room`."""
         start = self.in_use(prefix)
         self.held += len(prefix) - start
@@ -127,14 +133,15 @@ class KvCache:
         while start < len(prefix):
             start += self._wake(prefix, start)
         np.asarray(self._users)[np.array(prefix, np.intp)] += 1
-        session.blocks = prefix + self._take(blocks_for(len(session.tokens)) - len(prefix))
+        own = self._take(blocks_for(len(session.tokens)) - len(prefix))
+        session.blocks = prefix + array("I", own)
         session.shared_blocks = len(prefix)
         session.serial = self._serial = (self._serial + 1) % 2**32
         session.sent = session.returned = len(prefix) * BLOCK_ROWS
         session.tenant.blocks += len(session.blocks)
         self.reuse.begin(session.turn)
 
-    def _wake(self, prefix: list[int], start: int) -> int:
+    def _wake(self, prefix: Sequence[int], start: int) -> int:
         """Take a prefix's blocks from the idle ones that begin at `start`. Return how many."""
         assert prefix[start] in self._idle_from, "a block is used without its parent"
         idle = self._idle_from.pop(prefix[start])
@@ -153,7 +160,7 @@ class KvCache:
     def grow(self, session: Session) -> bool:
         if self.held == self.pool.size:
             return False
-        session.blocks += self._take(1)
+        session.blocks.extend(self._take(1))
         session.tenant.blocks += 1
         return True
 
@@ -176,17 +183,19 @@ class KvCache:
         """Take back the blocks of a session that has no row in flight."""
         count = session.shared_blocks
         shared, private = session.blocks[:count], session.blocks[count:]
-        self.pool.give_back(private)
+        self.pool.give_back(private.tolist())
         np.asarray(self._users)[np.array(shared, np.intp)] -= 1
-        self.reuse.end(session.turn, session.prompt_digests, session.cached // BLOCK_ROWS)
+        # A prompt's choices are one turn of its conversation.
+        prompt = [] if session.choice and session.choice.follows else session.prompt_digests
+        self.reuse.end(session.turn, prompt, session.cached // BLOCK_ROWS)
         if unused := shared[self.in_use(shared) :]:
             self._make_idle(unused, session.turn)
         self.held -= len(private) + len(unused)
         session.tenant.blocks -= len(session.blocks)
-        session.blocks = []
+        session.blocks = array("I")
         session.shared_blocks = 0
 
-    def _make_idle(self, blocks: list[int], turn: Turn) -> None:
+    def _make_idle(self, blocks: Sequence[int], turn: Turn) -> None:
         idle = _Idle(blocks[0], blocks[-1], len(blocks), turn, int(self.reuse.now))
         self._idle_from[idle.first] = self._idle_to[idle.last] = idle
         self._idle_since[idle.second] += idle.count
@@ -225,7 +234,7 @@ class KvCache:
         blocks = [self.pool.take() for _ in range(min(count, self.pool.free))]
         return blocks + self._evict(count - len(blocks))
 
-    def shrink(self, spare: int) -> Numbers:
+    def shrink(self, spare: int) -> tuple[Numbers, range]:
         """Give away all but the held blocks and `spare` more. Return what was given away."""
         self.pool.give_back(self._evict(self._idle_since.total()))
         return self.pool.keep_only(spare)
@@ -253,6 +262,7 @@ class KvCache:
         """Evict up to so many of these blocks, from their end."""
         keys, by_key, parents, children = self._keys, self._by_key, self._parents, self._children
         block, gone = idle.last, []
+        self._found = array("I")
         for _ in range(min(most, idle.count)):
             # Safeguard: a child is evicted before its parent
             if children[block]:

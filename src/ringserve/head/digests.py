@@ -16,9 +16,10 @@ These are 6 million tokens, in 30 MB."""
 _BLOCK_BYTES = 4 * BLOCK_ROWS
 
 
-def extend(digests: list[bytes], tokens: "array[int]", blocks: int) -> None:
-    """Given a root and the digests of a sequence's first blocks, add more until it has so many."""
-    while (known := len(digests) - 1) < blocks:
+def extend(digests: list[bytes], tokens: "array[int]", blocks: int, first: int = 0) -> None:
+    """Add digests until so many blocks have theirs. The list has those from block `first` on,
+    after that block's parent or the root."""
+    while (known := first + len(digests) - 1) < blocks:
         count = min(blocks - known, STRETCH_BLOCKS - known % STRETCH_BLOCKS)
         if not known % STRETCH_BLOCKS and len(tokens) >= (known + STRETCH_BLOCKS) * BLOCK_ROWS:
             count = STRETCH_BLOCKS

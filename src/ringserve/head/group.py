@@ -2,23 +2,25 @@
 
 - Each prompt is read by its first choice. The others open once that has a token, and find the
   prompt in the prefix cache. Until then the first holds their places in the limits on sessions.
+  They open a few at a time, since each has a copy of the prompt: see `effort`.
 - A group is admitted, cancelled, handed over and lost as a whole.
 """
 
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Collection, Iterator
 
 import numpy as np
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 from xxhash import xxh3_64_intdigest
 
 from ringserve.backends.answer import Finish, Options
 from ringserve.backends.choices import SCORED, Choices, Entry, Made, Merger, tokens_by_choice
+from ringserve.head.effort import Effort
 from ringserve.head.session import Choice, Priority, Session
 from ringserve.head.states import State
 from ringserve.head.work import Work
 from ringserve.protocol.sessions import Open, Tokens
-from ringserve.rows import CHOICE_SHIFT
+from ringserve.rows import BLOCK_ROWS, CHOICE_SHIFT
 
 MESSAGE_ENTRIES = 512
 """A choice that has been behind releases many entries at once, and a message has a limit."""
@@ -31,6 +33,8 @@ MAX_GROUP_BYTES = 128 << 20
 MAX_RING_BYTES = 256 << 20
 """The memory of the entries that await their turn, for one group and for all. It is counted as it
 fills, since `max_tokens` is often the whole context and says little of what a group will hold."""
+MAX_COPIED_TOKENS = 1 << 28
+"""The later choices' copies of their prompts, for all groups. They take 4 bytes each."""
 
 
 class Group:
@@ -56,6 +60,9 @@ class Group:
             for first in range(0, choices.count, choices.n)
         ]
         """By prompt."""
+        self._followers: deque[tuple[int, Session, list[bytes]]] = deque()
+        """The choices that may open, each with its prompt's reader and the digests to share."""
+        self.copied_tokens = 0 if choices.only_reads else (choices.n - 1) * sum(choices.lengths)
         self._cached = [0] * choices.count
         self._first_sent_at: float | None = None
         self._failure: Entry | None = None
@@ -95,6 +102,27 @@ class Group:
             if session.state is not State.CLOSED:
                 self._work.close(session)
         self.sessions.clear()
+        self._await(-len(self._followers))
+        self._followers.clear()
+
+    @property
+    def has_followers(self) -> bool:
+        return bool(self._followers)
+
+    def open_follower(self, served_s: float) -> Session:
+        number, reader, digests = self._followers.popleft()
+        follower = self._session(number, served_s, follows=True)
+        follower.share_digests(digests, reader.digest(len(digests) - 1))
+        self._work.allocator.estimate(follower)
+        follower.token_due = reader.token_due
+        self._add(follower)
+        self._await(-1)
+        return follower
+
+    def _await(self, more: int) -> None:
+        if more:
+            tenants = self._work.tenants
+            tenants.await_choices(tenants.named(self.request.tenant, self.request.share), more)
 
     def _readers(self, served_s: float) -> list[Session]:
         """Return a new session for each prompt that has rows left to run."""
@@ -111,7 +139,7 @@ class Group:
                 readers[-1].seats += len(unopened)
         return readers
 
-    def take(self, session: Session, token: int, text: bytes, finish: int, served_s: float) -> None:
+    def take(self, session: Session, token: int, text: bytes, finish: int) -> None:
         """Take a score or a token."""
         assert session.choice
         choices, number = self._choices, session.choice.number
@@ -132,14 +160,13 @@ class Group:
             self._end_empty(prompt)
             return
         self._merger.add(number, token, text, finish)
-        while self._unopened[prompt]:
-            follower = self._session(self._unopened[prompt].pop(0), served_s, follows=True)
-            follower.copy_digests(session, len(self._prompts[prompt]))
-            self._work.allocator.estimate(follower)
-            follower.token_due = session.token_due
-            self._add(follower)
+        if unopened := self._unopened[prompt]:
+            digests = session.digests(-1, len(self._prompts[prompt]) // BLOCK_ROWS - 1)
+            self._followers += ((choice, session, digests) for choice in unopened)
+            self._await(len(unopened))
+            unopened.clear()
             if session.state is not State.CLOSED:
-                self._work.tenants.give_up_seat(session)
+                self._work.tenants.give_up_seats(session)
 
     def messages(self, now: float) -> Iterator[Tokens]:
         """The entries whose turn has come."""
@@ -189,12 +216,15 @@ class Group:
         )
         tenant = self._work.tenants.named(request.tenant, request.share)
         session = Session(self.gateway, request, tenant, served_s)
+        force_setattr(request, "tokens", b"")  # The session has its own copy.
         first = number - number % choices.n
         unscored = len(prompt) - 1 - scores
         session.group = self
         # Safeguard: each choice has rows of its own
         session.flags |= number << CHOICE_SHIFT
-        session.choice = Choice(number, first, prompt, unscored, choices.scored or 0, not follows)
+        session.choice = Choice(
+            number, first, prompt, unscored, choices.scored or 0, follows, not follows
+        )
         session.is_under_way = follows or self._given > 0
         if follows:
             session.resumed = False  # Or all of them would go ahead of other tenants' prompts.
@@ -209,10 +239,36 @@ class Group:
         self.sessions.append(session)
 
 
+class Followers:
+    """The groups that have choices to open. Their tenants take turns."""
+
+    def __init__(self) -> None:
+        self._lines: dict[str, dict[Group, None]] = {}
+
+    def add(self, group: Group) -> None:
+        if group.has_followers:
+            self._lines.setdefault(group.request.tenant, {})[group] = None
+
+    def open_some(self, served_s: float) -> None:
+        effort = Effort()
+        while self._lines and not effort.is_spent:
+            line = self._lines.pop(tenant := next(iter(self._lines)))
+            group = next(iter(line))
+            if group.has_followers:  # It has none if it was closed meanwhile.
+                effort.count(group.open_follower(served_s))
+            if not group.has_followers:
+                del line[group]
+            if line:
+                self._lines[tenant] = line
+
+
 def has_memory_for(tenant: str, groups: Collection[Group]) -> bool:
     """A tenant may open a group while it holds no more than is free, which leaves others some."""
-    held = _held_by_tenant(groups)
-    return held[tenant] <= max(0, MAX_RING_BYTES - held.total())
+    copied: Counter[str] = Counter()
+    for group in groups:
+        copied[group.request.tenant] += group.copied_tokens
+    limits = (_held_by_tenant(groups), MAX_RING_BYTES), (copied, MAX_COPIED_TOKENS)
+    return all(held[tenant] <= max(0, most - held.total()) for held, most in limits)
 
 
 def over_memory(groups: Collection[Group]) -> Group | None:

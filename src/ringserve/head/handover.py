@@ -66,13 +66,16 @@ class Handover:
         They keep room to grow, but at most half of what the whole cache has left.
         """
         if self._kept is None:
-            self._kept = bitmap_of([], blocks_for(PROBE_ROWS) + np.arange(self._cache.whole_size))
+            first = blocks_for(PROBE_ROWS)
+            self._kept = _bitmap_of_range(range(first, first + self._cache.whole_size))
             self._had = self._cache.whole_size - len(self._cache.pool.released)
         holders = {*self._sessions, *in_flight}
         growth = sum(blocks_for(s.most_rows) - len(s.blocks) for s in self._sessions)
         spare = min(growth, (self._had - self._cache.held) // 2)
         spare = max(0, min(spare, self._allocator.most_held - self._cache.held))
-        self._kept = difference(self._kept, bitmap_of([], self._cache.shrink(spare)))
+        listed, unused = self._cache.shrink(spare)
+        self._kept = difference(self._kept, _bitmap_of_range(unused))
+        self._kept = difference(self._kept, bitmap_of([], listed))
         return union(self._kept, bitmap_of([each.seat for each in holders if each.started], []))
 
 
@@ -82,6 +85,10 @@ def bitmap_of(seats: ArrayLike, blocks: ArrayLike) -> bytes:
     bits = np.zeros(indexes.max(initial=-1) + 1, bool)
     bits[indexes] = True
     return np.packbits(bits, bitorder="little").tobytes()
+
+
+def _bitmap_of_range(blocks: range) -> bytes:
+    return _bitmap((1 << len(blocks)) - 1 << MAX_SESSIONS + blocks.start)
 
 
 def union(bitmap: bytes, other: bytes) -> bytes:

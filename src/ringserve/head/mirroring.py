@@ -12,7 +12,7 @@
 
 import bisect
 from collections import OrderedDict
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -102,7 +102,7 @@ class Mirror:
         """By block, least recently used first, and a child before its parent."""
         self._copied: dict[int, int] = {}
         """By the `serial` of a session: how many of its blocks, from the first, are held."""
-        self._blocks: dict[int, list[int]] = {}
+        self._blocks: Mapping[int, Sequence[int]] = {}
         """Likewise, its blocks. The session itself forgets them when it ends."""
         self._answer = Copy(standby, 0, ready=False)
         self._orders = 0
@@ -152,10 +152,14 @@ class Mirror:
     def _follow(self, started: list[Session]) -> None:
         """The copies of sessions that have ended begin to age."""
         before, self._blocks = self._blocks, {each.serial: each.blocks for each in started}
-        for serial, count in self._copied.items():
+        ended: dict[int, None] = {}
+        for serial, count in reversed(self._copied.items()):
             if serial not in self._blocks:
-                for block in reversed(before[serial][:count]):
-                    self._touch(block)
+                blocks = before[serial]  # A shared prefix is walked only once.
+                start = bisect.bisect_left(blocks, True, 0, count, key=lambda at: at not in ended)
+                ended |= dict.fromkeys(blocks[start:count])
+        for block in reversed(ended):
+            self._touch(block)
         self._copied = {serial: self._copied.get(serial, 0) for serial in self._blocks}
 
     def _choose(self, started: list[Session], room: Room, most: int) -> list[tuple[int, int]]:

@@ -57,15 +57,21 @@ class Pool:
         self._free += sorted(released, reverse=True)
         self.size += len(released)
 
-    def keep_only(self, count: int) -> Numbers:
-        """Give away for good all free numbers but `count`. Return them, and any that it lacked."""
+    def keep_only(self, count: int) -> tuple[Numbers, range]:
+        """Give away for good all free numbers but `count`. Return them, and any that it lacked.
+
+        Those that were never used come as a range, since they may be many millions.
+        """
         lacked = np.array(list(self.withheld), np.intp), self.released
         self.withheld, self.released = set(), self.released[:0]
-        return np.concatenate((self._remove(max(0, self.free - count)), *lacked))
+        listed, unused = self._remove(max(0, self.free - count))
+        return np.concatenate((listed, *lacked)), unused
 
     def release(self, count: int) -> None:
         """Set aside so many free numbers."""
-        self.released = np.sort(np.append(self.released, self._remove(count)), kind="stable")
+        listed, unused = self._remove(count)
+        numbers = self.released, listed, np.arange(unused.start, unused.stop)
+        self.released = np.sort(np.concatenate(numbers), kind="stable")
 
     def regain(self, count: int) -> None:
         """Take back the lowest of those."""
@@ -73,10 +79,10 @@ class Pool:
         self.released = self.released[count:].copy()
         self.size += count
 
-    def _remove(self, excess: int) -> Numbers:
+    def _remove(self, excess: int) -> tuple[Numbers, range]:
         unused = min(excess, self._end - self._never_used)
         listed = self._free[: excess - unused]
         del self._free[: excess - unused]
         self._end -= unused
         self.size -= excess
-        return np.concatenate((np.array(listed, np.intp), np.arange(unused) + self._end))
+        return np.array(listed, np.intp), range(self._end, self._end + unused)

@@ -12,7 +12,7 @@ from ringserve.backends.choices import SCORED, Choices
 from ringserve.backends.interface import Token
 from ringserve.head.admission import Admission
 from ringserve.head.epoch import Flight
-from ringserve.head.group import MAX_GROUP_BYTES, Group, has_memory_for, over_memory
+from ringserve.head.group import MAX_GROUP_BYTES, Followers, Group, has_memory_for, over_memory
 from ringserve.head.holding import Holding
 from ringserve.head.mirroring import Mirrors
 from ringserve.head.schedule.costs import RingCosts
@@ -92,6 +92,7 @@ class Service:
         """A clock that stops while the ring does, so that a pause makes no prompt overdue."""
         self._admission = Admission(work)
         self._groups: dict[int, Group] = {}
+        self._followers = Followers()
         self._for_groups: list[tuple[Session, int, bytes, int]] = []
         """The tokens and scores of a step that are not for a gateway as they are."""
         self._progress_at = 0.0
@@ -235,6 +236,7 @@ class Service:
         self.served_s += served_s
         self._admission.tick(self.limits, served_s, now)
         self.work.tick(self.limits, served_s, self.served_s, now)
+        self._followers.open_some(self.served_s)
         self.make_room()
         for group in list(self._groups.values()):
             group.tick(served_s)
@@ -304,6 +306,7 @@ class Service:
         for session in _wholes(outgrown) if outgrown else ():
             self._close(session)
             self._tell(session, "too_large")
+        self._followers.open_some(self.served_s)
         self.make_room()
 
     def _merge(self, now: float) -> None:
@@ -311,9 +314,10 @@ class Service:
         for session, token, text, finish in self._for_groups:
             if session.group and session.group.state is not State.CLOSED:
                 groups[session.group] = None
-                session.group.take(session, token, text, finish, self.served_s)
+                session.group.take(session, token, text, finish)
         self._for_groups.clear()
         for group in groups:
+            self._followers.add(group)
             self._pass_on(group, now)
 
     def _pass_on(self, group: Group, now: float) -> None:

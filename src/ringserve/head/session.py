@@ -107,6 +107,8 @@ class Choice:
     unscored: int
     """The first position that has yet to give the log probability of the prompt's next token."""
     alternatives: int
+    follows: bool
+    """Another choice has read the prompt."""
     is_reading: bool
     """It reads the prompt for all of that prompt's choices, and has no token yet."""
 
@@ -127,6 +129,8 @@ class Session:
         root = msgpack.encode((request.tenant, request.options.cache_salt))
         self._digests = [blake2b(root, digest_size=16, person=b"root").digest()]
         """Of the tenant and salt, and then of each whole block with all that is before it."""
+        self._shared_digests: list[bytes] = []
+        """The start of that list, if the choices of a prompt have it in common."""
         self.opened_at = served_s
         """By the head's clock of time served."""
         self.resumed = request.resumed or request.generated > 0
@@ -134,6 +138,7 @@ class Session:
         self.ending = Ending(request.options, request.generated, request.text)
         self.tokens = array("I", request.tokens)
         """The prompt, and each token as it is generated."""
+        self._prompt_rows = len(self.tokens) - request.generated
         self.max_tokens = request.options.max_tokens
         self.most_rows = len(self.tokens) + self.tokens_left + BLOCK_ROWS
         """What it would hold of the cache if it reached its `max_tokens`."""
@@ -156,7 +161,8 @@ class Session:
         """Positions below this are cached or in a batch. Until it starts, an estimate."""
         self.returned = 0
         """Positions below this are in the cache of every stage."""
-        self.blocks: list[int] = []
+        self.blocks = array("I")
+        """No list, since the garbage collector would walk a shared prefix once for each user."""
         self.shared_blocks = 0
         """How many of `blocks`, from the first, are in the prefix cache."""
         self.turn = Turn()
@@ -254,28 +260,31 @@ class Session:
         return self.max_tokens - self.ending.count
 
     def digest(self, index: int) -> bytes:
-        if index + 1 >= len(self._digests):
-            digests.extend(self._digests, self.tokens, index + 1)
-        return self._digests[index + 1]
+        """Block -1 stands for the tenant and its salt."""
+        shared = len(self._shared_digests)
+        if index + 1 < shared:
+            return self._shared_digests[index + 1]
+        if index + 1 >= shared + len(self._digests):
+            digests.extend(self._digests, self.tokens, index + 1, shared)
+        return self._digests[index + 1 - shared]
 
     @property
     def prompt_digests(self) -> list[bytes]:
         """Those of the prompt's blocks that are in the prefix cache."""
-        rows = len(self.request.tokens) // self.tokens.itemsize - self.request.generated
-        return self._digests[1 : 1 + min(rows // BLOCK_ROWS, self.shared_blocks)]
+        return self.digests(0, min(self._prompt_rows // BLOCK_ROWS, self.shared_blocks))
 
-    def digests(self, start: int, end: int) -> bytes:
-        """Those of some blocks, joined. Block -1 stands for the tenant and its salt."""
-        self.digest(end - 1)
-        return b"".join(self._digests[start + 1 : end + 1])
+    def digests(self, start: int, end: int) -> list[bytes]:
+        self.digest(max(0, end) - 1)
+        first, last = (max(0, at + 1 - len(self._shared_digests)) for at in (start, end))
+        return self._shared_digests[start + 1 : end + 1] + self._digests[first:last]
 
-    def copy_digests(self, other: "Session", rows: int) -> None:
-        """Take what a session with the same tenant, salt and first `rows` has computed already."""
-        self._digests = other._digests[: 1 + rows // BLOCK_ROWS]
+    def share_digests(self, shared: list[bytes], following: bytes) -> None:
+        """Take what a session with the same tenant, salt and prompt has computed, from block -1."""
+        self._shared_digests, self._digests = shared, [following]
 
     def stamp(self, index: int) -> bytes:
         parent = self.blocks[index - 1] if index else 0
-        return _STAMP.pack(self.digest(index), self._digests[index], parent, self.serial)
+        return _STAMP.pack(self.digest(index), self.digest(index - 1), parent, self.serial)
 
     def begin_attempt(self, seat: int) -> None:
         request = self.request

@@ -59,6 +59,8 @@ class Tenants:
         """Owns the sessions that only fill the prefix cache. It has no share, and is not listed."""
         self.sessions = 0
         """Of them all, `warming` too. A session counts as its `seats`."""
+        self.awaited = 0
+        """Those of them that are choices which their groups have yet to open."""
         self._by_name: dict[str, Tenant] = {}
         self._weights = 0.0
 
@@ -88,27 +90,30 @@ class Tenants:
         return tenant
 
     def add(self, session: Session) -> None:
-        tenant = session.tenant
+        self._count(session.tenant, session.seats)
+        session.tenant.tokens += len(session.tokens)
+
+    def remove(self, session: Session) -> None:
+        self._count(session.tenant, -session.seats)
+        session.tenant.tokens -= len(session.tokens)
+
+    def await_choices(self, tenant: Tenant, more: int) -> None:
+        self.awaited += more
+        self._count(tenant, more)
+
+    def give_up_seats(self, session: Session) -> None:
+        """The choices that awaited this session are now counted without it."""
+        self._count(session.tenant, 1 - session.seats)
+        session.seats = 1
+
+    def _count(self, tenant: Tenant, seats: int) -> None:
         if not tenant.sessions and tenant is not self.warming:
             self._by_name[tenant.name] = tenant
             self._weights += tenant.share.weight
             for others in (self.on_devices, self.in_cache):
                 others.absent_weight -= others.of(tenant).weight
-        tenant.sessions += session.seats
-        self.sessions += session.seats
-        tenant.tokens += len(session.tokens)
-
-    def give_up_seat(self, session: Session) -> None:
-        """One of the choices that awaited this session has been added."""
-        session.seats -= 1
-        session.tenant.sessions -= 1
-        self.sessions -= 1
-
-    def remove(self, session: Session) -> None:
-        tenant = session.tenant
-        tenant.tokens -= len(session.tokens)
-        tenant.sessions -= session.seats
-        self.sessions -= session.seats
+        tenant.sessions += seats
+        self.sessions += seats
         if not tenant.sessions and tenant is not self.warming:
             del self._by_name[tenant.name]
             self._weights = self._weights - tenant.share.weight if self._by_name else 0

@@ -40,12 +40,18 @@ class TenantQueue:
     """The tenant's weight when the queue was made."""
     sessions: list[Session] = field(default_factory=list)
     rows: int = 0
+    timely_rows: int = 0
+    """Those of the sessions that are not late."""
     started: dict[Session, None] = field(default_factory=dict)
     owed_rows: int = 0
     """What prompts on time get before an overdue one has its next turn."""
 
     def index(self, priority: Priority, deadline: float = -math.inf) -> int:
         return bisect.bisect_left(self.sessions, (priority, deadline), key=ORDER)
+
+    def last_timely(self, count: int) -> list[Session]:
+        end = self.index(Priority.LATE)
+        return self.sessions[max(0, end - count) : end]
 
     def overdue(self, now: float) -> list[Session]:
         """The first few late prompts that have let others pass for long enough."""
@@ -135,7 +141,9 @@ class Waiting:
         """Have a prompt let others pass until `deadline`."""
         sessions = self.queues[session.tenant.name].sessions
         sessions.remove(session)
+        self._count(session, 0)
         session.priority, session.deadline = Priority.LATE, deadline
+        self._count(session, session.unsent_rows)
         bisect.insort(sessions, session, key=ORDER)
 
     def make_overdue(self, tenant: str, now: float, early_s: float) -> None:
@@ -192,7 +200,9 @@ class Waiting:
         more = rows - self._rows[session]
         self._rows[session] = rows
         self.rows += more
-        self.queues[session.tenant.name].rows += more
+        queue = self.queues[session.tenant.name]
+        queue.rows += more
+        queue.timely_rows += more * (session.priority < Priority.LATE)
 
     def check_invariants(self) -> None:
         assert all(rows == session.unsent_rows > 0 for session, rows in self._rows.items())
@@ -205,5 +215,7 @@ class Waiting:
             assert (queue.tenant in self.replaying) == is_replaying
             assert queue.sessions == sorted(queue.sessions, key=ORDER)
             assert queue.rows == sum(each.unsent_rows for each in queue.sessions)
+            timely = queue.sessions[: queue.index(Priority.LATE)]
+            assert queue.timely_rows == sum(each.unsent_rows for each in timely)
         assert self.rows == sum(queue.rows for queue in self._turns)
         assert len(self) == sum(len(queue.sessions) for queue in self._turns)

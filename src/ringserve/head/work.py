@@ -187,7 +187,7 @@ class Work:
         away = set(in_flight) | self.tier.fetching
         holders = {session for session in self.sessions.values() if session.started} | away
         assert away == {session for session in holders if session.returned < session.sent}
-        seats = sum(session.seats for session in self.sessions.values())
+        seats = self.tenants.awaited + sum(session.seats for session in self.sessions.values())
         tenants = self.tenants.warming, *self.tenants
         assert seats == self.tenants.sessions == sum(each.sessions for each in tenants)
         self.queues.check_invariants()

@@ -185,7 +185,7 @@ class Mover:
 
 def _moves(piece: Piece, places: ArrayLike, serial: int, tenant: int = 0) -> Moves:
     session, start, end = piece
-    digests = np.frombuffer(session.digests(start - 1, end), "<u8").reshape(-1, 2)
+    digests = np.frombuffer(b"".join(session.digests(start - 1, end)), "<u8").reshape(-1, 2)
     moves = np.zeros(end - start, MOVE)
     moves["place"], moves["block"] = places, session.blocks[start:end]
     moves["parent"][0] = session.blocks[start - 1] if start else 0

@@ -60,6 +60,8 @@ from ringserve.weights.courier import Courier
 LAST_WORD_S = 0.005
 """The event loop writes what is sent only on a later turn."""
 SHUT_DOWN_S = 3.0
+TURN_S = 0.005
+"""How long one gateway's messages may keep the event loop."""
 _FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | Marked)
 _FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered | Unjournaled)
 log = logging.getLogger(__name__)
@@ -282,10 +284,14 @@ class Shell:
     async def _serve_gateway(self, link: Link) -> None:
         number = next(self._gateway_numbers)
         self._gateways[number] = link
-        self._core.gateway_joined(number, clock.now())
+        self._core.gateway_joined(number, yielded_at := clock.now())
         try:
             while True:
                 self._drain()
+                # Reading a backlog never waits, so it would shut out pulses, heartbeats and steps.
+                if clock.now() - yielded_at > TURN_S:
+                    await asyncio.sleep(0)
+                    yielded_at = clock.now()
                 message = await link.receive(_FROM_GATEWAY)
                 if isinstance(message, Delivered):
                     self._reporter.add(message.delivery)
