@@ -87,3 +87,11 @@ def test_a_required_call_cannot_continue_thinking(tmp_path):
         prepared(
             tokenizer_of(tmp_path, "own_hermes"), "chat", chat, tool_choice="required", **CONTINUES
         )
+
+
+def test_a_continued_mention_opens_no_thinking_wherever_it_was_cut(tmp_path):
+    tokenizer, text = tokenizer_of(tmp_path, "own_hermes"), "It opens with: <think> and goes on."
+    for cut in range(1, len(text)):
+        chat = [*HI, {"role": "assistant", "content": text[:cut]}]
+        asked = prepared(tokenizer, "chat", chat, **CONTINUES)
+        assert by_chat(*sent(*asked, [text[cut:].encode()]))[:2] == ("", text[cut:])

@@ -18,6 +18,7 @@ from ringserve.proof.plans import ring
 from tests.api.turns import HI, PLACE, calling, result, say, scripted, tools
 
 CALL = '<tool_call>{"name": "f", "arguments": {}}</tool_call>'
+TAGGED = "<tool_call>", '\n{"name": "f", "arguments": {"city": "Rome"}}', "</tool_call>"
 SCRIPTS = [
     ["<args>", '<tool_call>{"name": "f", "args": {"city": "Oslo"}}</tool_call>'],
     ["<quotes>", '<tool_call>{"name": "f", "arguments": ', "{'city': 'Oslo'}", "}</tool_call>"],
@@ -28,7 +29,8 @@ SCRIPTS = [
     ["<json>", '{"city": "Lund",', "\n\n", ' "unit": "°C"}'],
     ["<json>", '{"city": "Lund",', "\n\n", ' "unit": "°C"}'],
     ["<json>", '{"city": "Lund",', ' "unit": "°C"}'],
-    ["<tags>", "<tool_call>", '\n{"name": "f", "arguments": {"city": "Rome"}}', "</tool_call>"],
+    ["<tags>", *TAGGED],
+    ["<draft>", "So:<think>", *TAGGED],
     ["<mention>", "I will look for <think> tags.", CALL.replace("{}", '{"city": "Bern"}')],
 ]
 SCHEMA = {"type": "json_schema", "json_schema": {"name": "place", "schema": PLACE}}
@@ -127,6 +129,14 @@ def test_a_result_waits_for_an_earlier_call_s_across_other_messages(gateway):
 def test_a_stop_string_that_discards_a_waiting_call_says_so(ask):
     found = ask("<unsure>", tools=tools(), stop="</tool_call>")
     assert (found.finish_reason, found.message.tool_calls) == ("length", None)
+
+
+@pytest.mark.parametrize("strict", [False, True])
+def test_a_stop_token_makes_no_call_of_a_draft(ask, gateway, strict):
+    stop = tokens(gateway, prompt="</tool_call>")
+    found = ask("<draft>", tools=tools(strict=strict), stop_token_ids=stop)
+    assert (found.finish_reason, found.message.tool_calls) == ("length", None)
+    assert "Rome" in found.message.content
 
 
 def test_a_call_after_a_mention_is_made_at_a_stop_string(ask):

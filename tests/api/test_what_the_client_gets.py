@@ -47,7 +47,10 @@ MALFORMED = [
 ]
 FRAMES = {"hermes": "<tool_call>\n%s\n</tool_call>", "mistral": "[TOOL_CALLS][%s]", "llama3": "%s"}
 BROKEN = {name: [frame % text for text in MALFORMED] for name, frame in FRAMES.items()}
+BROKEN["mistral"] += ['[TOOL_CALLS]["name": "delete_rows", "arguments": {"where": "KEPT"}}]']
 BROKEN["hermes"] += [
+    '<tool_call>\n"name": "delete_rows", "arguments": {"where": "KEPT"}}\n</tool_call>',
+    "<tool_call><function=delete_rows>KEPT</function></tool_call>",
     '<tool_call>{"name": "delete_rows", "arguments": {}}, "where": "KEPT"}</tool_call>',
     '<tool_call>{"name": "delete_rows"}\n{"where": "KEPT"}</tool_call>',
 ]

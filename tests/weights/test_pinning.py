@@ -6,14 +6,17 @@ import shutil
 import socket
 import subprocess
 import threading
+from collections import defaultdict
 from itertools import count
 
 import pytest
 from huggingface_hub import constants
+from msgspec.structs import replace
 from obstore.store import S3Store
 
 from ringserve.backends import remote
 from ringserve.backends.folder import WEIGHTS
+from ringserve.backends.freshness import View
 from ringserve.backends.llama import checkpoint
 from ringserve.backends.pieces import MANIFEST
 from ringserve.backends.stand_in import write_model
@@ -159,6 +162,28 @@ def test_mirrors_that_disagree_only_on_times_are_one_source(tmp_path, web, plan)
     assert pinned_by_command(plan(web.url)) == read_plan(plan(web.folder))[1].bare
 
 
+@pytest.mark.parametrize("lagging_seed", [1, 2])
+def test_mirrors_are_one_source_only_if_they_have_one_release(tmp_path, web, plan, lagging_seed):
+    new, lagging = release(tmp_path / "new", 2), release(tmp_path / "lagging", lagging_seed)
+    for path in lagging.iterdir():
+        os.utime(path, (LONG_AGO - 1, LONG_AGO - 1))
+    asked = defaultdict(count)
+
+    class Mirrors:
+        def __truediv__(self, name):
+            """Each file's first six requests happen to reach one mirror."""
+            turn = next(asked[name])
+            lags = "model-0" in name if turn < 6 else turn % 2
+            return (lagging if lags else new) / name
+
+    web.folder = Mirrors()
+    if lagging_seed == 2:
+        assert read_plan(plan(web.url))[1].bare == read_plan(plan(new))[1].bare
+    else:
+        with pytest.raises(PlanError, match="changed while the model was being read"):
+            read_plan(plan(web.url))
+
+
 def test_a_folder_that_is_rewritten_meanwhile_is_refused(tmp_path, plan, monkeypatch):
     old, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
 
@@ -234,10 +259,22 @@ def test_a_manifest_is_stale_once_one_tensor_changes(tmp_path, web, plan, where,
         read_plan(path, given)
 
 
-def test_a_manifest_is_stale_once_a_template_is_added(tmp_path, web, plan):
+@pytest.mark.parametrize("where", ["url", "folder"])
+def test_a_manifest_is_stale_once_a_template_is_deleted(tmp_path, web, plan, where):
+    folder = web.folder = release(tmp_path / "v1")
+    (folder / "chat_template.jinja").write_text("{{ messages }}")
+    (given := tmp_path / "m.json").write_text(make_manifest(plan(folder)).encode())
+    (folder / "chat_template.jinja").unlink()
+    path = plan(folder if where == "folder" else web.url)
+    with pytest.raises(PlanError, match=r"chat_template\.jinja has changed since"):
+        read_plan(path, given, lambda *_: View(unread="no node has it"))
+
+
+@pytest.mark.parametrize("more", [{}, {"traits": {}}], ids=["new", "of 0.8.0"])
+def test_a_manifest_is_stale_once_a_template_is_added(tmp_path, web, plan, more):
     folder = web.folder = release(tmp_path / "v1")
     (folder / "chat_template.jinja").unlink(missing_ok=True)
-    (folder / MANIFEST).write_text(make_manifest(plan(folder)).encode())
+    (folder / MANIFEST).write_text(replace(make_manifest(plan(folder)), **more).encode())
     (folder / "chat_template.jinja").write_text("{{ messages }}")
     with pytest.raises(PlanError, match=r"chat_template\.jinja has changed since"):
         read_plan(plan(web.url))

@@ -34,6 +34,7 @@ class Finish(IntEnum):
     NOT_YET = 0
     END_TOKEN = 1
     STOP_STRING = 2
+    """The caller has cut the answer, by a stop string or a stop token."""
     LENGTH = 3
     FAILED = 4
     """No token: the model cannot go on, and the text says why."""
@@ -67,7 +68,7 @@ class Ending:
 
     def judge(self, text: bytes, ends: int) -> Finish:
         """Count a token. A stop string ends the answer only if this token completes it."""
-        if ends > 1:
+        if ends >= Finish.FAILED:
             return Finish(ends)
         options = self._options
         self.count += 1
@@ -78,5 +79,5 @@ class Ending:
             if any(stop in tail[max(0, known - len(stop) + 1) :] for stop in options.stop):
                 return Finish.STOP_STRING
         if ends:
-            return Finish.END_TOKEN
+            return Finish(ends)
         return Finish.LENGTH if self.count >= options.max_tokens else Finish.NOT_YET

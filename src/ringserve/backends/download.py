@@ -3,6 +3,7 @@
 - Cached bytes count only if they still have the hash with which they arrived.
 - Once the last file is in, the source must still have every one. So it had them all at one moment.
 - Only an ETag that names content shows that. Any other file is read a second time.
+- Mirrors behind one name may have different releases. So a file is read from each that shows.
 """
 
 import fcntl
@@ -24,6 +25,8 @@ from ringserve.backends.remote import MissingError, Source, Version
 
 UPLOAD_PART_BYTES = 8 << 20
 """The AWS tools upload in such parts, and S3 makes an ETag from the parts' hashes."""
+LOOKS = 16
+"""A file with no hash is asked about this often, to find the mirrors that give it another time."""
 _md5 = partial(hashlib.md5, usedforsecurity=False)
 _OTHER_FORMATS = ".bin", ".gguf", ".pt", ".pth", ".onnx"
 
@@ -34,6 +37,8 @@ class Receipt(msgspec.Struct, frozen=True):
     version: Version
     size: int
     sha256: str
+    mirrored: bool = False
+    """Mirrors give it different times, so its own says nothing."""
 
 
 def receipt_of(files: Path, name: str) -> Receipt | None:
@@ -153,10 +158,28 @@ class _Download:
             return True
         if version.may_be_hash and version.etag in likely_etags(self._files / name):
             return True
-        state = hashlib.sha256()
-        for data in self._source.chunks(name, 0, receipt.size, version):
+        seen = {version, now, *(self._version(name) for _ in range(LOOKS))}
+        if len(seen) > 1:
+            self._reused.discard(name)
+            self._keep(name, msgspec.structs.replace(receipt, mirrored=True))
+        read: set[Version] = set()
+        tries = range(LOOKS if len(seen) > 1 else 1)
+        return None not in seen and all(self._reads_alike(name, receipt, read) for _ in tries)
+
+    def _reads_alike(self, name: str, receipt: Receipt, read: set[Version]) -> bool:
+        """Read a file again, unless the source answers with a version that has been read."""
+
+        def is_new(version: Version) -> bool:
+            read.add(version)
+            return len(read) > known
+
+        known, state = len(read), hashlib.sha256()
+        for data in self._source.chunks(name, 0, receipt.size, receipt.version, is_new):
             state.update(data)
-        return state.hexdigest() == receipt.sha256
+        return len(read) == known or state.hexdigest() == receipt.sha256
+
+    def _keep(self, name: str, receipt: Receipt) -> None:
+        _receipt_path(self._files, name).write_bytes(msgspec.json.encode(receipt))
 
     def _copy(self, name: str) -> Receipt | None:
         """Fetch what the cache lacks of a file, if the source has it."""
@@ -178,7 +201,7 @@ class _Download:
                     state.update(data)
         finally:
             receipt = Receipt(version, size, state.hexdigest())
-            _receipt_path(self._files, name).write_bytes(msgspec.json.encode(receipt))
+            self._keep(name, receipt)
         return receipt
 
     def _cached(self, name: str, version: Version) -> "tuple[int, hashlib._Hash]":

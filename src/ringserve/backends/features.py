@@ -69,6 +69,8 @@ class ThinkingBudget(Struct, frozen=True):
     """The prompt ends within thinking."""
     closing: tuple[int, ...]
     """The ids of the closing tag."""
+    preamble: str = ""
+    """The text that the answer continues."""
 
 
 class Sampling(Struct, frozen=True, omit_defaults=True):

@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ringserve.backends import hub
 from ringserve.backends.download import likely_etags, receipt_of
@@ -50,6 +51,8 @@ class View(Struct, frozen=True):
     """By file, a name for what differs."""
     unread: str = ""
     """Why some files are in neither."""
+    missing: tuple[str, ...] = ()
+    """Those that a folder with others lacks. They were deleted, unless another copy has them."""
 
 
 class Folder:
@@ -79,6 +82,8 @@ class Folder:
 def version_at_source(folder: Path, inventory: Inventory, name: str) -> Version:
     """Of a file that has just been pinned in this folder."""
     receipt = receipt_of(folder, name) if inventory.copy else None
+    if receipt and receipt.mirrored:
+        return replace(receipt.version, modified=0)
     return receipt.version if receipt else Folder(folder).peek(name)
 
 
@@ -117,12 +122,12 @@ def view(look: Look) -> View:
 def compare(
     source: Source | Folder, inventory: Inventory, traits: dict[str, Traits | None]
 ) -> View:
-    def version_of(name: str) -> Version | str:
+    def version_of(name: str) -> Version | ModelError:
         try:
             return source.peek(name)
         # To a caller who may not list a bucket, S3 refuses what it does not have.
         except (MissingError, RefusedError) as error:
-            return str(error)
+            return error
 
     def hashed(name: str, offset: int, size: int) -> str:
         state = hashlib.sha256()
@@ -144,10 +149,16 @@ def compare(
         return versions[name].size != sizes.get(name)
 
     sizes = dict(inventory.files)
+    if not traits:  # A manifest from before 0.9.0 does not say which files the model lacked.
+        traits = dict.fromkeys(name for name in USUAL_FILES if name not in (*sizes, CONFIG))
     filled = [name for name in sizes if sizes[name]]
     asked = source.each(version_of, [*filled, *(name for name in traits if name not in sizes)])
     versions = {name: found for name, found in asked.items() if isinstance(found, Version)}
-    if changed := {name: name for name in versions if has_other_outline(name)}:
+    missing = tuple(n for n in filled if versions and isinstance(asked[n], MissingError))
+    changed = {name: name for name in versions if has_other_outline(name)}
+    if isinstance(source, Source):  # There is no other copy of a URL.
+        changed |= {name: name for name in missing}
+    if changed:
         return View(changed=changed)
     unsettled = {name for name in versions if not is_vouched_for(name)}
     due = [piece for piece in inventory.pieces if inventory.path(piece) in unsettled]
@@ -156,4 +167,4 @@ def compare(
     unread = next((str(asked[name]) for name in filled if name not in versions), "")
     # Only a whole copy shows that the model lacks a file.
     seen = versions if unread else asked
-    return View(frozenset(seen.keys() - changed.keys()), changed, unread)
+    return View(frozenset(seen.keys() - changed.keys()), changed, unread, missing)

@@ -218,9 +218,17 @@ class Source:
         return bytes(data)
 
     def chunks(
-        self, name: str, offset: int, size: int, version: Version | None = None
+        self,
+        name: str,
+        offset: int,
+        size: int,
+        version: Version | None = None,
+        wanted: Callable[[Version], bool] = lambda _: True,
     ) -> Iterator[bytes]:
-        """Part of a file, which must not differ from the version if one is given."""
+        """Part of a file, which must not differ from the version if one is given.
+
+        There are no bytes if the source first answers with a version that is not `wanted`.
+        """
         end = offset + size
 
         def rest() -> Iterator[bytes]:
@@ -231,6 +239,8 @@ class Source:
             found = self._store.get(name, options={} if is_whole else {"range": (offset, end)})
             if version and not version.may_equal(self._version(found.meta)):
                 raise ChangedError(f"{self.url}/{name}")
+            if offset == end - size and not wanted(self._version(found.meta)):
+                return
             for data in found.stream(CHUNK_BYTES):
                 offset += len(data)
                 yield data

@@ -67,7 +67,8 @@ class _Findings:
         self._same |= view.same
         self.due -= view.same
         self.unread = f"{node}: {view.unread}"
-        found = {name: f"as {node} sees the model, {what}" for name, what in view.changed.items()}
+        changed = view.changed | {name: name for name in view.missing}
+        found = {name: f"as {node} sees the model, {what}" for name, what in changed.items()}
         self.changed = {
             n: what for n, what in (found | self.changed).items() if n not in self._same
         }

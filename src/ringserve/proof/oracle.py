@@ -102,7 +102,7 @@ class Oracle:
             text += piece
             if finish is Finish.STOP_STRING:
                 starts = (text.find(stop, max(0, before - len(stop) + 1)) for stop in options.stop)
-                del text[min(start for start in starts if start >= 0) :]
+                del text[min((start for start in starts if start >= 0), default=len(text)) :]
             if finish:
                 reason = "length" if finish is Finish.LENGTH else "stop"
                 return Expected(_said(text, thinking, finish), count, reason)

@@ -256,7 +256,7 @@ class Sampler:
             text = msgpack.encode((text, self._logprobs(logits, token, sampling.logprobs, texts)))
         if not (ends or stops):
             self._seats[row.seat] = session
-        return token, text, ends or stops
+        return token, text, int(Finish.STOP_STRING) if stops and not ends else ends
 
     def _open(self, row: _Row, order: _Order) -> _Session | None:
         """Rebuild a session's state, or return None while its grammar is being compiled."""

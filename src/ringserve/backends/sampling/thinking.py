@@ -11,7 +11,7 @@ class Thought:
         self._budget = budget
         self._texts = texts
         self._tokens = answer.copy()
-        self._text = bytearray().join(texts[token] for token in answer)
+        self._text = bytearray(budget.preamble.encode() + b"".join(texts[each] for each in answer))
 
     def take(self, token: int) -> None:
         self._tokens.append(token)

@@ -327,10 +327,16 @@ def _calling(extras: Extras, features: Features, thinking: Thinking) -> Calling 
 def _budget(
     tokens: int | None, thinking: Thinking | None, features: Features
 ) -> ThinkingBudget | None:
-    if tokens is None or thinking is None:
+    if tokens is None or thinking is None or (thinking.preamble is None and not thinking.opened):
         return None
     closing = features.text(thinking.tags[1], False).tolist()
-    return ThinkingBudget(tokens - len(closing), thinking.tags, thinking.opened, tuple(closing))
+    return ThinkingBudget(
+        tokens - len(closing),
+        thinking.tags,
+        thinking.opened,
+        tuple(closing),
+        thinking.preamble or "",
+    )
 
 
 def _spelled_tokens(ask: Ask, features: Features) -> tuple[int, ...]:

@@ -33,6 +33,8 @@ class Thinking(Struct, frozen=True):
     shown: Shown = "apart"
     padded: bool = False
     """The tokenizer puts a space before a text's first word, which is no part of the text."""
+    preamble: str | None = ""
+    """The text that the answer continues, or None if no thinking can follow that."""
 
 
 def thinking_after(
@@ -44,11 +46,14 @@ def thinking_after(
     padded = getattr(features, "pads_text", False) and not begun
     ending = features.decode(prompt[-16 - len(begun.encode()) :].tolist()) if features else ""
     has_opened = think_tags.opens_thinking(begun, opener)
+    preamble: str | None = begun if begun.strip(think_tags.SPACE) else ""
+    if opener[0] in begun or len(preamble or "") > think_tags.MAX_PREAMBLE:
+        preamble = None
     # The tokenizer may have normalized the text, and the template may have trimmed it.
     ending, begun = ("".join(normalize("NFKC", text).split()) for text in (ending, begun))
     # Safeguard: a prompt can open thinking
     opened = ending.removesuffix(begun).endswith(opener) or has_opened
-    return Thinking(tags, opened and closer not in begun, shown, padded)
+    return Thinking(tags, opened and closer not in begun, shown, padded, preamble)
 
 
 class ThoughtParser:
@@ -61,8 +66,10 @@ class ThoughtParser:
         self._padded = thinking.padded
         self._keeps_tags = thinking.shown == "inline"
         self._breaks = "" if self._keeps_tags else _BREAKS
-        self._place: _Place = "inside" if thinking.opened else "start"
-        self._preamble = ""
+        self._place: _Place = "past" if thinking.preamble is None else "start"
+        if thinking.opened:
+            self._place = "inside"
+        self._preamble = thinking.preamble or ""
         """The text that has been released at the start."""
         self._after_tag = thinking.opened
         """Only line breaks have come since a tag."""

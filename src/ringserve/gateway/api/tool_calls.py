@@ -115,6 +115,8 @@ class CallParser:
         self._may_think = False
         """One of the tags that are open was more than a word of a sentence."""
         self._doubt: _Doubt | None = None
+        self._unbraced: list[str] | None = None
+        """What has followed a marker that stood where a call would, but had no object."""
         self._events: list[Event] = []
         for character in calling.lead:
             self._watch_tags(character)
@@ -133,7 +135,8 @@ class CallParser:
 
     def feed(self, text: str, finish: int) -> list[Event]:
         """Take more text, and the `Finish` of its last token. Return the events that it settles."""
-        if self._read == self._in_text and not (self._held or self._recent or self._doubt):
+        is_watched = self._held or self._recent or self._doubt or self._unbraced is not None
+        if self._read == self._in_text and not is_watched:
             # Most text is far from any call or tag, and need not be read a character at a time.
             plain = text.partition("<")[0].partition("[")[0].rstrip(_SPACE)
             self._say(plain)
@@ -141,6 +144,10 @@ class CallParser:
         for character in text:
             self._read(character)
             self._watch_tags(character)
+            if self._unbraced is not None:
+                self._unbraced.append(character)
+                if self._closer and "".join(self._unbraced[-len(self._closer) :]) == self._closer:
+                    self._close_unbraced()
         if finish:
             self._end(finish)
         events, self._events = self._events, []
@@ -151,7 +158,15 @@ class CallParser:
         held, self._held = self._held, ""
         return [Content(held)] if held else []
 
+    def _close_unbraced(self) -> None:
+        """A frame around a tool's name was meant as a call."""
+        words = NAME.findall("".join(self._unbraced or ()))
+        self._malformed |= not self._calling.names.isdisjoint(words)
+        self._unbraced = None
+
     def _end(self, finish: int) -> None:
+        if finish == Finish.STOP_STRING or not self._closer:
+            self._close_unbraced()
         if finish == Finish.STOP_STRING and self._read in (self._before_call, self._in_name):
             self._malformed |= self._is_marked
         if self._read == self._after_arguments:
@@ -199,7 +214,7 @@ class CallParser:
     def _take_for_draft(self, doubt: _Doubt) -> None:
         del self._arguments[doubt.calls_before :]
         self._doubt, self._malformed = None, doubt.was_malformed
-        self._held, self._object = "".join(doubt.text), []
+        self._held, self._object, self._unbraced = "".join(doubt.text), [], None
         self._give_up()
 
     def _say(self, text: str) -> None:
@@ -267,6 +282,9 @@ class CallParser:
             self._held += character
             self._unclosed.append("]")
         else:
+            begins_line = "\n" in self._held.partition(self._opener or "{")[0]
+            if self._opener and (begins_line or self.calls or not self._has_said):
+                self._unbraced = self._unbraced or []
             self._held += character
             self._pass_marker()
 

@@ -141,7 +141,10 @@ def _check_fresh(
         where = f"in {here.model} on this machine, "
     _refuse_stale(path, seen := view(here), where)
     if seen.unread and ask_others:
+        deleted = View(changed={name: name for name in seen.missing})
         _refuse_stale(path, seen := ask_others(look))
+        if seen.unread:
+            _refuse_stale(path, deleted, where)
     if seen.unread:
         log.warning("%s was not compared with the model: %s", path, seen.unread)
 

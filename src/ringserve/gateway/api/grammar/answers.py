@@ -111,12 +111,15 @@ def _text_or_calls(
         said = r"(BLANK /([^{ \n\t\r](?s:.*))?/)"
         lead = "BLANK"
     opened = "" if thinking else f'BLANK "{think}" '
+    is_past = bool(opener) and continues and not thinking
 
     def after_thinking(text: str) -> str:
+        if is_past:
+            return text
         thoughtless = "" if thinking else f"|{text} & ~({opened}TEXT)"
         return f"{opened}THOUGHT {text}{thoughtless}"
 
-    free = rules.terminal(f"{after_thinking(said)}|{opened}UNFINISHED")
+    free = rules.terminal(said if is_past else f"{after_thinking(said)}|{opened}UNFINISHED")
     if not opener:
         return f"{free}|{rules.terminal(after_thinking(lead))} calls"
     drafts = f"draft ({rules.terminal(lead)} draft)* {rules.terminal(said + ' & /(?s:.+)/')}?"

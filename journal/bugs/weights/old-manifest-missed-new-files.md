@@ -1,0 +1,13 @@
+# A manifest of 0.8.0 missed files that had been added
+
+Found by an independent tester, a model: part `clients`, script `old-manifest-misses-new-files.py`.
+
+**How it showed.** A sharded release was synced over a one-file model, and the old file served on.
+
+**Cause.** Only newer manifests say which files the model lacked.
+
+**Fix.** Under an old one, any of the usual files that its inventory lacks is a change.
+
+**Tests.** `test_a_manifest_is_stale_once_a_template_is_added`.
+
+**Cost.** An old manifest beside such a file that was there but unread is refused, and must be made again.
