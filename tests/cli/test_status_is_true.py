@@ -1,8 +1,12 @@
 """What `status` and the live page say is true, and names what it is about."""
 
+import asyncio
+from unittest.mock import Mock
+
 from msgspec.structs import replace
 
 from ringserve.cli.status import render
+from ringserve.loader.shell import LoaderNode
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import TrafficRow
 from tests.gateway.rig import END, SERVING, Rig, load
@@ -134,3 +138,16 @@ def test_a_model_whose_counts_cover_less_time_says_so():
     rows = TrafficRow(1, 5, 0, 0, 0, 0, seconds=300), TrafficRow(2, 5, 0, 0, 0, 0, seconds=40)
     text = "\n".join(render(replace(World().status(), traffic=rows, traffic_s=300), False, None))
     assert "2, last 40 s" in text and "1, last" not in text
+
+
+def test_a_new_loader_s_page_shows_no_outage_of_a_ring_that_has_yet_to_report():
+    async def page():
+        asking = asyncio.create_task(LoaderNode.status(Mock(_leadership=world)))
+        await asyncio.sleep(0)
+        world.run(1)
+        return await asking
+
+    world = loaded("a", PAIR)
+    assert not world.problems()
+    world.restart()
+    assert not asyncio.run(page()).problems

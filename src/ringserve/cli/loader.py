@@ -18,7 +18,6 @@ from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind
 from ringserve.protocol.node import run_node
-from ringserve.protocol.operator import Status
 from ringserve.system import store_url
 from ringserve.system.errors import RingserveError
 
@@ -68,12 +67,8 @@ def run(args: argparse.Namespace) -> None:
     node = LoaderNode(identity, store, LedgerProcess(identity, store))
     listener = bind(args.listen)
     page = bind(args.monitor)
-
-    async def status() -> Status | None:
-        return node.status()
-
     monitor = Monitor(
-        page, partial(tokens.read, state_dir), status, args.monitor_certificate, is_loader=True
+        page, partial(tokens.read, state_dir), node.status, args.monitor_certificate, is_loader=True
     )
 
     async def main(stop: asyncio.Event) -> None:

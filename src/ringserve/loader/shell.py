@@ -225,8 +225,11 @@ class LoaderNode:
                 if self._leadership:
                     self._leadership.core.sign_with(self._signer)
 
-    def status(self) -> Status | None:
+    async def status(self) -> Status | None:
         """The cluster as this loader sees it, or None unless it leads."""
+        # Rings whose nodes have yet to report to a new leader would pass for broken.
+        while self._leadership and self._leadership.core.listening:
+            await asyncio.sleep(TICK_S)
         return self._leadership.core.status() if self._leadership else None
 
     def _objection(self, hello: Hello) -> str | None:
