@@ -7,7 +7,7 @@ from ringserve.gateway.tenants import ApiKeys
 from ringserve.system.files import SETTLED_LOOKS
 
 LINES = [f't{number} = "k{number}"\n' for number in range(40)]
-WAITS = pytest.mark.xfail(strict=True, reason="appending after a cut in place looks like a save")
+LONGER = [f"# Each line now has a comment.\n{line}" for line in LINES]
 
 
 @pytest.fixture
@@ -16,7 +16,7 @@ def path(tmp_path):
     return tmp_path / "keys.toml"
 
 
-@pytest.mark.parametrize("lines", [LINES, LINES[1:], ['newcomer = "new"\n', *LINES]])
+@pytest.mark.parametrize("lines", [LINES, LINES[1:], ['newcomer = "new"\n', *LINES], LONGER])
 @pytest.mark.parametrize("looks", [1, 2])
 def test_a_key_that_the_writer_has_not_reached_stays_valid(path, lines, looks):
     keys = ApiKeys(path)
@@ -29,9 +29,7 @@ def test_a_key_that_the_writer_has_not_reached_stays_valid(path, lines, looks):
     assert keys.status == ApiKeys(path).status
 
 
-@pytest.mark.parametrize(
-    ("name", "left"), [("next", 1), ("keys.toml", 39), pytest.param("keys.toml", 1, marks=WAITS)]
-)
+@pytest.mark.parametrize(("name", "left"), [("next", 1), ("keys.toml", 39), ("keys.toml", 1)])
 def test_appended_lines_do_not_put_off_a_revocation(path, name, left):
     keys = ApiKeys(path)
     path.with_name(name).write_text("".join(LINES[:left]))

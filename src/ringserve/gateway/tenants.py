@@ -3,7 +3,7 @@
 - A keys file that is missing, broken or blank, as a failed command leaves it, changes nothing.
 - A half-saved file may be valid, so a change counts once it is steady. Each key and each tenant's
   settings are judged apart, so that changes to other lines cannot put a revocation off. Only a
-  file that was overwritten in place, and is growing back to its old length, is waited for.
+  file that was overwritten in place, and is still getting its old keys back, is waited for.
 - No error quotes the file. A key may stand anywhere in a broken one, even as a name.
 - The more of the gateway's memory or connections is in use, the less one tenant may hold. So a
   flood is refused while there is still room for other tenants.
@@ -82,8 +82,8 @@ class ApiKeys:
         self._is_a_file = path.is_file()
         """A pipe has its keys only once, and would then read as empty."""
         self._data, self._inode = _read(path)
-        self._overwritten_bytes = 0
-        """The file's length before a save in place that has not yet settled."""
+        self._is_overwritten = False
+        """A save in place has not yet settled."""
         self._found: _Reading | str = (first := _reading(path, self._data))
         """What `_data` says, or what is wrong with it."""
         self._looks = deque([first], SETTLED_LOOKS)
@@ -124,7 +124,7 @@ class ApiKeys:
         if self._looks[0] is self._in_force:
             return
         if all(each is found for each in self._looks):
-            self._overwritten_bytes = 0
+            self._is_overwritten = False
             self._take(found)
             return
         if self._is_growing_back():
@@ -136,9 +136,9 @@ class ApiKeys:
             self._take(steady)
 
     def _is_growing_back(self) -> bool:
-        return len(self._versions[0]) < self._overwritten_bytes and all(
-            later.startswith(earlier) for earlier, later in pairwise(self._versions)
-        )
+        first, last = (self._looks[at].tenants.keys() for at in (0, -1))
+        only_grows = all(later.startswith(earlier) for earlier, later in pairwise(self._versions))
+        return self._is_overwritten and only_grows and not (last - first).isdisjoint(self._tenants)
 
     def _look(self) -> _Reading | str:
         try:
@@ -146,9 +146,9 @@ class ApiKeys:
         except RingserveError as error:
             return str(error)
         if inode != self._inode:  # A rename brings a whole file.
-            self._inode, self._overwritten_bytes = inode, 0
+            self._inode, self._is_overwritten = inode, False
         elif not data.startswith(self._data):
-            self._overwritten_bytes = len(self._data)
+            self._is_overwritten = True
         if data != self._data:
             try:
                 self._found = _reading(self._path, data)
