@@ -118,7 +118,7 @@ def test_after_ctrl_c_the_json_names_the_generation_that_was_saved(cluster):
 
 def test_check_needs_no_operators_credential(cluster):
     cluster.run("init")
-    cluster.run("credentials", "export", cluster.root / "host", "--role", "agent")
+    cluster.run("credentials", "export", cluster.root / "host", "--role", "agent", "--name", "h1")
     done = cluster.run("check", cluster.plan(EAST), "--cluster", cluster.root / "host")
     assert "Not compared with the running plan" in done.stdout
 

@@ -38,7 +38,7 @@ def running(module_cluster):
 
 
 def test_a_hosts_credential_gives_no_operator_rights(running, tmp_path):
-    running.run("credentials", "export", tmp_path, "--role", "agent")
+    running.run("credentials", "export", tmp_path, "--role", "agent", "--name", "h8")
     held = tmp_path / "credentials"
     assert sorted(path.name for path in held.iterdir()) == ["agent.pem", "trusted.pem"]
     assert (held / "agent.pem").stat().st_mode & 0o077 == 0
@@ -61,6 +61,16 @@ def test_a_credential_for_one_host_stays_so_through_later_exports(running, tmp_p
     uvloop.run(join("h8"))
     with pytest.raises(RejectedError, match="agent h9 holds the credential of agent h8"):
         uvloop.run(join("h9"))
+
+
+@pytest.mark.parametrize("role", credentials.NAMED_ROLES)
+def test_a_credential_for_any_node_is_exported_only_on_request(running, tmp_path, role):
+    export = "credentials", "export", tmp_path / "new", "--role", role, "--role", "loader"
+    assert "say with --name" in running.run(*export, check=False).stderr
+    assert not (tmp_path / "new").exists()
+    for options, name in (["--any-name"], None), (["--name", "n"], "n"), ([], "n"):
+        running.run(*export, *options)
+        assert credentials._bound_name(tmp_path / f"new/credentials/{role}.pem") == name
 
 
 def test_a_host_cannot_invent_a_retirement(running):
@@ -92,7 +102,7 @@ def test_a_host_cannot_invent_a_retirement(running):
 
 
 def test_open_links_of_old_credentials_end_and_the_journal_can_still_be_rebuilt(running, tmp_path):
-    running.run("credentials", "export", tmp_path, "--role", "gateway")
+    running.run("credentials", "export", tmp_path, "--role", "gateway", "--name", "old")
     generation, stages = answered_by(running), running.stages()
 
     async def outstay():
@@ -180,7 +190,7 @@ def test_machines_one_step_apart_trust_each_other_and_the_last_step_ends_the_old
     Settings("id", ("127.0.0.1:1",)).write(tmp_path)
     machines = []
     for step in range(4):
-        credentials.export(Cluster(tmp_path), ["agent"], tmp_path / str(step))
+        credentials.export(Cluster(tmp_path), ["agent"], tmp_path / str(step), "h1")
         machines.append(Cluster(tmp_path / str(step)))
         credentials.rotate(Cluster(tmp_path))
     for behind, ahead in itertools.pairwise(machines):
@@ -228,10 +238,10 @@ def test_an_export_by_root_leaves_the_settings_to_the_user_that_nodes_run_as(tmp
     credentials.issue(tmp_path)
     Settings("id", ("127.0.0.1:1",)).write(tmp_path)
     target = tmp_path / "node"
-    credentials.export(Cluster(tmp_path), ["agent"], target)
+    credentials.export(Cluster(tmp_path), ["agent"], target, "h1")
     for path in target, *target.rglob("*"):
         os.chown(path, 4242, 4242)
-    credentials.export(Cluster(tmp_path), ["agent"], target)
+    credentials.export(Cluster(tmp_path), ["agent"], target, "h1")
     assert {path.stat().st_uid for path in target.rglob("*")} == {4242}
 
 
@@ -241,5 +251,5 @@ def test_a_first_export_by_root_belongs_to_the_owner_of_its_folder(tmp_path):
     Settings("id", ("127.0.0.1:1",)).write(tmp_path)
     (target := tmp_path / "node").mkdir()
     os.chown(target, 4242, 4242)
-    credentials.export(Cluster(tmp_path), ["agent"], target)
+    credentials.export(Cluster(tmp_path), ["agent"], target, "h1")
     assert {path.stat().st_uid for path in target.rglob("*")} == {4242}

@@ -15,7 +15,8 @@ MACHINES = {"loader": "loader", "h1": "agent", "h2": "agent", "gw1": "gateway"}
 
 def test_separate_folders_serve_and_rotate_their_credentials_one_by_one(cluster):
     def export(name):
-        cluster.run("credentials", "export", cluster.root / name, "--role", MACHINES[name])
+        named = () if name == "loader" else ("--name", name)
+        cluster.run("credentials", "export", cluster.root / name, "--role", MACHINES[name], *named)
 
     with ExitStack() as stack:
         ports = {name: stack.enter_context(reserve(0)).getsockname()[1] for name in MACHINES}

@@ -13,6 +13,7 @@ from ringserve.protocol import credentials, link, tcp
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import Unreachable
 from ringserve.protocol.handshake import MESSAGES, Identity, LinkError
+from ringserve.system.errors import RingserveError
 
 
 @contextmanager
@@ -112,21 +113,23 @@ def test_strangers_take_only_a_share_of_the_files_and_keep_no_node_out(tmp_path,
         uvloop.run(run())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="credentials need no name")
-def test_a_credential_with_no_name_cannot_be_two_nodes(tmp_path):
+def test_an_exported_credential_cannot_be_two_nodes(tmp_path):
     async def hear(peer):
         names.append(peer.peer.name)
 
     async def run():
         serving = asyncio.create_task(link.serve(Identity(cluster, "agent", "h2"), there, hear))
         for name in ("h1", "h3"):
-            await link.try_dials(Identity(cluster, "agent", name), {"h2": address})
+            await link.try_dials(Identity(Cluster(tmp_path / "h1"), "agent", name), {"h2": address})
         serving.cancel()
 
     names = []
     credentials.issue(tmp_path)
     Settings("c", ("localhost:7400",)).write(tmp_path)
     cluster = Cluster(tmp_path)
+    with pytest.raises(RingserveError, match="--name"):
+        credentials.export(cluster, ["agent"], tmp_path / "h1")
+    credentials.export(cluster, ["agent"], tmp_path / "h1", "h1")
     with link.bind("127.0.0.1:0") as there:
         address = link.advertised(there, None)
         uvloop.run(run())

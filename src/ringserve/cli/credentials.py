@@ -26,8 +26,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     export.add_argument(
         "--role", choices=credentials.ROLES, action="append", required=True, help="may be repeated"
     )
-    export.add_argument(
-        "--name", type=options.name, help="let only the agent or gateway of this name use them"
+    names = export.add_mutually_exclusive_group()
+    names.add_argument(
+        "--name",
+        type=options.name,
+        help="the one agent or gateway that may use them; later exports to DIR keep it",
+    )
+    names.add_argument(
+        "--any-name", action="store_true", help="let whoever holds them be any node of the role"
     )
     summary = "take the next of the three steps that replace every credential with no outage"
     rotate = actions.add_parser("rotate", help=summary, description=summary)
@@ -44,7 +50,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run(args: argparse.Namespace) -> None:
     cluster = Cluster(args.cluster)
     if args.action == "export":
-        credentials.export(cluster, args.role, args.target, args.name)
+        credentials.export(cluster, args.role, args.target, args.name, any_name=args.any_name)
         show_result(
             args.json,
             {"folder": str(args.target.resolve()), "roles": args.role},

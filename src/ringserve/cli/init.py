@@ -49,7 +49,7 @@ def run(args: argparse.Namespace) -> None:
         {"cluster": str(folder), "cluster_id": cluster_id, "loaders": args.loaders},
         f"Created the journal and credentials of cluster {cluster_id} in {folder}.",
         "Start its loader with `ringserve loader`. For any other machine, write a folder with",
-        "`ringserve credentials export DIR --role ROLE`, and copy it there.",
+        "`ringserve credentials export DIR --role ROLE --name NAME`, and copy it there.",
     )
 
 

@@ -64,13 +64,18 @@ def _signer(path: Path, _stamp: object) -> Signer:
 
 
 def export(
-    cluster: Cluster, roles: Collection[Role], target: Path, name: str | None = None
+    cluster: Cluster,
+    roles: Collection[Role],
+    target: Path,
+    name: str | None = None,
+    *,
+    any_name: bool = False,
 ) -> None:
     """Write a cluster folder that holds the credentials of these roles alone.
 
-    With a name, only a node of that name can use them. A later export to the folder keeps that.
+    An agent's or a gateway's is for the node of one name. A later export to the folder keeps that.
     """
-    if name and not set(roles) <= set(NAMED_ROLES):
+    if name and set(roles).isdisjoint(NAMED_ROLES):
         raise RingserveError("only an agent's or a gateway's credential can be bound to a name")
     if target.resolve() == cluster.folder:
         raise RingserveError(f"{target} is the cluster folder itself; export to another folder")
@@ -85,7 +90,11 @@ def export(
     files = {TRUSTED: (source / TRUSTED).read_bytes()}
     for role in roles:
         file = f"{role}.pem"
-        bound = name or _bound_name(folder / file)
+        bound = (name or _bound_name(folder / file)) if role in NAMED_ROLES else None
+        if role in NAMED_ROLES and not (bound or any_name):
+            raise RingserveError(
+                f"say with --name which {role} this is for; with --any-name, it could be any {role}"
+            )
         files[file] = _bind(source, role, bound) if bound else (source / file).read_bytes()
     make_folder(target)
     if not folder.exists():
