@@ -275,11 +275,13 @@ def test_a_stream_that_lost_its_ring_with_its_gateway_is_not_refused_for_load(
     assert [opened.resumed for opened in other.opens] == [is_owed]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="event ids are not signed")
-def test_a_made_up_event_id_does_not_get_past_admission():
+@pytest.mark.parametrize("copies_a_mark", [False, True])
+def test_a_made_up_event_id_does_not_get_past_admission(copies_a_mark):
     real, gateway = Gateway(seed=0).send().run([b" a", b" b"], end=False), Gateway()
     ring = real.opens[0].ring
-    made_up = real.events[-1][0].split(b".")[0] + b".0.0.40"
+    another = Gateway(seed=1).send().run([b" a"], end=False)
+    mark = another.events[-1][0].split(b".")[2] if copies_a_mark else b"0"
+    made_up = real.events[-1][0].split(b".")[0] + b".0.%b.40" % mark
     gateway.silence(1, ring.ring)
     gateway.wait(10)
     gateway.core.heard_horizon(0)

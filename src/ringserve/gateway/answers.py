@@ -16,7 +16,10 @@ import math
 from functools import cache, partial
 from random import Random
 
+from msgspec.structs import replace
+
 from ringserve.backends.answer import Finish
+from ringserve.gateway.allowances import held_elsewhere
 from ringserve.gateway.api.errors import ApiError, failed_answer
 from ringserve.gateway.api.prompt import Prompt, check_size, prepare
 from ringserve.gateway.api.streams import bad_id
@@ -502,7 +505,7 @@ class Answers:
         self._sessions[request.session] = request
         ring.sessions[request.session] = request
         if request.arrival.ask.event_ids:
-            self._out.append(Placed(request.arrival.client, mark_of(ring.id)))
+            self._out.append(Placed(request.arrival.client, mark_of(self._rings, ring.id, request)))
         is_holder = ring is holder(self._rings, request)
         request.has_asked_holder = True
         if is_holder:
@@ -513,6 +516,7 @@ class Answers:
         self._router.homes.note(request.conversation.key, ring.id, request.rows)
         known = self._rings.assignment
         message = opening(now, request, draft, known.sequence if known and not ring.leaving else 0)
+        message = replace(message, elsewhere=held_elsewhere(self._rings, ring, request.arrival))
         self._out.append(ToHead(ring.head, message))
         self.pacing.count(ring.head, message)
 

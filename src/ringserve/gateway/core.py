@@ -82,9 +82,10 @@ class Gateway:
         random: Random,
         remembered: Assignment | None = None,
         conversations: int = CONVERSATIONS,
+        cluster_id: str = "",
     ) -> None:
         self.out: list[Instruction] = []
-        self.rings = Rings(remembered)
+        self.rings = Rings(remembered, cluster_id)
         self.tally = Tally()
         self.router = Router(self.rings, random, conversations)
         self.trials = Trials(self.rings, random, self.out)
@@ -405,7 +406,7 @@ class Gateway:
 
     def _break(self, now: float, view: RingView, *, lost: bool) -> None:
         if view.healthy:
-            view.broken_at = view.generation.broken_at = now
+            view.broken_at = view.generation.broken[view.id] = now
         view.healthy = False
         self.router.reset()
         self.answers.strand(view, lost=lost)

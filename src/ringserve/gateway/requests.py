@@ -223,8 +223,7 @@ class Request:
 
         Only a head can apply those, and it applies none to a resumed request.
         """
-        share = self.arrival.share
-        self.resumed |= not (share.sessions or share.cache_rows)
+        self.resumed |= not self.arrival.share.is_limited
 
     def avoids(self, now: float, ring: RingView) -> bool:
         return self.avoid.get(ring.id, now) > now

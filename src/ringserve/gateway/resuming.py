@@ -4,7 +4,9 @@ That head is asked first, even if its ring takes no resends any more, since the 
 already. If it holds nothing, the request is routed as any resend is, and computed again.
 """
 
-from xxhash import xxh32_intdigest
+from hashlib import blake2b
+
+from msgspec import msgpack
 
 from ringserve.gateway.draining import is_unknown
 from ringserve.gateway.requests import Draft, Request
@@ -14,9 +16,10 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.sessions import HOLD_S
 
 
-def mark_of(ring: RingId) -> int:
-    """Names one placement of a ring within its generation, in an event's id."""
-    return xxh32_intdigest(ring.ring.encode(), ring.placement)
+def mark_of(rings: Rings, ring: RingId, request: Request) -> int:
+    """Says in an event's id that this placement had this request. No client can work it out."""
+    fact = msgpack.encode((rings.cluster_id, ring, request.arrival.tenant, request.id))
+    return int.from_bytes(blake2b(fact, digest_size=4).digest())
 
 
 def holder(rings: Rings, request: Request) -> RingView | None:
@@ -26,18 +29,21 @@ def holder(rings: Rings, request: Request) -> RingView | None:
     generation = rings.generations.get(position.completion.generation)
     if generation is None or generation.load.load_id != position.completion.load_id:
         return None
-    named = (view for view in generation.rings if mark_of(view.id) == position.ring)
+    named = (view for view in generation.rings if mark_of(rings, view.id, request) == position.ring)
     return next(filter(_can_resume, named), None)
 
 
 def follows_loss(now: float, rings: Rings, request: Request) -> bool:
     """Whether this resumes a stream that may have lost its ring along with its gateway.
 
-    A client can make up an id, so this holds only while real streams could still be coming back.
+    A client can keep old ids, so this holds only while real streams could still be coming back.
     """
     position = request.arrival.position
     generation = position and rings.generations.get(position.completion.generation)
-    return bool(generation and now < generation.broken_at + 2 * HOLD_S)
+    if not (position and generation):
+        return False
+    lost = (ring for ring, at in generation.broken.items() if now < at + 2 * HOLD_S)
+    return any(position.ring == mark_of(rings, ring, request) for ring in lost)
 
 
 def catches_up(request: Request, draft: Draft) -> bool:

@@ -50,8 +50,8 @@ class Generation:
     """Why the tokenizer failed to load."""
     recovering_at: float = float("-inf")
     """When a head or the loader last said that one of its rings is on its way back."""
-    broken_at: float = -math.inf
-    """When one of its rings last broke."""
+    broken: dict[RingId, float] = field(default_factory=dict)
+    """When each placement of its rings last broke."""
     rolled_back: bool = False
     """A later load of its model is a rollback, and has served."""
     ring_names: tuple[str, ...] = ()
@@ -221,8 +221,10 @@ class RingView:
 class Rings:
     """All generations and rings that are in force."""
 
-    def __init__(self, remembered: Assignment | None = None) -> None:
+    def __init__(self, remembered: Assignment | None = None, cluster_id: str = "") -> None:
         """What an earlier incarnation `remembered` can only retire rings, and inform the loader."""
+        self.cluster_id = cluster_id
+        """Every gateway knows it, through all restarts and rotations, and no client is told it."""
         self.is_behind = True
         """No assignment has come since the start, or since a head told of a retirement."""
         self.assignment: Assignment | None = None

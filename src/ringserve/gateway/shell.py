@@ -131,7 +131,7 @@ class Shell:
         self._identity = identity
         self._settings = settings
         known = settings.state.read()
-        self._core = Gateway(clock.now(), Random(), known, _conversations())
+        self._core = Gateway(clock.now(), Random(), known, _conversations(), identity.cluster.id)
         files = raise_file_limit()
         connections = min(MAX_CONNECTIONS, files - min(SPARE_FILES, files // 2))
         if connections < MAX_CONNECTIONS:

@@ -49,6 +49,20 @@ class Share(Struct, frozen=True, array_like=True):
     cache_rows: Annotated[int, Meta(ge=0)] = 0
     """No new prompt is accepted while the tenant's sessions have this many tokens in all."""
 
+    @property
+    def is_limited(self) -> bool:
+        return bool(self.sessions or self.cache_rows)
+
+
+class Holdings(Struct, frozen=True, array_like=True):
+    """What counts against those limits."""
+
+    sessions: Annotated[int, Meta(ge=0)] = 0
+    tokens: Annotated[int, Meta(ge=0)] = 0
+
+    def __add__(self, other: "Holdings") -> "Holdings":
+        return Holdings(self.sessions + other.sessions, self.tokens + other.tokens)
+
 
 class Open(Struct, frozen=True, tag=True):
     """Start one attempt at a request. A replay continues after `generated` tokens."""
@@ -87,6 +101,8 @@ class Open(Struct, frozen=True, tag=True):
     """With these, `tokens` begins with all the prompts, and what is `generated` are entries."""
     made: tuple[Made, ...] = ()
     """By choice."""
+    elsewhere: Holdings = Holdings()
+    """The tenant's, under this ring's heads on other hosts."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -275,6 +291,8 @@ class RingReport(Struct, frozen=True, tag=True):
     """The ring has moved, and this head only finishes the sessions that it has."""
     resumable: bool = False
     """Some stream runs, or has ended and its gateway has not been heard from since."""
+    tenants: dict[str, Holdings] = {}
+    """For one gateway: what each tenant that has limits holds through the other gateways."""
 
 
 GatewayToHead = Open | Resume | Cancel | Confirm | Wrote | Refused

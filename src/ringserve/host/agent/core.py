@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from ringserve.head.closing import ROLLED_BACK
 from ringserve.head.core import Head
 from ringserve.host.agent import instructions as do
+from ringserve.host.agent.allowances import Allowances
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.hosted import Host, HostedRing
 from ringserve.host.agent.link import Links
@@ -547,7 +548,10 @@ class AgentCore:
         if changed or report:
             member.health = (leased, head.serving)
             news = replace(head.announce(leased, now), gateways=len(self._gateways))
-            self.out += (do.ToGateway(gateway, news) for gateway in self._gateways)
+            allowances = Allowances(head.work.sessions.values() if head.work else ())
+            for gateway in self._gateways:
+                tenants = allowances.through_others(gateway)
+                self.out.append(do.ToGateway(gateway, replace(news, tenants=tenants)))
         if changed:
             self.send_status(now)
         self._drain_head(member, head)
