@@ -8,6 +8,8 @@ from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
 
+from ringserve.system.files import stamp
+
 ANSWER_S = 2.0
 """Longer than an election in etcd."""
 
@@ -18,11 +20,20 @@ class NoAnswerError(Exception):
 
 class Asker:
     def __init__(self, folder: Path) -> None:
-        self._tls = ssl.create_default_context(cafile=folder / "authority.crt")
-        self._tls.load_cert_chain(folder / "member.crt", folder / "member.key")
+        self._files = [folder / name for name in ("authority.crt", "member.crt", "member.key")]
+        self._read_certificates()
+
+    def _read_certificates(self) -> None:
+        stamps, (authority, certificate, key) = list(map(stamp, self._files)), self._files
+        tls = ssl.create_default_context(cafile=authority)
+        tls.load_cert_chain(certificate, key)
+        self._tls, self._stamps = tls, stamps
 
     def ask(self, host: str, port: int, path: str, body: Any = None, method: str = "") -> Any:
         """GET, or with a body POST. Return the JSON of the answer, if it has any."""
+        with suppress(OSError):  # A rotation may have replaced only the key so far.
+            if list(map(stamp, self._files)) != self._stamps:
+                self._read_certificates()
         link = http.client.HTTPSConnection(host, port, timeout=ANSWER_S, context=self._tls)
         try:
             with closing(link):

@@ -35,13 +35,13 @@ def write(target: Path, hosts: Sequence[str], *, in_place: bool = False) -> str:
     authority = certify(target / "authority", "ringserve store")
     # The loaders' certificate is its own authority, which PostgreSQL alone trusts.
     loader = certify(loaders / "loader", "ringserve")
-    write_durably(loaders / "authority.crt", authority)
+    _trust(loaders / "authority.crt", authority)
     for host in hosts:
         folder = target / host
         make_folder(folder)
         certify(folder / "member", "member", host, target / "authority")
-        write_durably(folder / "authority.crt", authority)
-        write_durably(folder / "clients.crt", authority + loader)
+        _trust(folder / "authority.crt", authority)
+        _trust(folder / "clients.crt", authority, loader)
         values = {
             "host": host,
             "listen": listen_address(host),
@@ -55,6 +55,12 @@ def write(target: Path, hosts: Sequence[str], *, in_place: bool = False) -> str:
     url = _url(hosts, loaders if in_place else ON_A_LOADER)
     write_durably(loaders / "url", f"{url}\n".encode())
     return url
+
+
+def _trust(path: Path, *roots: bytes) -> None:
+    """During a rotation the file has others too, which must stay."""
+    if not (path.exists() and all(root in path.read_bytes() for root in roots)):
+        write_durably(path, b"".join(roots))
 
 
 def _url(hosts: Sequence[str], folder: Path) -> str:

@@ -19,7 +19,16 @@ from pathlib import Path
 
 import psutil
 
-from ringserve.loader.replicated import cut_off, disk, etcd, old_primary, patroni, promotion, roles
+from ringserve.loader.replicated import (
+    cut_off,
+    disk,
+    etcd,
+    old_primary,
+    patroni,
+    promotion,
+    renewal,
+    roles,
+)
 from ringserve.loader.replicated.asking import Asker, NoAnswerError
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder
@@ -57,10 +66,16 @@ def _etcd_settings(folder: Path) -> dict[str, str]:
 def run_etcd(folder: Path, state_dir: Path) -> int:
     settings = _etcd_settings(folder) | {"ETCD_DATA_DIR": str(state_dir / "data")}
     lock, asker, stopped = _take(state_dir), Asker(folder), threading.Event()
+    turn = sum(host < settings["ETCD_NAME"] for host in etcd.other_hosts(settings))
+    is_outdated = renewal.follow_in_etcd(folder, turn)
 
     def run(state: str) -> int:
         state_setting = {"ETCD_INITIAL_CLUSTER_STATE": state}
-        return _wait_for(_start(["etcd"], settings | state_setting, state_dir, lock), stopped)
+        while True:
+            status = _wait_for(_start(["etcd"], settings | state_setting, state_dir, lock), stopped)
+            if stopped.is_set() or not is_outdated.is_set():
+                return status
+            is_outdated.clear()
 
     if not etcd.rejoin(asker, settings):
         status = run("new")
@@ -100,6 +115,7 @@ def run_postgres(folder: Path, state_dir: Path) -> int:
         os.kill(program.pid, signal.SIGKILL)
         patroni.tell("this disk is stalled or full, so another server must lead")
 
+    renewal.follow_in_postgres(folder, host)
     for job in (
         partial(roles.make_once_primary, asker, host, folder),
         partial(patroni.lead_if_nobody_does, asker, folder, host, hosts),
