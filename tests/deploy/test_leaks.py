@@ -4,8 +4,10 @@ import shutil
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
 import pytest
+from cryptography import x509
 
 from ringserve.loader.monitor import tokens
 from ringserve.loader.replicated import folders
@@ -91,9 +93,53 @@ def test_a_deleted_token_and_https_authority_are_replaced_on_the_machines(site):
     assert not any(old in left for old in (token.encode(), *https))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they must be deleted by hand")
 def test_a_rotation_replaces_the_monitor_s_token_and_the_https_authority(site):
     leaked = monitor_s_secrets(site)
-    for number in range(6):
+    for number in range(3):
         step(site, f"step-{number}")
     assert not leaked & monitor_s_secrets(site)
+
+
+def test_prometheus_and_a_loader_that_are_one_step_apart_trust_each_other(site):
+    def scrapes(prometheus, loader):
+        authorities = x509.load_pem_x509_certificates(prometheus["ringserve-authority.crt"])
+        server = x509.load_pem_x509_certificate(loader["https.pem"])
+        issuers = [each for each in authorities if each.subject == server.issuer]
+        for issuer in issuers:
+            server.verify_directly_issued_by(issuer)
+        return bool(issuers), prometheus["ringserve-monitor.token"] in loader[tokens.FILE].split()
+
+    steps = []
+    for number in range(4):
+        site.install("ctl")
+        found = files_in(site.root / "ctl") | files_in(site.folder / "monitoring")
+        steps.append({path.name: data for path, data in found.items()})
+        step(site, f"step-{number}")
+    for old, new in pairwise(steps):
+        assert scrapes(old, new) == scrapes(new, old) == (True, True)
+    assert scrapes(steps[0], steps[3]) == scrapes(steps[3], steps[0]) == (False, False)
+
+
+def test_a_rotation_restarts_no_member_of_the_store(site):
+    site.install("db2")
+    for number in range(3):
+        step(site, f"step-{number}")
+        assert site.install("db2") == []
+
+
+def test_a_rotation_includes_a_store_that_was_written_elsewhere_and_a_loader_s_token(cluster):
+    store, state_dir = cluster.root / "store", cluster.folder / "loader-loader"
+    cluster.run("store", "write", store, "--members", ",".join(MEMBERS))
+    cluster.run("init")
+    token, leaked = tokens.ensure(state_dir), shutil.copytree(store, cluster.root / "leaked")
+    cluster.run("credentials", "rotate", "--store-folder", store)
+    prepared = shutil.copytree(store, cluster.root / "prepared")
+    folders.write(prepared, MEMBERS)
+    cluster.run("credentials", "rotate")
+    assert all(lets_in(prepared, store / client) for client in CLIENTS)
+    cluster.run("credentials", "rotate")
+    for client in CLIENTS:
+        shutil.copy(store / "ctl/authority.crt", (leaked / client).parent)
+        assert lets_in(store, store / client) and not lets_in(store, leaked / client)
+    [new] = tokens.read(state_dir)
+    assert new != token

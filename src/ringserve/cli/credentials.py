@@ -6,15 +6,20 @@ from pathlib import Path
 
 from ringserve.cli import options
 from ringserve.cli.terminal import say, show_result
+from ringserve.deploy import rotation
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
+from ringserve.system.errors import RingserveError
 
 HANDSHAKES_END_S = 1.0
 """Between the steps of --all, so that a handshake under way does not straddle two of them."""
+STORE_FOLLOWS_S = 10.0
+"""Likewise, so that every member of a replicated store has taken up the step."""
 NEWS = {
     "prepare": "Step 1 of 3: the new authority is trusted beside the old.",
     "switch": "Step 2 of 3: links move to the new credentials.",
-    "finish": "Step 3 of 3: the old credentials open no more links, and theirs end.",
+    "finish": "Step 3 of 3: the old credentials open no more links, and theirs end. "
+    "So do the monitor's old tokens in this folder.",
 }
 
 
@@ -42,6 +47,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="take every step now; only for nodes that all read this very folder, as under `up`",
     )
+    rotate.add_argument(
+        "--store-folder",
+        type=Path,
+        metavar="DIR",
+        help="one that `store write` made; this rotation and all later ones then include it",
+    )
     for action in (export, rotate):
         options.add_cluster(action)
         options.add_json(action)
@@ -57,13 +68,39 @@ def run(args: argparse.Namespace) -> None:
             f"Wrote {args.target}, for {' and '.join(args.role)}. It holds a secret key.",
         )
         return
-    step = credentials.rotate(cluster)
+    if args.store_folder:
+        _include(cluster, args.store_folder.resolve())
+    has_store = rotation.members_in(cluster.folder / rotation.STORE)
+    step = _rotate(cluster)
     while args.all and step != "finish":
         say(NEWS[step])
-        time.sleep(HANDSHAKES_END_S)
-        step = credentials.rotate(cluster)
+        time.sleep(STORE_FOLLOWS_S if has_store else HANDSHAKES_END_S)
+        step = _rotate(cluster)
     lines = [NEWS[step]]
     if not args.all:
         then = "." if step == "finish" else ", and only then run this command again."
         lines.append(f"Export and copy the folder of every other machine{then}")
     show_result(args.json, {"step": step, "finished": step == "finish"}, *lines)
+
+
+def _include(cluster: Cluster, store: Path) -> None:
+    link = cluster.folder / rotation.STORE
+    if not rotation.members_in(store):
+        raise RingserveError(f"{store} is no folder that `ringserve store write` made")
+    if link.resolve() == store:
+        return
+    if link.exists():
+        raise RingserveError(f"this cluster's store has its folder already, at {link.resolve()}")
+    if credentials.next_step(cluster) != "prepare":
+        raise RingserveError("a store can join only at the first step; finish this rotation first")
+    link.unlink(missing_ok=True)
+    link.symlink_to(store)
+
+
+def _rotate(cluster: Cluster) -> credentials.Step:
+    if (link := cluster.folder / rotation.STORE).is_symlink() and not link.exists():
+        raise RingserveError(f"{link.readlink()} is gone; pass --store-folder, or delete {link}")
+    rotation.follow(cluster.folder)
+    step = credentials.rotate(cluster)
+    rotation.follow(cluster.folder)
+    return step

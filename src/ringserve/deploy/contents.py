@@ -28,6 +28,8 @@ from ringserve.system.files import make_folder
 API_KEYS = "api-keys.toml"
 HTTPS_AUTHORITY = Path("https/authority")
 """In the cluster folder. It certifies the loaders' and the gateways' HTTPS ports."""
+HTTPS_TRUSTED = Path("https/trusted.crt")
+"""That authority, and during a rotation the other."""
 BALANCER = Path("/etc/ringserve-balancer")
 
 
@@ -110,12 +112,14 @@ class Contents:
         return data
 
     def _store(self) -> None:
-        read = [
-            self._put(UNITS / path.name, path, "root")
-            if path.suffix == ".service"
-            else self._put(folders.ON_A_MEMBER / path.name, path, "postgres")
-            for path in sorted((self._folder / "store" / self._host).glob("[!.]*"))
-        ]
+        read = []
+        for path in sorted((self._folder / "store" / self._host).glob("[!.]*")):
+            if path.suffix == ".service":
+                data = self._put(UNITS / path.name, path, "root")
+            else:
+                data = self._put(folders.ON_A_MEMBER / path.name, path, "postgres")
+            if path.suffix not in (".crt", ".key"):  # A member takes those up by itself.
+                read.append(data)
         for unit in ("ringserve-store@etcd.service", POSTGRES_UNIT):
             self.machine.services[unit] = Service(digest(self.machine.release, read))
 
@@ -170,7 +174,7 @@ class Contents:
         files: dict[str, Path | bytes] = {
             "haproxy.cfg": balancer_settings(address, servers, tls=gateways.tls).encode(),
             "site.pem": own.files["certificate"],
-            "authority.crt": self._folder / HTTPS_AUTHORITY.with_suffix(".crt"),
+            "authority.crt": self._folder / HTTPS_TRUSTED,
         }
         read = [self._put(BALANCER / name, content, "haproxy") for name, content in files.items()]
         unit = "ringserve@balancer.service"

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import msgspec
 
-from ringserve.deploy import contents, shipped, store_roots
+from ringserve.deploy import contents, rotation, shipped
 from ringserve.deploy.inventory import MONITOR_PORT, Inventory
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.loader.monitor import tokens
@@ -29,11 +29,13 @@ def write(inventory: Inventory, folder: Path) -> list[str]:
         _check_certificate(certificate)
     _create(inventory, folder)
     _keep_store(inventory, folder)
+    make_folder(folder / contents.HTTPS_AUTHORITY.parent)
+    if members := inventory.hosts_of("store"):
+        folders.write(folder / rotation.STORE, sorted(members))
+    rotation.follow(folder)
     monitoring = _monitoring(inventory, folder)
     Settings(Cluster(folder).id, tuple(inventory.addresses("loader"))).write(folder)
     cluster = Cluster(folder)
-    if members := inventory.hosts_of("store"):
-        store_roots.write(folder, sorted(members))
     for name in ("machines", "monitoring"):
         make_folder(folder / name)
     for name, text in monitoring.items():
@@ -91,7 +93,6 @@ def _monitoring(inventory: Inventory, folder: Path) -> dict[str, str]:
         line = "prometheus = { key = ..., monitor = true }"
         raise RingserveError(f"{keys} needs a tenant that reads the metrics, such as: {line}")
     key = tomllib.loads(keys.read_text("utf-8-sig"))[min(monitors)]["key"]
-    make_folder((authority := folder / contents.HTTPS_AUTHORITY).parent)
     return {
         "prometheus.yml": shipped(
             "prometheus.yml",
@@ -101,7 +102,7 @@ def _monitoring(inventory: Inventory, folder: Path) -> dict[str, str]:
         ),
         "alerts.yml": shipped("alerts.yml"),
         "dashboard.json": shipped("dashboard.json"),
-        "ringserve-authority.crt": folders.certify(authority, "ringserve https").decode(),
+        "ringserve-authority.crt": (folder / contents.HTTPS_TRUSTED).read_text(),
         "ringserve-monitor.token": tokens.ensure(folder),
         "ringserve-api.key": key if isinstance(key, str) else "".join(key[-1:]),
     }

@@ -99,11 +99,11 @@ def export(
     make_folder(target)
     if not folder.exists():
         make_folder(folder)
-        _leave_to_owner(folder)
+        leave_to_owner(folder)
     for file, data in files.items():
         _write(folder / file, data)
     cluster.settings.write(target)
-    _leave_to_owner(target / SETTINGS_FILE)
+    leave_to_owner(target / SETTINGS_FILE)
 
 
 def _bound_name(path: Path) -> str | None:
@@ -197,10 +197,10 @@ def _private(data: bytes) -> Ed25519PrivateKey:
 
 def _write(path: Path, data: bytes) -> None:
     write_durably(path, data)
-    _leave_to_owner(path)
+    leave_to_owner(path)
 
 
-def _leave_to_owner(path: Path) -> None:
+def leave_to_owner(path: Path) -> None:
     if os.geteuid() == 0:
         # Or a rotation by root would lock out the nodes, which run as the folder's owner.
         owner = path.parent.stat()
