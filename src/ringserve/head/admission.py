@@ -15,6 +15,7 @@ from ringserve.head.waiting import ORDER, TenantQueue
 from ringserve.head.work import Work
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.ring import Lane
+from ringserve.protocol.sessions import Holdings
 from ringserve.rows import MAX_BATCH_ROWS, MAX_SESSIONS
 
 SURE_RATE = 0.9
@@ -165,7 +166,7 @@ class Admission:
 
     def _has_seat(self, session: Session, limits: Limits) -> bool:
         tenant, tenants = session.tenant, self._work.tenants
-        held = tenants.on_ring(tenant.name)
+        held: list[Tenant | Holdings] = [*tenants.on_ring(tenant.name), session.request.elsewhere]
         if 0 < tenant.share.sessions < sum(each.sessions for each in held) + session.seats:
             return False
         tokens, choices = sum(each.tokens for each in held), session.request.choices
