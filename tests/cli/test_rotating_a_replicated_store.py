@@ -37,7 +37,7 @@ def test_a_rotation_locks_a_copy_out_of_a_running_store(cluster):
     def has_followed(steps):
         return (
             count("postgres", "has taken up its new certificates") >= steps
-            and count("etcd", "takes up its new authorities") >= (steps + 1) // 2
+            and count("etcd", "has taken up its new authorities") >= (steps + 1) // 2
             and all(answers(store / host, port) for host in hosts for port in PORTS)
             and not shortcoming(url)
         )

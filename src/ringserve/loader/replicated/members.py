@@ -66,8 +66,9 @@ def _etcd_settings(folder: Path) -> dict[str, str]:
 def run_etcd(folder: Path, state_dir: Path) -> int:
     settings = _etcd_settings(folder) | {"ETCD_DATA_DIR": str(state_dir / "data")}
     lock, asker, stopped = _take(state_dir), Asker(folder), threading.Event()
-    turn = sum(host < settings["ETCD_NAME"] for host in etcd.other_hosts(settings))
-    is_outdated = renewal.follow_in_etcd(folder, turn)
+    is_outdated = renewal.follow_in_etcd(
+        folder, [settings["ETCD_NAME"], *etcd.other_hosts(settings)]
+    )
 
     def run(state: str) -> int:
         state_setting = {"ETCD_INITIAL_CLUSTER_STATE": state}

@@ -1,42 +1,79 @@
 """A member takes up changed certificates by itself, so a rotation fails nothing over.
 
 Patroni and PostgreSQL read theirs again on a signal. etcd reads its own certificate for each
-connection, but its authorities only once, so its process is replaced. That takes about a second,
-and a primary does without etcd for six.
+connection, but its authorities only once, so the three processes are replaced in turn.
 """
 
 import signal
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from base64 import b64encode
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 import psutil
 from cryptography import x509
 
 from ringserve.loader.replicated import patroni, roles
+from ringserve.loader.replicated.asking import Asker, NoAnswerError
+from ringserve.loader.replicated.folders import PORTS
 from ringserve.system.files import LOOK_S, Watch, keep_reading
 
-TURN_S = 2.0
-"""The members' etcds take turns, in case all get their files at once."""
+TURN = b64encode(b"/ringserve/renewing").decode()
+"""A key in etcd. If all three ended at once, the primary might not renew its lock in time."""
+TURN_S = 30
+REST_S = 4.0
+"""Between two turns, so that Patroni has found an etcd that answers."""
+RETRY_S = 0.5
+TRIES = 20
 SWEEP_S = 2.0
 SESSIONS = "SELECT pid, issuer_dn, client_serial FROM pg_stat_ssl WHERE issuer_dn IS NOT NULL"
 
 
-def follow_in_etcd(folder: Path, turn: int) -> threading.Event:
-    """The event says that etcd was killed for this, and is to go on from its own disk."""
-    is_outdated = threading.Event()
+def follow_in_etcd(folder: Path, hosts: list[str]) -> threading.Event:
+    """This host comes first. The event says that etcd was killed, and is to go on from its disk."""
+    is_outdated, asker = threading.Event(), Asker(folder)
 
     def replace() -> None:
-        time.sleep(turn * TURN_S)
-        for etcd in psutil.Process().children():
-            is_outdated.set()
-            etcd.kill()  # An orderly stop would first wait seconds for Patroni's watch to end.
-            patroni.tell("etcd takes up its new authorities")
+        with _turn(asker, hosts):
+            for etcd in psutil.Process().children():
+                is_outdated.set()
+                etcd.kill()  # An orderly stop would first wait seconds for Patroni's watch to end.
+        patroni.tell("etcd has taken up its new authorities")
 
     _on_change([folder / "authority.crt"], replace)
     return is_outdated
+
+
+@contextmanager
+def _turn(asker: Asker, hosts: list[str]) -> Iterator[None]:
+    """A member that no etcd answers goes without, since it may need the new authority for that."""
+
+    def ask(among: list[str], path: str, **request: object) -> Any:
+        for _ in range(TRIES):
+            with suppress(NoAnswerError):
+                return asker.ask_any(among, PORTS["etcd"], f"/v3/{path}", request)
+            time.sleep(RETRY_S)
+        raise NoAnswerError
+
+    lease = None
+    with suppress(NoAnswerError):
+        is_free = {"key": TURN, "target": "CREATE", "create_revision": 0}
+        while True:
+            lease = ask(hosts, "lease/grant", TTL=TURN_S)["ID"]
+            take = {"request_put": {"key": TURN, "lease": lease}}
+            if ask(hosts, "kv/txn", compare=[is_free], success=[take]).get("succeeded"):
+                break
+            time.sleep(RETRY_S)
+    yield
+    with suppress(NoAnswerError):  # Or the turn runs out by itself.
+        time.sleep(RETRY_S)
+        ask(hosts[:1], "kv/range", key=TURN)
+        if lease:
+            time.sleep(REST_S)
+            ask(hosts, "kv/lease/revoke", ID=lease)
 
 
 def follow_in_postgres(folder: Path, host: str) -> None:
