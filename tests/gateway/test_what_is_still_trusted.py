@@ -12,10 +12,7 @@ from ringserve.gateway.key_log import KeyLog
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.loader.keys import KeyService
 from ringserve.proof.local import HANG_S
-from ringserve.protocol import credentials
-from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import Bind, Bound, Fetching, SendKeys
-from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.operator import Save
 from ringserve.system.files import SETTLED_LOOKS
@@ -57,22 +54,6 @@ def test_a_gateway_cannot_plant_a_key_after_a_recovery(tmp_path):
     (log := KeyLog(tmp_path / "thief")).begin(7)
     log.add(never_bound := Bound(0, bytes(16), 5, b"k" * 16, at - 1, 77, 5))
     assert asyncio.run(main()) != never_bound.generation
-
-
-@known("the key before the last rotation is believed, so that a lost store can be recovered")
-def test_after_one_rotation_a_leaked_loader_s_key_retires_nothing(tmp_path):
-    credentials.issue(tmp_path)
-    Settings("id", ("127.0.0.1:1",)).write(tmp_path)
-    world = World(signer=(leaked := credentials.signer(Cluster(tmp_path))))
-    world.load(plan("a"))
-    for _ in range(3):
-        credentials.rotate(Cluster(tmp_path))
-    world.signer = credentials.signer(Cluster(tmp_path))
-    world["h2"].known = leaked.sign(
-        replace(world["h2"].known, tombstones=Tombstones(((1, 2**53),)))
-    )
-    world.restart()
-    assert world.states() == {1: "serving"}
 
 
 @known("each node fetches its own layers with the plan's credentials")

@@ -13,6 +13,7 @@ from ringserve.backends.pieces import take_inventory
 from ringserve.backends.registry import backend_for
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.local import RINGSERVE
+from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
@@ -53,6 +54,8 @@ class Hosts:
                 self.running.append(self.tasks.create_task(work))
         routes = dict.fromkeys(range(99), Route(len(ahead), tuple(ahead)))
         needs = None if layers is None else frozenset(layers)
+        grant = SIGNER.grant("agent", name, pin.inventory.digest(), needs or frozenset())
+        more = {"grant": grant, "signers": SIGNER.signers} | more
         share = Share(generation, str(model), pin, needs, routes, tuple(holders), **more)
         keep = frozenset([pin.inventory.digest()])
         self.couriers[name].assign(Shares((share,), self.addresses, keep))

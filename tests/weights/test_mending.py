@@ -20,6 +20,7 @@ from ringserve.backends.stand_in import write_model
 from ringserve.loader.shell import LoaderNode
 from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.plans import ring
+from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
@@ -173,7 +174,7 @@ async def test_a_leader_that_offers_an_older_generation_fails_no_fetch(tmp_path,
         hosts.running.append(hosts.tasks.create_task(links))
         hosts.tell("a", url, web.pin, range(4), holders="h", generation=2)
         await hosts.error("a")
-        sharing.own = Shares((*sharing.own.shares, Share(2, url, web.pin)))
+        sharing.own = Shares((*sharing.own.shares, Share(2, url, web.pin, signers=SIGNER.signers)))
         assert not lacks(await hosts.whole("a"), web.pin, range(4))
 
 

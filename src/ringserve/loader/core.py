@@ -140,7 +140,7 @@ class Loader:
         self._unix_offset = unix_time - now
         self._journal = Journal(state, term, unix_time)
         self.fleet = Fleet()
-        self.sharing = Sharing()
+        self.sharing = Sharing(signer)
         self._review = Review(self._journal, self.fleet, now)
         self._nodes = OrderedDict[int, Node]()
         """By link. The one that has been silent for longest comes first."""
@@ -245,6 +245,7 @@ class Loader:
             # Safeguard: a rotation signs every assignment again
             self._signer = signer
             self._assigner, self._news = Assigner(), True
+            self.sharing.signer = signer
 
     @property
     def wants_review(self) -> bool:
@@ -353,11 +354,12 @@ class Loader:
         earlier = self.fleet.nodes[node.role].get(node.hello.name)
         if earlier is not node and self.objection(now, node.hello):
             return self._close(now, node.link)
+        signer = self._signer.for_recovery if self.state.halted else self._signer
         # Safeguard: only signed news is merged
-        known = join.known and self._signer.believed(join.known)
+        known = join.known and signer.believed(join.known)
         presented = [Mark(known.term, known.sequence)] if known else []
         # Safeguard: only a signed mark counts
-        if join.mark and self._signer.has_signed(join.mark):
+        if join.mark and signer.has_signed(join.mark):
             presented.append(join.mark)
         for mark in presented:
             # Safeguard: a node's marks are checked
@@ -368,6 +370,10 @@ class Loader:
         # Safeguard: a node with unsigned news is turned away
         if join.known and self._has_unsigned_news(join.known, known):
             self.fleet.unsigned[key] = now
+            # After a rotation that no node has heard of, this is how an old store shows.
+            old = self._signer.for_recovery.believed(join.known)
+            if old and marks.lacking(self.state, place := Mark(old.term, old.sequence)):
+                self.marks.weigh(place, key)
             return self._close(now, node.link)
         if join.mark and join.mark not in presented:
             self.marks.weigh(join.mark, key)

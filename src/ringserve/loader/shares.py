@@ -10,6 +10,7 @@ from bisect import bisect_left
 from collections.abc import Collection, Iterator
 
 from msgspec import UNSET
+from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory
 from ringserve.loader import fetching, loads, staging
@@ -21,6 +22,7 @@ from ringserve.loader.review import NAMES_SHOWN, Review, placement_s
 from ringserve.loader.state import State
 from ringserve.protocol.control import Load, RingState
 from ringserve.protocol.operator import Done, Prefetch, Progress
+from ringserve.protocol.signing import Signer
 from ringserve.protocol.weights import Route, Share, Shares
 from ringserve.system.errors import RingserveError
 
@@ -59,8 +61,15 @@ class _Chains:
     """One generation's. They have only hosts in contact, so a lost rack leaves no gap in one."""
 
     def __init__(
-        self, review: Review, live: LiveLoad, inventory: Inventory, needs: dict[str, set[int]]
+        self,
+        review: Review,
+        live: LiveLoad,
+        inventory: Inventory,
+        needs: dict[str, set[int]],
+        signer: Signer,
     ) -> None:
+        self._signer, self._digest = signer, inventory.digest()
+        self._signers = signer.signers
         agents = review.fleet.agents
         self._load = live.load
         self._private_url = review.private_urls.get(live.load.plan.model, "")
@@ -86,7 +95,9 @@ class _Chains:
         self._chains, self._first_alike = chains, [chains.index(each) for each in chains]
 
     def offer(self) -> Share:
-        return Share(self._load.generation, self._load.plan.model, self._load.pin)
+        return Share(
+            self._load.generation, self._load.plan.model, self._load.pin, signers=self._signers
+        )
 
     def share(self, node: Node) -> Share:
         load = self._load
@@ -94,11 +105,12 @@ class _Chains:
         layers = self._layers.get(node.name) if is_host else frozenset[int]()
         if layers is None:
             return self.offer()
+        grant = self._signer.grant(node.role, node.name, self._digest, layers)
         if node.has_fetched(load.generation):
             # It needs no routes now, and each host that comes or goes would change them.
             for told in node.shares.shares:
                 if (told.generation, told.pin, told.layers) == (load.generation, load.pin, layers):
-                    return told
+                    return replace(told, grant=grant, signers=self._signers)
         rank = self._ranks[node.name] if is_host else len(self._order)
         alike = {each: self._first_alike[each] for each in self._audiences[layers]}
         found = {each: self._route(self._chains[each], rank) for each in set(alike.values())}
@@ -109,8 +121,10 @@ class _Chains:
         known = self._holders if is_failing else self._holders[:HOLDERS]
         others = tuple(host for host in known if not (is_host and host == node.name))
         return Share(
-            load.generation, load.plan.model, load.pin, layers, routes, others, self._private_url,
+            load.generation, load.plan.model, load.pin, layers, routes, others,
+            self._private_url if is_host else "",
             self._absent if is_failing else None, placement_s(load.plan, load.pin),
+            grant=grant, signers=self._signers, hosts_only=bool(self._private_url) and not is_host,
         )  # fmt: skip
 
     def _route(self, chain: list[int], rank: int) -> Route:
@@ -143,7 +157,8 @@ def _unfinished(state: State) -> frozenset[str]:
 class Sharing:
     """Tells each node of every change to its shares."""
 
-    def __init__(self) -> None:
+    def __init__(self, signer: Signer) -> None:
+        self.signer = signer
         self.own = Shares()
         """What this loader offers, from the folders on its own machine."""
         self._basis: object = None
@@ -154,7 +169,7 @@ class Sharing:
     def due(self, review: Review) -> list[tuple[int, object]]:
         state, nodes = review.state, review.fleet.joined()
         heard = [(node.link, node.fetching_news) for node in nodes]
-        basis = state.sequence, heard, dict(review.private_urls)
+        basis = state.sequence, heard, dict(review.private_urls), self.signer
         if basis == self._basis:
             return []
         self._basis = basis
@@ -166,7 +181,7 @@ class Sharing:
             del review.private_urls[model]
         needs = _needs(state)
         chains = [
-            _Chains(review, live, parts, needs[live.generation])
+            _Chains(review, live, parts, needs[live.generation], self.signer)
             for live in state.live.values()
             if (parts := live.load.pin.inventory) is not UNSET
         ]
@@ -189,7 +204,7 @@ class Sharing:
             ring_id = load.ring_id(ring.name)
             live.rings[ring.name] = LiveRing(ring_id, ring, ring.hosts, plan.name, 0)
         layers = layers_by_host(live)
-        chains = [_Chains(review, live, pin.inventory, layers)]
+        chains = [_Chains(review, live, pin.inventory, layers, self.signer)]
         review.messages += self._news(review, chains, frozenset([pin.inventory.digest()]))
         nodes = [n for n in review.fleet.joined() if n.role == "gateway" or n.name in layers]
         lag = fetching.lag(load, nodes)

@@ -9,8 +9,8 @@ is cut short can be run again.
 2. `switch`: use the new credentials.
 3. `finish`: trust the new authority alone.
 
-The loader's key also signs its news. Its file ends with the other public keys that it believes:
-the one before, and after `prepare` the next. So a node's memory outlasts one rotation.
+The loader's key also signs its news. Its file ends with other public keys: the one before, and
+after `prepare` the next. After `finish`, the one before counts only for the recovery of a store.
 """
 
 import os
@@ -47,10 +47,10 @@ def issue(cluster_folder: Path) -> None:
 
 
 def signer(cluster: Cluster) -> Signer:
-    """The loader's, which is the same object until its file changes."""
+    """The loader's, which is the same object until its files change."""
     path = cluster.folder / "credentials" / LOADER
     try:
-        return _signer(path, stamp(path))
+        return _signer(path, (stamp(path), stamp(path.with_name(TRUSTED))))
     except (OSError, ValueError) as error:
         raise RingserveError(f"cannot use the loader credential {path}: {error}") from error
 
@@ -60,7 +60,9 @@ def _signer(path: Path, _stamp: object) -> Signer:
     data = path.read_bytes()
     keys = map(serialization.load_pem_public_key, PUBLIC_KEY.findall(data))
     believed = tuple(key.public_bytes_raw() for key in keys if isinstance(key, Ed25519PublicKey))
-    return Signer(_private(data), believed)
+    is_rotating = len(x509.load_pem_x509_certificates(path.with_name(TRUSTED).read_bytes())) > 1
+    ended = believed[:-1] if is_rotating else believed
+    return Signer(_private(data), believed[len(ended) :], ended)
 
 
 def export(

@@ -6,6 +6,7 @@ be old or lost. A host's credential must not be enough to invent such news, so t
 - Each assignment has a `Seal`. A loader believes what is under the seal, and not the rest.
 - Each `Mark` is signed, or one host could halt the loader.
 - Each tombstone has a `Notice`, which a refusal carries. With none, "retired" stops nothing.
+- Each share of a model has a `Grant`. With none, a node gets no weights from any other.
 - A node takes the loader's keys from its assignment, which came over a link to the loader itself.
 
 Signed news is true for ever, and merges in any order, so replaying it gains nothing.
@@ -23,13 +24,16 @@ from msgspec.structs import replace
 from ringserve.protocol.control import Assignment, Seal
 from ringserve.protocol.fence import Move, Notice, Refused, RingId
 from ringserve.protocol.marks import Mark
+from ringserve.protocol.weights import Grant
 
 # The key also signs TLS handshakes, whose texts begin with 64 spaces.
 SEAL = b"ringserve assignment 2\0"
 FORMAT_1_SEAL = b"ringserve assignment\0"
 MARK = b"ringserve mark\0"
 NOTICE = b"ringserve tombstone\0"
+GRANT = b"ringserve weights\0"
 NOTICES_CACHED = 4096
+GRANTS_CACHED = 8192
 _SEALED = msgspec.msgpack.Decoder(Assignment | bytes)
 PLAIN_SEAL_BYTES = 6 << 20
 NUMBER_LIMIT = 2**62
@@ -40,7 +44,14 @@ NUMBER_LIMIT = 2**62
 class Signer:
     key: Ed25519PrivateKey
     others: tuple[bytes, ...] = ()
-    """The loader's public keys from before and after a rotation."""
+    """The loader's other public key while a rotation is under way."""
+    ended: tuple[bytes, ...] = ()
+    """That from before the last rotation. It may have leaked."""
+
+    @property
+    def for_recovery(self) -> "Signer":
+        """If the store was lost before that rotation, nodes have no later signature."""
+        return Signer(self.key, self.others + self.ended)
 
     @property
     def signers(self) -> tuple[bytes, ...]:
@@ -68,6 +79,10 @@ class Signer:
 
     def has_signed(self, mark: Mark) -> bool:
         return _signed(self.signers, mark.signature, _mark_wording(mark))
+
+    def grant(self, role: str, name: str, inventory: str, layers: frozenset[int]) -> Grant:
+        unsigned = Grant(inventory, layers)
+        return replace(unsigned, signature=_grant_signature(self, role, name, unsigned))
 
     def _unsealed(self, seal: Seal) -> Assignment | None:
         # Safeguard: a seal is checked
@@ -144,6 +159,19 @@ def _notice(
 ) -> Notice:
     unsigned = Notice(first, last, ring, b"", move)
     return replace(unsigned, signature=signer.key.sign(_wording(unsigned)))
+
+
+@lru_cache(GRANTS_CACHED)
+def _grant_signature(signer: Signer, role: str, name: str, grant: Grant) -> bytes:
+    return signer.key.sign(_grant_wording(role, name, grant))
+
+
+def is_granted(signers: tuple[bytes, ...], role: str, name: str, grant: Grant) -> bool:
+    return _signed(signers, grant.signature, _grant_wording(role, name, grant))
+
+
+def _grant_wording(role: str, name: str, grant: Grant) -> bytes:
+    return GRANT + msgspec.msgpack.encode((role, name, grant.inventory, sorted(grant.layers)))
 
 
 def _genuine(signers: tuple[bytes, ...], notice: Notice) -> bool:

@@ -27,6 +27,15 @@ class Route(Struct, frozen=True, array_like=True):
     behind: tuple[str, ...] = ()
 
 
+class Grant(Struct, frozen=True, array_like=True):
+    """A loader's word that one node may have these layers, and the files that every node needs."""
+
+    inventory: str = ""
+    """Its digest."""
+    layers: frozenset[int] = frozenset()
+    signature: bytes = b""
+
+
 class Share(Struct, frozen=True):
     """What one node needs of one generation's model."""
 
@@ -46,6 +55,11 @@ class Share(Struct, frozen=True):
     told, and the others get None."""
     limit_s: float = 60.0
     """The load fails after this long without progress."""
+    grant: Grant = Grant()
+    signers: tuple[bytes, ...] = ()
+    """The loader's public keys, by which to check the grants of others."""
+    hosts_only: bool = False
+    """The URL's credentials would open all the weights, so this gateway is not told them."""
 
     @property
     def inventory(self) -> Inventory:
@@ -81,6 +95,7 @@ class Want(Struct, frozen=True, tag=True):
     """Whether to pass the piece on as it arrives, if the listener is fetching it too."""
     patience_s: float
     """The listener says that it lacks the piece once that fetch has been idle for this long."""
+    grant: Grant
 
 
 class Chunk(Struct, frozen=True, tag=True):

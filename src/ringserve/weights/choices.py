@@ -102,7 +102,8 @@ class Choices:
         share, inventory = self.share, self.share.inventory
         origins = [Supplier("loader")] if inventory.copy or not is_url(share.model) else []
         origins += (Supplier("host", name) for name in share.holders)
-        if url := share.model if is_url(share.model) else inventory.hub:
+        url = share.model if is_url(share.model) else inventory.hub
+        if url and not share.hosts_only:
             origins.append(Supplier("url", url))
         return sorted(origins, key=lambda each: each != self._last_origin)
 
@@ -147,7 +148,7 @@ class Choices:
 
     def _may_come(self, search: Search) -> bool:
         is_unasked = self.share.absent != () and not search.met(Miss.WRONG)
-        return search.deferred or search.met(Miss.SILENT) or is_unasked
+        return search.deferred or search.met(Miss.SILENT) or is_unasked or self.share.hosts_only
 
     def round_failed(self, search: Search | None, now: float) -> tuple[bool, float]:
         """Return whether the failure is final, and the pause before the next round.

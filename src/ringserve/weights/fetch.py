@@ -260,7 +260,8 @@ class Fetch:
         async with self._peers.link(supplier) as (link, pipe):
             waits = self.choices.may_wait(piece, supplier)
             patience_s = self.choices.patience_s(piece)
-            link.send(Want(self.choices.share.generation, piece.digest, waits, patience_s))
+            share = self.choices.share
+            link.send(Want(share.generation, piece.digest, waits, patience_s, share.grant))
             while not isinstance(said := await link.receive(_SUPPLY, SILENT_S), Whole | Lack):
                 self._depot.note_activity()
                 if not isinstance(said, Again):

@@ -1,6 +1,6 @@
 """Gives peers the pieces that this node has, or is getting.
 
-A peer names only a digest. So it can get nothing but pieces of the models that a loader has named.
+A peer names only a digest. It gets nothing but the pieces that a loader has granted to it.
 """
 
 import asyncio
@@ -11,9 +11,21 @@ from functools import partial
 
 from msgspec.msgpack import Decoder
 
-from ringserve.protocol.handshake import MAX_HELLO_BYTES, LinkError
+from ringserve.protocol.handshake import Hello, LinkError
 from ringserve.protocol.link import Link
-from ringserve.protocol.weights import Again, Chunk, Lack, Shares, Wait, Want, Whole, chunk_bytes
+from ringserve.protocol.signing import is_granted
+from ringserve.protocol.weights import (
+    Again,
+    Chunk,
+    Grant,
+    Lack,
+    Share,
+    Shares,
+    Wait,
+    Want,
+    Whole,
+    chunk_bytes,
+)
 from ringserve.system import clock
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.fetch import Fetch
@@ -28,6 +40,7 @@ TURNS = 4
 TURN_S = 0.5
 """So many chunks leave at once, in the order of asking, so that all chains advance alike. One that
 takes longer goes on without its turn."""
+MAX_WANT_BYTES = 256 << 10
 _WANT = Decoder(Want)
 
 
@@ -38,11 +51,13 @@ class Supplies:
         self._window = Window()
         self._turns = asyncio.Semaphore(TURNS)
         self._invited: dict[bytes, asyncio.Future[socket.socket]] = {}
-        self._generations: set[int] = set()
+        self._shares: dict[int, Share] = {}
+        self._granted: dict[tuple[str, str, int, Grant], set[str]] = {}
+        """The digests that each peer has shown that it may have."""
         self._assigned = asyncio.Event()
 
     def assign(self, shares: Shares) -> None:
-        self._generations = {share.generation for share in shares.shares}
+        self._shares, self._granted = {share.generation: share for share in shares.shares}, {}
         self._assigned.set()
         self._assigned.clear()
 
@@ -68,7 +83,7 @@ class Supplies:
         with closing(await self._invite(link)) as pipe:
             mark_as_bulk(pipe.socket)
             while True:
-                want = await link.receive(_WANT, max_bytes=MAX_HELLO_BYTES)
+                want = await link.receive(_WANT, max_bytes=MAX_WANT_BYTES)
                 reassuring = asyncio.create_task(self._reassure(link, want))
                 try:
                     link.send(await self._supply(link, pipe, want))
@@ -86,11 +101,23 @@ class Supplies:
             if clock.now() - self._depot.active_at < STALLED_S:
                 link.send(Wait(self._idle_s(want)))
 
+    def _granted_to(self, peer: Hello, share: Share, grant: Grant) -> set[str]:
+        key = peer.role, peer.name, share.generation, grant
+        is_new = key not in self._granted and is_granted(share.signers, peer.role, peer.name, grant)
+        if is_new and grant.inventory == share.inventory.digest():
+            self._granted[key] = {piece.digest for piece in share.inventory.needed(grant.layers)}
+        return self._granted.get(key, set())
+
     async def _supply(self, link: Link, pipe: Pipe, want: Want) -> Whole | Lack:
         with suppress(TimeoutError):
             async with asyncio.timeout(NEWS_S):
-                while want.generation not in self._generations:
+                while want.generation not in self._shares:
                     await self._assigned.wait()
+        if not (share := self._shares.get(want.generation)):
+            # Safeguard: a node that has not heard of a load does not deny having its weights
+            raise LinkError(f"this node has not heard of generation {want.generation}")
+        if want.digest not in self._granted_to(link.peer, share, want.grant):
+            raise LinkError(f"{link.peer.role} {link.peer.name} was not assigned these weights")
         sent, send = 0, partial(self._send, link, pipe, want)
         fetch = self._fetch_for(want) if want.waits else None
         if fetch and (arrival := fetch.coming.get(want.digest)):
@@ -111,9 +138,6 @@ class Supplies:
                         async with asyncio.timeout(left_s):
                             await arrival.news.wait()
         if not (place := await asyncio.to_thread(self._depot.find, want.digest)):
-            # Safeguard: a node that has not heard of a load does not deny having its weights
-            if want.generation not in self._generations:
-                raise LinkError(f"this node has not heard of generation {want.generation}")
             return Lack()
         while sent < place.piece.size:
             sent = await send(place, sent, place.piece.size)

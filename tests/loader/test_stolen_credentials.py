@@ -1,0 +1,80 @@
+"""A stolen credential reaches no further than its node was assigned, nor past a rotation."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.backends.inventory import Inventory, Piece
+from ringserve.protocol import credentials
+from ringserve.protocol.cluster import Cluster, Settings
+from ringserve.protocol.fence import Tombstones
+from ringserve.protocol.operator import Save, Unload
+from ringserve.protocol.signing import is_granted
+from tests.loader.world import PIN, World, plan
+
+
+@pytest.fixture
+def folder(tmp_path):
+    credentials.issue(tmp_path)
+    Settings("id", ("127.0.0.1:1",)).write(tmp_path)
+    return Cluster(tmp_path)
+
+
+def rotated(folder, steps=3):
+    for _ in range(steps):
+        credentials.rotate(folder)
+    return credentials.signer(folder)
+
+
+@pytest.mark.parametrize("steps", [3, 4])
+def test_after_one_rotation_a_leaked_loader_s_key_retires_nothing(folder, steps):
+    world = World(signer=(leaked := credentials.signer(folder)))
+    world.load(plan("a"))
+    world.signer = rotated(folder, steps)
+    world["h2"].known = leaked.sign(
+        replace(world["h2"].known, tombstones=Tombstones(((1, 2**53),)))
+    )
+    world.restart()
+    assert world.states() == {1: "serving"}
+
+
+def test_after_one_rotation_a_leaked_loader_s_key_halts_nothing(folder):
+    world = World(signer=(leaked := credentials.signer(folder)))
+    world.load(plan("a"))
+    world.core.sign_with(signer := rotated(folder))
+    world.run(2)
+    world.signer, thief = signer, world["h2"]
+    thief.known = leaked.sign(replace(thief.known, sequence=2**53))
+    thief.mark = leaked.mark(replace(thief.mark, journal=2**53))
+    world.restart()
+    world.run(6)
+    assert world.core.sure
+
+
+def test_an_old_store_shows_after_a_rotation_that_no_node_has_heard_of(folder):
+    world = World(signer=credentials.signer(folder))
+    world.load(plan("a"))
+    copy = world.term, list(world.disk)
+    world.ask(Unload(1))
+    world.run(1)
+    (world.term, world.disk), world.signer = copy, rotated(folder)
+    world.restart()
+    world.run(10)
+    assert "halted" in world.problems()
+    world.recover()
+    assert "serving" not in world.states().values()
+
+
+def test_a_node_is_granted_its_own_layers_and_only_their_hosts_get_a_url_s_password(folder):
+    def told():
+        return {node.name: node.shares.shares[0] for node in world.core.fleet.joined()}
+
+    world = World("h1 h2", signer=credentials.signer(folder))
+    pin = replace(PIN, inventory=Inventory((("f", 1),), ((0,),), (Piece(0, 0, 1, "d", 0),)))
+    world.ask(Save(1, plan("a", {"east": "h1"}), pin, private_url="https://me:zebra@127.0.0.1/a"))
+    assert {name for name, share in told().items() if "zebra" in repr(share)} == {"h1"}
+    assert {name for name, share in told().items() if share.grant.layers} == {"h1"}
+    old = told()["h1"].grant
+    world.core.sign_with(rotated(folder))
+    world.run(1)
+    assert is_granted(told()["h2"].signers, "agent", "h1", told()["h1"].grant)
+    assert not is_granted(told()["h2"].signers, "agent", "h1", old)
