@@ -6,23 +6,30 @@ const LAST_EVENT = /(^|\n)(data: \[DONE\]|event: (error|message_stop|response\.(
 const PASSING_ERROR = /(^|\n)event: error\n[^\n]*"(gateway_stopping|stream_resumed)"/;
 
 export function resuming(gateways, silentMs = 10_000) {
+  gateways = gateways.map((each) => each.replace(/(\/v1)?\/*$/, ""));
   let turn = 0;
   return async (url, init) => {
     let headers = new Headers(init.headers);
     let at = turn++, stop, failedAt, begun;
     async function send() {
       for (let tries = 1; ; tries++) {
-        const gateway = gateways[at++ % gateways.length].replace(/(\/v1)?\/*$/, "");
+        const gateway = gateways[at++ % gateways.length];
         const mine = (stop = new AbortController());
         const signal = AbortSignal.any([init.signal, mine.signal]);
+        let closed = 0, isWaiting = true;
+        const ask = (url) => fetch(url, { method: "HEAD", signal: AbortSignal.timeout(silentMs / 2) });
+        const leave = () => isWaiting && mine.abort(new Error(`${gateway} is silent`));
         const watch = setInterval(() => {
           // A gateway that stops in good order closes its port, and still answers what it has taken.
-          fetch(`${gateway}/live`, { method: "HEAD", signal: AbortSignal.timeout(silentMs / 2) })
-            .catch((error) => error.cause?.code === "ECONNREFUSED" || mine.abort(new Error(`${gateway} is silent`)));
+          // It may have hung since, so after a while it is left for one that is healthy.
+          ask(`${gateway}/live`).catch((error) => (error.cause?.code === "ECONNREFUSED" ? (closed ||= 1) : leave()));
+          if (!closed || closed++ < 4) return;
+          for (const other of gateways) if (other !== gateway) ask(`${other}/health`).then((it) => it.ok && leave(), () => {});
         }, silentMs / 2);
         const got = await fetch(gateway + new URL(url).pathname, { ...init, headers, signal })
           .catch((error) => ({ error, status: 503 }))
           .finally(() => clearInterval(watch));
+        isWaiting = false;
         const mayPass = [502, 503, 504].includes(got.status) || (failedAt && got.status === 429);
         const isLast = failedAt ? Date.now() > failedAt + 30_000 : tries === gateways.length;
         if (!mayPass || isLast || init.signal.aborted) return got.error ? Promise.reject(got.error) : got;

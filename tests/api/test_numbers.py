@@ -231,11 +231,10 @@ each_long_number = pytest.mark.parametrize(
 
 @each_long_number
 def test_a_long_number_ends_only_if_it_is_valid(bounds, start):
-    matcher, text = compiled(NUMBER | bounds), start + "0" * 500
+    matcher, text = compiled(NUMBER | bounds), start + "0" * 350
     assert takes(matcher, text) == is_valid(NUMBER | bounds, text)
 
 
-@pytest.mark.xfail(strict=True, reason="more digits or an exponent could still make it valid")
 @each_long_number
 def test_a_number_cannot_run_on_for_ever(bounds, start):
     data = list((start + "0" * 500).encode())

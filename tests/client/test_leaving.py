@@ -111,18 +111,21 @@ def test_a_gateway_that_breaks_a_long_request_is_left_whatever_failed_before(mon
     assert asyncio.run(run()) == 4
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a closed port passes for life")
-def test_a_gateway_that_hangs_while_it_stops_is_left(monkeypatch):
+@pytest.mark.parametrize("other", [200, 503, failover.PORT_CLOSED])
+def test_a_gateway_that_hangs_while_it_stops_is_left_for_a_healthy_one(monkeypatch, other):
     async def run():
         never, asked = asyncio.Future(), []
 
         async def status_of(url):
+            if "gw2" in url:
+                return other
             asked.append(url)
             if len(asked) == 100:
                 never.set_result(None)
             return failover.PORT_CLOSED
 
-        return await failover.Gateways(["http://gw1"], status_of).outlasts("http://gw1", never)
+        gateways = failover.Gateways(["http://gw1", "http://gw2"], status_of)
+        return await gateways.outlasts("http://gw1", never)
 
     monkeypatch.setattr(failover, "ASK_S", 0.001)
-    assert not asyncio.run(run())
+    assert asyncio.run(run()) == (other != 200)

@@ -3,6 +3,7 @@
 import re
 
 import httpx
+import openai
 import pytest
 
 from ringserve.cli.local.ports import reserve
@@ -127,3 +128,17 @@ def test_a_cut_stream_shows_as_cut_behind_two_proxies(cluster, inner):
         cluster.kill("gw1")
         with pytest.raises(httpx.TransportError):
             list(lines)
+
+
+def test_the_python_client_tells_a_cut_stream_from_a_whole_one_behind_two_nginx(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
+    url = nginx(cluster, nginx(cluster))
+    body = {"model": "m", "prompt": "Hi", "extra_body": {"ignore_eos": True}}
+    with openai.OpenAI(base_url=f"{url}/v1", api_key="k", max_retries=0) as client:
+        whole = client.completions.create(**body, max_tokens=9).choices[0].text
+        chunks = client.completions.create(**body, max_tokens=9, stream=True)
+        assert "".join(each.choices[0].text for each in chunks) == whole
+        next(chunks := client.completions.create(**body, max_tokens=2000, stream=True))
+        cluster.kill("gw1")
+        with pytest.raises(UnicodeDecodeError):
+            list(chunks)

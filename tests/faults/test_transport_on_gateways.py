@@ -1,15 +1,17 @@
 """The shipped transports neither prolong, drop nor change a request, on real processes."""
 
 import asyncio
+import signal
 
 import openai
 
+from ringserve.client import failover
 from ringserve.client.transport import AsyncTransport
-from ringserve.proof.local import wait_for
+from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.plans import ring
 from tests.client.stock import ASK, stock_client
-from tests.faults.scenario import BRISK, EAST, completion, in_background
+from tests.faults.scenario import BRISK, EAST, completion, http_status, in_background
 from tests.gateway.wire import metric
 
 ENDLESS = {"ignore_eos": True}
@@ -52,6 +54,25 @@ def test_a_gateway_that_stops_in_good_order_is_waited_for(cluster):
         wait_for(lambda: metric(cluster.gateways[0], "vllm:num_requests_running"), "the request")
         cluster.node("gw1").process.terminate()
         text = asked.result().choices[0].message.content
+    assert text == Oracle().answer(str(plan.model), body | ENDLESS, 10**6).text
+
+
+def test_a_gateway_that_hangs_while_it_stops_is_left(cluster, monkeypatch):
+    monkeypatch.setattr(failover, "CLOSED_ASKS", 1, raising=False)
+    cluster.up(plan := cluster.plan(EAST, stand_in=BRISK), "--gateways", 2)
+    body = ASK | {"stream": False, "max_tokens": 200}
+
+    monkeypatch.setattr(failover.Gateways, "pick", lambda self, among: among[0])
+    gateway, url = cluster.node("gw1"), cluster.gateways[0]
+    with stock_client(cluster.gateways) as client:
+        create = client.with_options(timeout=HANG_S).chat.completions.create
+        asked = in_background(lambda: create(**body, extra_body=ENDLESS))
+        wait_for(lambda: asked.done() or metric(url, "vllm:num_requests_running"), "the request")
+        gateway.process.terminate()
+        wait_for(lambda: http_status(f"{url}/live") != 200, "the port to close")
+        gateway.process.send_signal(signal.SIGSTOP)
+        text = asked.result().choices[0].message.content
+        gateway.process.send_signal(signal.SIGCONT)
     assert text == Oracle().answer(str(plan.model), body | ENDLESS, 10**6).text
 
 

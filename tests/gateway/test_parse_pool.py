@@ -11,7 +11,9 @@ from ringserve.gateway.parse_pool import ParsePool
 from ringserve.system.confined import Postponed, postponable, run
 
 
-def test_tenants_take_turns_and_dropped_jobs_never_run():
+def test_tenants_take_turns_and_dropped_jobs_never_run(monkeypatch):
+    monkeypatch.setattr("time.thread_time", lambda: 0.0)  # All jobs cost the same.
+
     def refuse():
         raise ApiError("invalid_value", "no")
 

@@ -11,8 +11,12 @@ process resets the request's own connection.
 
 **Tests.** `test_a_gateway_that_stops_in_good_order_is_waited_for` in `tests/faults/test_transport_on_gateways.py`.
 
-**Cost.** If a gateway is paused after it has closed its port, an unstreamed request waits for the caller's own timeout.
+**A bug that this caused.** A tester of the fix, also a model, paused a gateway after it had closed its port
+(`stopping-gateway-that-hangs-is-never-left.py`). An unstreamed request then waited for the caller's own timeout.
 
-**Still open.** A tester of the fix, also a model, showed that cost (`stopping-gateway-that-hangs-is-never-left.py`). The fix
-stays, since the old bug took only an orderly stop. Mending both needs a sign of life from a gateway whose port is closed.
-`test_a_gateway_that_hangs_while_it_stops_is_left` is expected to fail.
+**Its fix.** About 20 s after the port is seen closed, the request moves, as soon as another gateway's `/health` is good. With
+none it waits on, since leaving could only lose the answer. Keeping `/live` reachable would be exact, but the promise is that the
+port closes, and a successor needs it. The tests are `test_a_gateway_that_hangs_while_it_stops_is_left`, on real processes, and
+`test_a_gateway_that_hangs_while_it_stops_is_left_for_a_healthy_one`.
+
+**Cost.** An unstreamed answer that outlasts a sound gateway's SIGTERM by 20 s is computed again on another.

@@ -26,6 +26,9 @@ UNAVAILABLE = (502, 503, 504)
 PORT_CLOSED = -1
 """Stands for a status. A gateway that stops in good order closes its port, and still answers what
 it has taken. One that has died resets those connections too."""
+CLOSED_ASKS = 10
+"""Nothing shows whether such a gateway has hung since. So after this many rounds of `ASK_S` it is
+left, as soon as another one is healthy."""
 _ID = re.compile(rb"^id: (.*)$", re.MULTILINE)
 _END = re.compile(
     rb"^(data: \[DONE\]|event: (error|message_stop|response\.(completed|incomplete)))$",
@@ -48,7 +51,8 @@ class Gateways:
             raise ValueError("give a list of gateways' URLs, such as ['https://gw1:8443']")
         self._status_of = status_of
         self._failed: set[str] = set()
-        self._probes: dict[str, tuple[float, asyncio.Task[bool]]] = {}
+        self._probes: dict[str, tuple[float, asyncio.Task[int]]] = {}
+        self._healthy_at: dict[str, float] = {}
 
     def pick(self, among: list[str]) -> str:
         """A gateway that has failed comes last until its `/health` is good again."""
@@ -61,12 +65,24 @@ class Gateways:
 
     async def outlasts(self, url: str, waiting: "asyncio.Future[Any]") -> bool:
         """Wait for `waiting`. Return False instead as soon as the gateway is found silent."""
+        closed = 0
         while not (await asyncio.wait([waiting], timeout=ASK_S))[0]:
             probe = self._probe(url, "/live")
             await asyncio.wait([waiting, probe], return_when=asyncio.FIRST_COMPLETED)
-            if not waiting.done() and not probe.result():
+            if waiting.done():
+                break
+            closed += closed > 0 or probe.result() == PORT_CLOSED  # Its successor may answer now.
+            if not probe.result() or (closed > CLOSED_ASKS and self._has_relief(url)):
                 return False
         return True
+
+    def _has_relief(self, url: str) -> bool:
+        """Whether another gateway's last `/health` was good. This also asks them again."""
+        others = [each for each in self.urls if each != url]
+        for other in others:
+            self._probe(other, "/health")
+        since = time.monotonic() - ANSWER_S
+        return any(self._healthy_at.get(other, -math.inf) > since for other in others)
 
     async def close(self) -> None:
         probes = [probe for _, probe in self._probes.values()]
@@ -74,15 +90,15 @@ class Gateways:
             probe.cancel()
         await asyncio.gather(*probes, return_exceptions=True)
 
-    def _probe(self, url: str, page: str) -> "asyncio.Task[bool]":
+    def _probe(self, url: str, page: str) -> "asyncio.Task[int]":
         """However many requests wait, a gateway is asked for each page once in `ASK_S`."""
         asked_at, probe = self._probes.get(url + page, (0, None))
         if probe is None or (probe.done() and time.monotonic() - asked_at > ASK_S):
-            probe = asyncio.create_task(self._reacts(url, page))
+            probe = asyncio.create_task(self._ask(url, page))
             self._probes[url + page] = time.monotonic(), probe
         return probe
 
-    async def _reacts(self, url: str, page: str) -> bool:
+    async def _ask(self, url: str, page: str) -> int:
         """Any status is a sign of life, since a proxy may keep the page to itself."""
         status = 0
         with suppress(TimeoutError):
@@ -90,7 +106,8 @@ class Gateways:
                 status = await self._status_of(url + page)
         if (page, status) == ("/health", 200):
             self._failed.discard(url)
-        return status != 0
+            self._healthy_at[url] = time.monotonic()
+        return status
 
 
 class Attempts:

@@ -1,6 +1,7 @@
 """Parses and tokenizes large requests on a thread, one at a time, so that streams go on.
 
-- Tenants take turns, so that one tenant's flood delays only its own requests.
+- Tenants share the thread's time by weight, so that neither a flood nor a few large documents delay
+  another tenant by more than the job that is running.
 - Long calls into C hold the interpreter's lock, and the longest come from requests that are then
   refused. So a tenant rests after a refusal that took long, or it could stall every stream.
 - A tenant whose queue has stood for `MAX_WAIT_S` is refused at once, and not after a long wait.
@@ -23,6 +24,8 @@ from ringserve.system.confined import Postponed, without_waiting
 MAX_WAIT_S = 10.0
 ORDINARY_S = 0.1
 """A prompt that just fits the context may take this long, so one that just fails earns no rest."""
+LEAST_S = 0.001
+"""A job counts as at least this long, since handing it to the thread takes time too."""
 REST_FACTOR = 4
 """The rest is this many times the processor time beyond `ORDINARY_S`."""
 SCHEMA_LANES = 4
@@ -41,7 +44,12 @@ class _Job(NamedTuple):
 class ParsePool:
     """A queue of jobs for each tenant."""
 
-    def __init__(self) -> None:
+    def __init__(self, weight_of: Callable[[str], float] = lambda _: 1) -> None:
+        self._weight_of = weight_of
+        self._due_at: dict[str, float] = {}
+        """By tenant, its weighted processor time. The one with the least goes next."""
+        self._served_to = 0.0
+        """That of the latest job. Nobody has less, so that idleness saves nothing up."""
         self._queues: dict[str, dict[Hashable, _Job]] = {}
         self._resting: set[str] = set()
         self._changed = asyncio.Event()
@@ -81,13 +89,16 @@ class ParsePool:
 
     async def _run_queues(self) -> NoReturn:
         while True:
-            asking = (tenant for tenant, queue in self._queues.items() if queue)
-            tenant = next((each for each in asking if each not in self._resting), None)
+            asking = (t for t, queue in self._queues.items() if queue and t not in self._resting)
+            tenant = min(asking, key=self._turn_of, default=None)
             if tenant is None:
                 self._changed.clear()
                 await self._changed.wait()
             else:
                 await self._run_next(tenant)
+
+    def _turn_of(self, tenant: str) -> float:
+        return max(self._served_to, self._due_at.get(tenant, 0))
 
     async def _run_next(self, tenant: str) -> None:
         loop = asyncio.get_running_loop()
@@ -96,6 +107,8 @@ class ParsePool:
         job = queue.pop(owner)
         with without_waiting():
             result, took_s = await asyncio.to_thread(_timed, job.work)
+        self._served_to = self._turn_of(tenant)
+        self._due_at[tenant] = self._served_to + max(took_s, LEAST_S) / self._weight_of(tenant)
         self._queues[tenant] = self._queues.pop(tenant)
         wanted, self._begun = self._begun is not None, None
         if isinstance(result, Postponed):

@@ -25,6 +25,10 @@ JSON = b"Content-Type: application/json\r\n"
 EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
 KEEP_ALIVE = b": keep-alive\n"
 """Once OpenAI's client has seen an id, it takes a blank line after a comment for an empty event."""
+UNFINISHED, ITS_END = b": \xe2\x80", b"\xa6\n"
+"""A comment, divided within a character. A proxy that speaks HTTP/1.0 on both sides ends a cut
+stream as it would a whole one. The official Python clients raise if one ends like this. Other
+clients are not sent it, since some decode each read by itself."""
 BEHIND_BYTES = 256 << 10
 """A stream that falls further behind is dropped if its tenant has no room."""
 SEPARATE_PIECES = 512
@@ -105,6 +109,7 @@ class Reply:
         self._ids = EventIds(arrival.position, self._api.numbered)
         self._ring = 0
         self._waiting = _Queue()
+        self._marks_cuts = self._is_unfinished = False
 
     @property
     def answers(self) -> set[int]:
@@ -116,10 +121,20 @@ class Reply:
     def announce(self, name: CompletionId | None) -> None:
         if not self.streaming:
             self.streaming = True
+            asked = self.connection.current
+            is_python = asked.headers.get(b"x-stainless-lang") == b"python"
+            self._marks_cuts = asked.http_1_0 and is_python
             self.connection.begin_response(EVENTS + (_names(name) if name else b""))
 
     def keep_alive(self) -> None:
-        self.connection.stream(KEEP_ALIVE if self.arrival.ask.event_ids else KEEP_ALIVE + b"\n")
+        comment = KEEP_ALIVE if self.arrival.ask.event_ids else KEEP_ALIVE + b"\n"
+        self.connection.stream(self._marked(comment))
+
+    def _marked(self, data: bytes, *, is_last: bool = False) -> bytes:
+        if not self._marks_cuts:
+            return data
+        before, self._is_unfinished = ITS_END * self._is_unfinished, not is_last
+        return before + data + UNFINISHED * self._is_unfinished
 
     def placed(self, ring: int) -> None:
         self._ring = ring
@@ -139,7 +154,8 @@ class Reply:
             self._writer.chunk(known, position.start, 0, b"")
 
     def fail(self, error: ApiError) -> None:
-        self.connection.end_stream(self._ids.label_error(self._api.error_event(error)))
+        event = self._ids.label_error(self._api.error_event(error))
+        self.connection.end_stream(self._marked(event, is_last=True))
 
     def add(self, text: Text) -> None:
         if self.streaming and not self._waiting.count and self.connection.writable:
@@ -197,12 +213,12 @@ class Reply:
             self.finished = True
             self._bills.finishing(self.arrival.client, self.connection)
             # A client that resumes after the last event lacks nothing.
-            self.connection.end_stream(data or KEEP_ALIVE, tokens)
+            self.connection.end_stream(self._marked(data or KEEP_ALIVE, is_last=True), tokens)
             return
         if data:  # The reader may hold text back.
             self._bills.writing(self.arrival.client, tokens, self.connection)
             self.silent_since = 0
-            self.connection.stream(data, tokens)
+            self.connection.stream(self._marked(data), tokens)
 
 
 def _names(name: CompletionId) -> bytes:

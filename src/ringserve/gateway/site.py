@@ -28,7 +28,7 @@ from ringserve.gateway import metrics
 from ringserve.gateway.answers import INLINE_SIZE
 from ringserve.gateway.api.endpoints import APIS, api_at
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.api.prompt import Prompt, prepare
+from ringserve.gateway.api.prompt import MAX_CHARACTERS_A_TOKEN, Prompt, prepare
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.tokenize import JOBS, Job
 from ringserve.gateway.api.translation import STORED
@@ -59,6 +59,8 @@ ID_BYTES = 40
 """About what a JSON value, or a prompt's token id, takes once it is decoded."""
 REPEATS = 4
 """What an answer repeats of its request is held by the request, its encoder and two events."""
+MOST_ECHO_BYTES = BUDGET_BYTES // 2
+"""The largest echoes are charged this, so that a tenant has room for just one at a time."""
 FREE_HEAD_BYTES = 1024
 """A small request for a page costs no budget, so probes are answered under any load."""
 STRANGERS_BYTES = 32 << 20
@@ -122,7 +124,7 @@ class Site:
         self._memory = Budget(BUDGET_BYTES)
         self._strangers = Budget(STRANGERS_BYTES)
         self._busy_connections = Budget(max_connections)
-        self.parse_pool = ParsePool()
+        self.parse_pool = ParsePool(lambda tenant: self._share(tenant).weight)
         self._memo = Memo()
         self._parsing: dict[Exchange, tuple[Connection, float]] = {}
         """The requests that the pool has and the core has not, and since when."""
@@ -388,8 +390,7 @@ class Site:
                 tenant, exchange, read, partial(self._convert, connection, exchange)
             )
             return
-        share = self._keys.shares.get(tenant, Share()) if self._keys else Share()
-        work = partial(_read, next(self._numbers), exchange, share)
+        work = partial(_read, next(self._numbers), exchange, self._share(tenant))
         if len(exchange.body) > INLINE_BYTES or self._spent_s > TURN_S:
             self.parse_pool.add(tenant, exchange, work, partial(self._submit, connection, exchange))
             return
@@ -400,6 +401,9 @@ class Site:
         finally:
             self._parsing.pop(exchange, None)
             self._spent_s += clock.now() - began
+
+    def _share(self, tenant: str) -> Share:
+        return self._keys.shares.get(tenant, Share()) if self._keys else Share()
 
     def _end_turn(self) -> None:
         self._spent_s = 0
@@ -544,6 +548,9 @@ def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
     prompts = ask.prompt, *ask.extras.more_prompts
     ids = sum(len(each) for each in prompts if isinstance(each, tuple))
     exchange.decoded_bytes = VALUE_BYTES * (_values(body) - ids) + ID_BYTES * ids
+    if ask.extras.echo:
+        echoed = ask.extras.n * sum(map(_echo_bytes, prompts))
+        exchange.decoded_bytes += min(REPEATS * echoed, MOST_ECHO_BYTES)
     if ask.translation:
         exchange.decoded_bytes += REPEATS * len(ask.translation.repeated)
     arrival = Arrival(
@@ -569,6 +576,10 @@ def _read_job(exchange: Exchange) -> Job:
 def _values(json: bytearray) -> int:
     """About how many values a valid body has."""
     return sum(map(_STRING.sub(b"", json).count, (b",", b"[", b"{")))
+
+
+def _echo_bytes(prompt: str | tuple[int, ...]) -> int:
+    return len(encode(prompt)) if isinstance(prompt, str) else MAX_CHARACTERS_A_TOKEN * len(prompt)
 
 
 def _logprob_bytes(ask: Ask) -> int:

@@ -1,7 +1,7 @@
 """Exact patterns for decimals with no sign and no exponent.
 
 A number ends at the last place of a step, or of an upper bound with a fraction. If zeros could
-follow, a model that wanted one more digit would write them without end.
+follow, a model that wanted one more digit would write them. Every other run of digits has a limit.
 """
 
 import functools
@@ -15,7 +15,12 @@ PLACES = 40
 """A bound counts to so many digits on each side of the point, and is moved inwards to fit."""
 _MAX_STATES = 1000
 """Bounds the terminals for one range of multiples: about one for each place and remainder."""
-_ONLY_ZEROS = "0+"
+RUN = 400
+"""The longest run of digits. Any 64-bit float can be written out with fewer."""
+DIGITS, MORE_DIGITS = f"[0-9]{{1,{RUN}}}", f"[0-9]{{0,{RUN}}}"
+PADDING = "0{0,20}"
+"""Zeros that change no value."""
+_ONLY_ZEROS = f"0{{1,{RUN}}}"
 
 _State = tuple[int, int, int]
 """The least and the greatest value that the remaining digits may have, and how many remain."""
@@ -24,7 +29,7 @@ _State = tuple[int, int, int]
 def whole_numbers(low: int, high: int | None) -> str:
     shortest = len(str(low))
     if high is None:
-        return f"({whole_numbers(low, 10**shortest - 1)}|[1-9][0-9]{{{shortest},}})"
+        return f"({whole_numbers(low, 10**shortest - 1)}|[1-9][0-9]{{{shortest},{RUN}}})"
     longest = len(str(high))
     options = [numerals(low, min(high, 10**shortest - 1), shortest, 10)]
     if longest > shortest + 1:
@@ -76,7 +81,7 @@ def _fraction(low: Fraction, high: Fraction, low_open: bool, high_open: bool) ->
     if not high:
         return _ONLY_ZEROS, may_end
     if not low and high == 1:
-        return "0*[1-9][0-9]*" if low_open else "[0-9]+", may_end
+        return f"0{{0,{RUN}}}[1-9]{MORE_DIGITS}" if low_open else DIGITS, may_end
     options = [
         f"[{first}-{last}]" + ("" if digits == _ONLY_ZEROS else f"({digits}){'?' * ends}")
         for first, last, (digits, ends) in _split(low * 10, high * 10, low_open, high_open)

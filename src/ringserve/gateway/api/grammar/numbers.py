@@ -13,6 +13,7 @@ from fractions import Fraction
 from itertools import groupby
 
 from ringserve.gateway.api.grammar import decimals
+from ringserve.gateway.api.grammar.decimals import DIGITS, MORE_DIGITS, PADDING
 from ringserve.gateway.api.grammar.rules import Rules, SchemaError, either
 from ringserve.gateway.api.grammar.schemas import Node
 
@@ -26,7 +27,8 @@ _MAX_BEYOND_TENS = 2**18
 _MANY_REMAINDERS = 2**16
 """With so many remainders, between two bounds, it runs out of fuel in the answer."""
 _EXPONENTS = range(-99, 100)
-_ANY_NUMBER = r"/-?(0|[1-9][0-9]*)(\.[0-9]+)?([eE][+-]?[0-9]+)?/"
+_ANY_WHOLE = f"-?(0|[1-9]{MORE_DIGITS})"
+_ANY_NUMBER = rf"/{_ANY_WHOLE}(\.{DIGITS})?([eE][+-]?{DIGITS})?/"
 _INFINITY = Decimal("Infinity")
 
 
@@ -104,7 +106,7 @@ def exactly(rules: Rules, number: float, whole: bool) -> str:
     if whole:
         return rules.terminal(f"/{int(_exact(number))}/")
     digits = format(_exact(number), "f").removesuffix(".0")
-    plain = digits + ("0*" if "." in digits else "(.0+)?")
+    plain = digits + (PADDING if "." in digits else f"(.0{PADDING})?")
     written = repr(number).replace("+", "[+]?").replace("e-0", "e-0?")
     return rules.terminal(f"/{plain}|{written}/".replace(".", "[.]"))
 
@@ -157,7 +159,7 @@ def _exponents(span: Span) -> Iterator[tuple[Span, str]]:
 
 
 def _exponent(low: int, high: int) -> str:
-    return f"/[eE]{_signed(low, high, plus='[+]?0*', minus='-0*')}/"
+    return f"/[eE]{_signed(low, high, plus='[+]?' + PADDING, minus='-' + PADDING)}/"
 
 
 def _sized(rules: Rules, size: Span) -> Iterator[str]:
@@ -217,7 +219,7 @@ def _llguidance_can_divide(step: Fraction, span: Span) -> bool:
 
 def _integers(rules: Rules, span: Span) -> str | None:
     if span == Span():
-        return rules.terminal("/-?(0|[1-9][0-9]*)/")
+        return rules.terminal(f"/{_ANY_WHOLE}/")
     span = span.meet(Span(Decimal(-_LONGEST_WHOLE), Decimal(_LONGEST_WHOLE)))
     low = math.floor(span.low) + 1 if span.low_open else math.ceil(span.low)
     high = math.ceil(span.high) - 1 if span.high_open else math.floor(span.high)
