@@ -56,7 +56,7 @@ def answer_of(run, body, key):
 def test_a_key_that_the_store_lost_comes_back_from_its_gateway(cluster, start, how):
     run = start(cluster.plan(EAST, **TABLES), "--gateways", 2)
     first = lose_the_store(cluster, run, how)
-    for copy in cluster.node("gw2").state_dir.glob("keys/*.v3"):
+    for copy in cluster.node("gw2").state_dir.glob("keys/*.v4"):
         copy.unlink()
     cluster.restart("loader")
     wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")

@@ -158,8 +158,8 @@ def test_a_key_that_a_faster_clock_has_dated_keeps_its_answer():
 @pytest.mark.parametrize("by", ["id", "key"])
 def test_an_id_or_key_with_no_birth_keeps_its_request_id_and_is_born_with_its_load(by):
     first = Site()
-    name = replace(first.send("k").heading.id, born=0)
-    store = {nonce: replace(key, born=0) for nonce, key in first.store.items()}
+    name = replace(first.send("k").heading.id, born=0, cached=None)
+    store = {nonce: replace(key, born=0, cached=None) for nonce, key in first.store.items()}
     key = "k" if by == "key" else name
     assert str(name) == f"chatcmpl-1-{name.nonce.hex()}{name.input_hash.hex()}{1001:016x}"
     site = Site(NOW, store, horizon=SAVED_AT)

@@ -220,7 +220,7 @@ def test_a_key_is_not_confirmed_at_a_second_try_while_no_replica_has_it():
             "ALTER TABLE keys DROP CONSTRAINT keys_pkey",
             "ALTER TABLE keys ADD PRIMARY KEY (request)",
         ),
-        ("DELETE FROM keys_format", "INSERT INTO keys_format VALUES (3)"),
+        ("DELETE FROM keys_format", "INSERT INTO keys_format VALUES (4)"),
     ],
 )
 def test_a_dump_that_is_half_restored_takes_no_key(url, lack, mend):
@@ -273,6 +273,16 @@ def test_a_store_of_an_earlier_format_opens_whole_even_under_a_wrong_clock(
             ]
 
 
+def test_a_store_of_format_3_opens_whole(location):
+    with opened(location) as keys:
+        old = keys.bind([Bind(0, KEY, b"old", 3, 77, born=5)], AT)
+    change(location, "ALTER TABLE keys DROP COLUMN cached", "UPDATE keys_format SET version = 3")
+    for cached in 16, 32:
+        with opened(location) as keys:
+            *again, new = keys.bind([Bind(0, k, b"", 4, cached=cached) for k in (KEY, b"new")], AT)
+        assert (again, new.cached) == (old, 16)
+
+
 def test_keys_from_before_an_upgrade_count_for_more_than_an_empty_store(location):
     change(location, *FORMAT_1)
     with closing(Database(location, "keys")) as database, database.transaction():
@@ -285,8 +295,8 @@ def test_keys_from_before_an_upgrade_count_for_more_than_an_empty_store(location
 def test_a_store_of_a_later_format_is_refused(tmp_path):
     with opened(tmp_path):
         pass
-    change(tmp_path, "UPDATE keys_format SET version = 4")
-    with pytest.raises(StoreError, match="format 4"), opened(tmp_path, time.time()):
+    change(tmp_path, "UPDATE keys_format SET version = 5")
+    with pytest.raises(StoreError, match="format 5"), opened(tmp_path, time.time()):
         pass
 
 

@@ -249,7 +249,7 @@ def test_a_log_that_cannot_be_read_is_not_taken_for_a_whole_one(tmp_path, monkey
 def test_a_log_that_a_power_loss_has_ended_with_zeros_gives_back_every_key_around_them(tmp_path):
     async def main():
         async with cluster(tmp_path) as c:
-            with max((tmp_path / "g1" / "keys").glob("*.v3")).open("ab") as file:
+            with max((tmp_path / "g1" / "keys").glob("*.v4")).open("ab") as file:
                 file.write(bytes(200))
             KeyLog(tmp_path / "g1").add(logged(COUNT))
             c.core.recover("g1")
@@ -374,7 +374,7 @@ def test_a_stalled_disk_holds_up_a_key_and_no_page_overtakes_it(tmp_path):
 def test_a_torn_log_loses_only_its_end_and_old_hours_go(tmp_path, monkeypatch):
     log = KeyLog(tmp_path)
     log.add(logged(1))
-    with max((tmp_path / "keys").glob("*.v3")).open("ab") as file:
+    with max((tmp_path / "keys").glob("*.v4")).open("ab") as file:
         file.write(bytes(10))
     log.add(logged(2))
     assert list(log.newest_first()) == [logged(2), logged(1)]

@@ -2,11 +2,13 @@
 
 import json
 import socket
+from array import array
 from concurrent.futures import ThreadPoolExecutor
 
 import httpx
 import pytest
-from msgspec.structs import replace
+from msgspec import msgpack
+from msgspec.structs import astuple, replace
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
@@ -14,7 +16,7 @@ from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import Sending
 from ringserve.rows import CHOICE_SHIFT
 from ringserve.usage import tables
-from ringserve.usage.streams import Streams
+from ringserve.usage.streams import Streams, left_in
 from tests.usage.books import NOW, Books, ended, in_each_order
 from tests.usage.model import part
 
@@ -89,7 +91,6 @@ def test_a_bill_of_format_7_stays_as_it_was_and_a_resend_adds_nothing(books):
     assert (bill(books, until=NOW + 2), bill(books)) == ((4, 6, 4), (4, 6, 14))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="format 7 has one count for a list")
 def test_a_resend_adds_no_rows_to_a_list_of_prompts_that_format_7_billed(books):
     ranges = (1, 1, 3, 5, books.now), (1, 2, SECOND + 3, SECOND + 5, books.now)
     books.report("h6", part("solo", 0, *ranges))
@@ -102,7 +103,6 @@ def test_a_resend_adds_no_rows_to_a_list_of_prompts_that_format_7_billed(books):
     assert bill(books) == (6, 4, 10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first to arrive settles")
 @pytest.mark.parametrize("after_s", [0.5, 3])
 @pytest.mark.parametrize("cached", [0, 4])
 def test_the_rows_of_a_hedge_that_overtook_the_first_sending_are_not_cached(cached, after_s):
@@ -128,6 +128,16 @@ def test_a_colder_hedge_that_ran_second_settles_nothing():
         ("h1", [], (replace(word(0.5, (0,)), sending=Sending.UNANSWERED),)),
     ):
         assert bill(books) == (6, 4, 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a token settles a count")
+def test_the_rows_of_a_hedge_that_overtook_and_got_no_token_are_not_cached():
+    books = Books(InMemory())
+    books.now += 10
+    books.report("h6", part("solo", 0, (1, 2, 0, 7, NOW + 0.5), (1, 1, 7, 10, NOW + 0.8)))
+    books.deliver(replace(word(0, (7,)), sending=Sending.FIRST))
+    books.checkpoint(1)
+    assert bill(books) == (0, 10, 0)
 
 
 def post(cluster, body, key=None):
@@ -168,15 +178,11 @@ def test_a_resend_after_an_eviction_keeps_its_bill(cluster):
     assert cluster.json("usage", "--request", again["id"])["stages"][0]["repeated_rows"] > 400
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the ledger has the settled count"
-)
 def test_a_resend_s_response_states_the_billed_cached_count(cluster):
     before, again = resend_after_an_eviction(cluster)
     assert again["usage"]["prompt_tokens_details"]["cached_tokens"] == before[0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway takes sent rows for run")
 def test_rows_that_were_lost_unrun_and_then_found_cached_are_billed_as_cached():
     books = Books(InMemory())
     books.report("h6", part("solo", 0, (1, 2, 6, 10, NOW)))
@@ -185,12 +191,29 @@ def test_rows_that_were_lost_unrun_and_then_found_cached_are_billed_as_cached():
     assert bill(books) == (6, 4, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stream's slot has 1 KiB")
 def test_the_longest_tenant_s_longest_list_of_prompts_outlives_its_gateway(tmp_path):
     streams = Streams(tmp_path / "streams")
     streams.put(1, replace(word(0, (512,) * 128), tenant="t" * 512, completion_id="c" * 80))
     streams.close()
     assert not streams.error
+
+
+def test_the_largest_deliveries_are_read_back(tmp_path):
+    largest = replace(word(0, (2**20,) * 256), tenant="t" * 512, completion_id="c" * 140)
+    streams = Streams(tmp_path / "streams")
+    for client in 1, 2:
+        streams.put(client, largest)
+    streams.count(2, 99)
+    streams.close()
+    assert list(left_in(tmp_path / "streams")) == [largest, replace(largest, completion_tokens=99)]
+
+
+def test_the_counts_that_a_gateway_of_0_8_0_left_are_read(tmp_path):
+    data = msgpack.encode(astuple(sent := ended(1, "completed"))[:10])
+    counts = array("I", [50, 60]).tobytes().ljust(4 << 16, b"\0")
+    slot = (len(data).to_bytes(2) + data).ljust(1024, b"\0")
+    (path := tmp_path / "streams").write_bytes(counts + 2 * slot)
+    assert list(left_in(path)) == [replace(sent, completion_tokens=each) for each in (50, 60)]
 
 
 def slow_prefill(cluster):

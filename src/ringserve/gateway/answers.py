@@ -267,6 +267,7 @@ class Answers:
         request.key_state = KeyState.BOUND
         request.fixed = message.generation
         request.origin = Origin(message.load_id, message.at)
+        request.cached = message.cached
         request.token_at = now
         if request.draft is None:
             self._place(now, request)
@@ -407,6 +408,7 @@ class Answers:
             load = request.ring.generation.load
             # Safeguard: a header that names a generation fixes it
             request.fixed, name = load.generation, request.completion_id(load)
+            request.is_named = True
         self._out.append(Announce(request.arrival.client, name))
 
     def _place(self, now: float, request: Request, refusal: ApiError | None = None) -> None:
@@ -582,6 +584,7 @@ class Answers:
         load = draft.generation.load
         if not draft.flowing:
             draft.flowing = True
+            request.settle_cached(draft)
             draft.completion_id = str(name := request.completion_id(load))
             # Safeguard: the first token fixes the generation
             request.fixed = load.generation

@@ -55,6 +55,7 @@ def make_request(now: float, arrival: Arrival, random: Random) -> tuple[Request,
     if earlier and not refusal:
         # Safeguard: a resend by id has its first sending's birth
         request.rename(earlier.input_hash, earlier.born)
+        request.cached = earlier.cached
     return request, refusal
 
 

@@ -12,17 +12,18 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from ringserve.protocol.control import Bound
 from ringserve.protocol.keys import PAGE, RETENTION_S
 from ringserve.system.files import write_durably
 
-ENTRY = struct.Struct("<16sQ16sdQQ")
-"""The fields of `Bound`, less its question."""
-SUFFIX = ".v3"
-SUFFIXES = (".v1", ".v2", SUFFIX)
+ENTRY = struct.Struct("<16sQ16sdQQi")
+"""The fields of `Bound`, less its question. No cached count is -1."""
+SUFFIX = ".v4"
+SUFFIXES = (".v1", ".v2", ".v3", SUFFIX)
 HOLE = ".hole"
 BEGUN = "begun"
 HOUR_S = 3600
@@ -67,7 +68,7 @@ class KeyLog:
 
     def try_add(self, *keys: Bound) -> bool:
         """Return whether the disk took them."""
-        entries = [ENTRY.pack(*astuple(key)[1:]) for key in keys]
+        entries = [_packed(key) for key in keys]
         hour = _hour_of(keys)
         try:
             if hour > self._hour:
@@ -120,9 +121,18 @@ def _hour_of(keys: tuple[Bound, ...]) -> int:
     return int(max(time.time(), *(key.at for key in keys)) // HOUR_S)
 
 
+def _packed(key: Bound) -> bytes:
+    return ENTRY.pack(*astuple(replace(key, cached=-1) if key.cached is None else key)[1:])
+
+
+def _unpacked(*fields: Any) -> Bound:
+    key = Bound(0, *fields)
+    return replace(key, cached=None) if key.cached == -1 else key
+
+
 def _format_of(path: Path) -> tuple[struct.Struct, Callable[..., Bound]]:
     if path.suffix == SUFFIX:
-        return ENTRY, lambda *fields: Bound(0, *fields)
+        return ENTRY, _unpacked
     from ringserve.migrate import keys
 
-    return keys.LOG_ENTRIES[path.suffix], keys.logged_key
+    return keys.LOG_FORMATS[path.suffix]

@@ -45,4 +45,5 @@ class Questions:
         key = request.question, request.nonce, request.input_hash, load.generation, load.load_id
         only_looks = bool(request.looking)
         born = self._births.earliest if only_looks else request.born or 0
-        self._out.append(ToLoader(Bind(*key, only_looks, born)))
+        cached = request.draft.cached_tokens if request.draft else None
+        self._out.append(ToLoader(Bind(*key, only_looks, born, cached)))

@@ -21,7 +21,7 @@ from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Share, Tokens
-from ringserve.protocol.usage import Delivery, Result, Sending
+from ringserve.protocol.usage import CLOSE_S, Delivery, Result, Sending
 
 
 class Arrival(Struct, frozen=True):
@@ -101,6 +101,8 @@ class Draft:
     """What its client is told."""
     cached_by_choice: tuple[int, ...] = ()
     """What the ledger is told: the positions that other requests had put in the cache."""
+    is_exact: bool = False
+    """See `Delivery`."""
     read: dict[tuple[str, int], int] = field(default_factory=dict)
     """Until the first token, by ring and choice: a bit for each position sent into that ring."""
     completion_id: str = ""
@@ -153,6 +155,10 @@ class Request:
     began: float = 0
     """When it arrived, on the loader's clock. It is set with the first session."""
     sending: Sending = Sending.FIRST
+    cached: int | None = None
+    """The count of cached tokens that its id states."""
+    is_named: bool = False
+    """Its client has had its id, ahead of any token."""
     progress_at: float = 0
     """When its head last said that the ring is working towards its next token."""
     advanced_at: float = 0
@@ -233,7 +239,8 @@ class Request:
         # A key that was stored with no load id was first answered under an id with none.
         load_id = NO_LOAD if self.origin and not self.origin.load_id else load.load_id
         hashes = self.nonce, self.input_hash
-        return CompletionId(endpoint, load.generation, *hashes, load_id, self.born or 0)
+        rest = load_id, self.born or 0, self.cached
+        return CompletionId(endpoint, load.generation, *hashes, *rest)
 
     def check_choices(self, generation: Generation) -> None:
         """Each choice is a session, and no ring would ever admit more than its limit at once."""
@@ -245,17 +252,32 @@ class Request:
 
     def note_first_token(self, now: float, draft: Draft, message: Tokens) -> None:
         draft.first_token_at = now
-        position, length = self.arrival.position, len(draft.prompt.tokens)
-        # The ledger hears of no more than was found, so an edited id gains nothing.
-        left = most = min(length, position.cached_tokens) if position else length
+        unsure = message.unsure.get(self.session, {})
         found = message.cached_by_choice or (message.cached.get(self.session, 0),)
         for choice, cached in enumerate(found):
             # Safeguard: a replay's own rows are not cached
-            own = draft.read.get((message.ring.ring, choice), 0) & (1 << cached) - 1
-            draft.cached_by_choice += (min(cached - own.bit_count(), left),)
-            left -= draft.cached_by_choice[-1]
-        draft.cached_tokens = most if position else most - left
+            own = draft.read.get((message.ring.ring, choice), 0) & (1 << unsure.get(choice, 0)) - 1
+            draft.cached_by_choice += (max(0, cached - own.bit_count()),)
+        draft.cached_tokens, draft.is_exact = sum(draft.cached_by_choice), not unsure
         draft.read.clear()
+
+    def settle_cached(self, draft: Draft) -> None:
+        """As the first token leaves: settle the count, or take that of an earlier sending."""
+        position, found = self.arrival.position, draft.cached_by_choice
+        if not (self.origin or self.is_named):
+            self.cached = sum(found)
+        stated = position.cached_tokens if position else self.cached
+        if stated is None or stated == sum(found):
+            return
+        left = draft.cached_tokens = min(stated, len(draft.prompt.tokens))
+        if self.key_state is KeyState.BOUND and len(found) == 1:
+            draft.cached_by_choice = (left,)  # Its binder may have sent no token.
+            return
+        # The ledger hears of no more than was found, so an edited id gains nothing.
+        draft.cached_by_choice, draft.is_exact = (), False
+        for cached in found:
+            draft.cached_by_choice += (min(cached, left),)
+            left -= draft.cached_by_choice[-1]
 
     def note_prefill(self, began_at: float) -> None:
         """A prefill that was broken, or that repeats what the client has, counts as recovery."""
@@ -292,9 +314,8 @@ class Request:
         if not draft.flowing:
             return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), born=born)
         tokens = len(draft.prompt.tokens), sum(draft.cached_by_choice), draft.completion_tokens
-        return Delivery(
-            *known, *tokens, draft.completion_id, born, draft.cached_by_choice, self.sending
-        )
+        found = draft.cached_by_choice, self.sending, draft.is_exact, self.arrival.ask.extras.n
+        return Delivery(*known, *tokens, draft.completion_id, born, *found)
 
     @property
     def must_bind(self) -> bool:
@@ -348,6 +369,7 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
     ring, prompt = draft.last_ring, draft.prompt
     transcript = bytes(draft.transcript or b"")
     is_whole = not draft.tokens or 0 < len(transcript) <= MAX_TRANSCRIPT_BYTES
+    began = request.began + (now - request.arrived_at)
     return Open(
         ring.id,
         request.session,
@@ -364,7 +386,8 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         conversation=request.conversation.key,
         resumed=request.resumed,
         waited_s=max(0, now - request.token_at),
-        began=request.began + (now - request.arrived_at),
+        began=began,
+        age_s=max(0, began - request.born_at(draft.generation.load)) + CLOSE_S,
         in_service_at=in_service_at,
         transcript=transcript if request.arrival.ask.event_ids and is_whole else None,
         cached=draft.cached_tokens,

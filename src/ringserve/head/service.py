@@ -15,6 +15,7 @@ from ringserve.head.epoch import Flight
 from ringserve.head.group import MAX_GROUP_BYTES, Followers, Group, has_memory_for, over_memory
 from ringserve.head.holding import Holding
 from ringserve.head.mirroring import Mirrors
+from ringserve.head.own_rows import OwnRows
 from ringserve.head.schedule.costs import RingCosts
 from ringserve.head.schedule.planner import Rate
 from ringserve.head.session import Session
@@ -81,6 +82,7 @@ class Service:
         self.work = work
         self.totals = totals
         self.holding = Holding()
+        self._own_rows = OwnRows(work.cache)
         self.mirrors = Mirrors(work.cache)
         self.costs: RingCosts | None = None
         """None until the stages have been timed."""
@@ -352,6 +354,10 @@ class Service:
         for session, start, end in flight.spans:
             if session.first_sent_at is None:
                 session.first_sent_at = flight.sent_at
+            if not session.ending.count:
+                self._own_rows.ran(session, start, end, self.served_s)
+                if end == len(session.tokens):
+                    self._own_rows.settle(session)
             if choice := session.choice:
                 for position in choice.to_score(start, min(end, len(session.tokens) - 1)):
                     token, text, ends = next(sampled)
@@ -380,7 +386,9 @@ class Service:
                 message = messages[session.gateway]
                 message.tokens.append((session.id, index, token, text, finish))
                 if index == session.request.generated:
-                    message.cached[session.id] = session.cached
+                    message.cached[session.id] = session.cached if index else session.saved
+                    if session.unsure:
+                        message.unsure[session.id] = {0: session.unsure}
                     message.prefill_s[session.id] = now - session.first_sent_at
             if session.state is State.PREFILLED or index == session.request.generated:
                 self._begin_stream(session, index, finish, now)

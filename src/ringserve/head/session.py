@@ -155,6 +155,10 @@ class Session:
         # Its rows in the KV cache.
         self.cached = 0
         """Rows that it found in the prefix cache, before its first token."""
+        self.saved = 0
+        """How many of those its request is not known to have run itself. See `OwnRows`."""
+        self.unsure = 0
+        """Below this position, its request may have run more of them."""
         self.reached = 0
         """How far it had been sent when it was preempted."""
         self.sent = 0

@@ -25,18 +25,18 @@ from ringserve.protocol.keys import (
 from ringserve.system import clock
 from ringserve.system.sql import LOSES_COMMITS, Database, StoreError
 
-FORMAT = 3
+FORMAT = 4
 TABLES = (
     "CREATE TABLE keys (request BYTEA PRIMARY KEY, input_hash BYTEA NOT NULL,"
     " generation BIGINT NOT NULL, bound_at DOUBLE PRECISION NOT NULL, load_id BIGINT NOT NULL,"
-    " born BIGINT NOT NULL)",
+    " born BIGINT NOT NULL, cached BIGINT)",
     "CREATE INDEX keys_by_age ON keys (bound_at)",
     "CREATE TABLE keys_clock (sure DOUBLE PRECISION NOT NULL, commits BIGINT NOT NULL,"
     " recovered_at DOUBLE PRECISION NOT NULL, recovered_until DOUBLE PRECISION NOT NULL)",
     "CREATE TABLE keys_returned (gateway TEXT PRIMARY KEY)",
     "CREATE TABLE keys_format (version BIGINT NOT NULL)",
 )
-COLUMNS = "input_hash, generation, request, bound_at, load_id, born"
+COLUMNS = "input_hash, generation, request, bound_at, load_id, born, cached"
 """In the order of the fields of `Bound`."""
 HALF_RESTORED = (
     "PostgreSQL: a dump is being restored, or its restore left the table `keys` without its "
@@ -177,11 +177,11 @@ class Keys:
     def _write(self, before: dict[bytes, Bound], after: dict[bytes, Bound]) -> None:
         self._database.insert(
             f"keys ({COLUMNS})",
-            "bytea int8 bytea float8 int8 int8",
+            "bytea int8 bytea float8 int8 int8 int8",
             [_row(key) for request, key in after.items() if key is not before.get(request)],
             "(request) DO UPDATE SET input_hash = excluded.input_hash,"
             " generation = excluded.generation, bound_at = excluded.bound_at,"
-            " load_id = excluded.load_id, born = excluded.born",
+            " load_id = excluded.load_id, born = excluded.born, cached = excluded.cached",
         )
 
     def _prepare(self, unix_time: float) -> None:
@@ -218,12 +218,13 @@ class Keys:
         self._database.close()
 
 
-def _row(key: Bound) -> tuple[bytes, int, bytes, float, int, int]:
-    return key.input_hash, key.generation, key.request, key.at, key.load_id, key.born
+def _row(key: Bound) -> tuple[bytes, int, bytes, float, int, int, int | None]:
+    return key.input_hash, key.generation, key.request, key.at, key.load_id, key.born, key.cached
 
 
 def _is_storable(key: Bound) -> bool:
     """A page that the store refuses would be tried for ever, and no key bound meanwhile."""
     fits = all(0 <= number < 2**63 for number in (key.generation, key.load_id, key.born))
+    fits &= 0 <= (key.cached or 0) < 2**31
     is_short = max(len(key.request), len(key.input_hash)) <= 16
     return fits and is_short and key.generation > 0 and abs(key.at) < 2**53

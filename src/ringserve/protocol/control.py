@@ -360,6 +360,8 @@ class Bind(Struct, frozen=True, tag=True):
     """Leave a free key free, and answer with generation 0 and the birth that it is to have."""
     born: Annotated[int, Meta(ge=0, lt=2**48)] = 0
     """The birth of the request to bind the key to. In a lookup, the earliest that would do."""
+    cached: Annotated[int, Meta(ge=0, lt=2**31)] | None = None
+    """The request's count of cached tokens."""
 
 
 class Bound(Struct, frozen=True, tag=True):
@@ -375,6 +377,8 @@ class Bound(Struct, frozen=True, tag=True):
     """0 if the key is bound to the generation's number alone."""
     born: int = 0
     """The birth of the key's request. 0 in a key that was stored without one."""
+    cached: int | None = None
+    """The count of cached tokens that every answer states. None in a key from before 0.9.0."""
 
 
 class SendKeys(Struct, frozen=True, tag=True):

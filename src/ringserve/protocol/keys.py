@@ -2,7 +2,7 @@
 
 - A key's first lookup fixes the birth of its request. So every try has one request id, and a key
   that is used again after it has expired names a new request.
-- A key's first binding to a load wins.
+- A key's first binding to a load wins, and settles its request's count of cached tokens.
 - A store cannot tell a key that it has lost from a new one. So each gateway logs a `Bound` before
   the first token leaves, and sends its whole log after a recovery. Until every gateway that the
   operator named has done so, the store answers only for keys that it knows. A log that was begun
@@ -43,7 +43,7 @@ def after_question(held: Bound | None, bind: Bind, unix_time: float) -> Bound:
         return held
     if not bind.only_looks:
         load = bind.generation, bind.request, unix_time, bind.load_id
-        return Bound(0, bind.input_hash, *load, bind.born)
+        return Bound(0, bind.input_hash, *load, bind.born, bind.cached)
     # Safeguard: a key's first lookup fixes its birth
     if held and held.born >= bind.born:
         return held

@@ -103,6 +103,8 @@ class Open(Struct, frozen=True, tag=True):
     """By choice."""
     elsewhere: Holdings = Holdings()
     """The tenant's, under this ring's heads on other hosts."""
+    age_s: float = 0
+    """No sending of the request has run a row longer ago than this."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -158,11 +160,14 @@ class Tokens(Struct, frozen=True, tag=True):
     tokens: list[tuple[int, int, int, bytes, int]]
     """Session, index in the answer from 0, token id, text and `Finish`."""
     cached: dict[int, int]
-    """For each session whose first token is here: how many of its `Open.tokens` were cached."""
+    """For each session whose first token is here: how many of its `Open.tokens` were cached, less
+    the rows of its prompt that the head knows its request to have run."""
     prefill_s: dict[int, float] = {}
     """And how long ago its first rows left the head."""
     cached_by_choice: tuple[int, ...] = ()
     """For a session of several choices, which has messages of its own: the parts of `cached`."""
+    unsure: dict[int, dict[int, int]] = {}
+    """By session and choice, the position below which the head cannot say whose rows it found."""
 
 
 class Reading(Struct, frozen=True, tag=True):

@@ -29,6 +29,8 @@ FEWEST_KEPT = 1000
 """The least that an operator may ask the ledger to `Keep`."""
 RESEND_S = 600
 """The horizon stays this far behind the loader's clock, so a request can always be resent soon."""
+CLOSE_S = 1.0
+"""Two gateways may date arrivals that are this close in the wrong order."""
 SKEW_S = 5.0
 """A checkpoint that is further ahead of the loader's clock than this was made on another clock."""
 
@@ -99,6 +101,10 @@ class Delivery(Struct, frozen=True, array_like=True):
     cached_by_choice: Annotated[tuple[Count, ...], Meta(max_length=256)] = ()
     """The parts of `cached_tokens`, each under its prompt's first choice. None before 0.9.0."""
     sending: Sending = Sending.RESENT
+    is_exact: bool = False
+    """`cached_tokens` is what the client is told, and has no row that any sending had run there."""
+    n: Annotated[int, Meta(ge=1, le=256)] = 1
+    """The choices of each prompt."""
 
 
 class Delivered(Struct, frozen=True, tag=True):

@@ -9,7 +9,8 @@ layers, and at a tie to the one that began first. Every other run of it is a rep
 
 Of all the sendings of a request, it is billed the most tokens that a client was sent, and the best
 result. The first sending that got a token settles the cached count: what it found, less what
-earlier sendings had put there. Any run of a position that is billed as cached is a repeat.
+other sendings had put there. A head takes off the rows that it remembers, and the rest are taken
+off here. Any run of a position that is billed as cached is a repeat.
 
 A request's count at any time is a function of the facts dated before then, whatever their order and
 however often they came. A period has the count at its end less the count at its start. So only a
@@ -24,7 +25,7 @@ from typing import ClassVar, get_args
 
 from msgspec import Struct
 
-from ringserve.protocol.usage import NEVER, Delivery, Result, Sending
+from ringserve.protocol.usage import CLOSE_S, NEVER, Delivery, Result, Sending
 from ringserve.rows import CHOICE_SHIFT
 
 ROWS = "rows"
@@ -33,8 +34,6 @@ WARMING = "warming_rows"
 RESULTS = ("completed", "cancelled", "failed")
 TOKENS = ("prompt_tokens", "cached_tokens", "completion_tokens")
 RANKED: tuple[Result, ...] = get_args(Result)
-CLOSE_S = 1.0
-"""Two gateways may date arrivals that are this close in the wrong order."""
 
 Measure = tuple[str, int, str]
 """A placement of a ring, a layer and `ROWS` or `REPEATED`: the rows that got that far and no
@@ -96,9 +95,19 @@ class Settlement(Struct, frozen=True, array_like=True, gc=False):
     began: float
     cached: tuple[int, ...]
     """By choice."""
+    is_exact: bool = False
+    n: int = 1
+
+    @property
+    def is_final(self) -> bool:
+        return self.is_exact and self.sending is not Sending.RESENT
 
     def outranks(self, other: "Settlement") -> bool:
-        """Whether `_first` can never choose the other."""
+        """Whether the other can never settle the count."""
+        if self.is_final != other.is_final:
+            return self.is_final and self.at <= other.at
+        if other.sending is not Sending.RESENT and self.cached != other.cached:
+            return False  # The attempts decide, and they may be reported later.
         found_less = self.began <= other.began and sum(self.cached) <= sum(other.cached)
         is_earlier = found_less or self.began + CLOSE_S < other.began
         is_ahead = is_earlier if self.sending == other.sending else self.sending < other.sending
@@ -113,6 +122,8 @@ class _Added(Struct, kw_only=True, array_like=True, gc=False):
     born: float = NEVER
     outlived_at: float | None = None
     """From this date it is known as a resend of a request whose details have expired."""
+    id_ending: tuple[float, str] = (NEVER, "")
+    """The cached count that a request's id gains with its first token, and from what date."""
 
 
 class Request(_Added, array_like=True, gc=False):
@@ -157,6 +168,10 @@ class Request(_Added, array_like=True, gc=False):
     def settle(self, new: Settlement) -> None:
         if not any(each.outranks(new) for each in self.settlements):
             self.settlements = [*(each for each in self.settlements if not new.outranks(each)), new]
+
+    def id_by(self, before: float) -> str:
+        at, ending = self.id_ending
+        return self.completion_id + ending * (at < before)
 
     def claims_by(self, before: float) -> list[Claim]:
         """Some may be dated later."""
@@ -223,16 +238,44 @@ class Request(_Added, array_like=True, gc=False):
         older = [claim[3] for claim in claims if claim[2] and claim[0] < limit]
         if not known:
             return min(older), {}
+        if older and len(known[0].cached) > 1:
+            return min(older), self._skipped(limit)
+        known = [each for each in known if each.is_final] or self._not_overtaken(known, before)
         # Safeguard: the cached count is settled once
         settled = _first(known)
         total, free = 0, {}
-        for choice, cached in enumerate([min(older)] if older else settled.cached):
-            base = choice << CHOICE_SHIFT
-            if cached and any(base <= each.start < base + cached for each in self.attempts):
-                began = -math.inf if older or settled.sending is Sending.FIRST else settled.began
+        is_net = older or settled.is_exact or settled.sending is Sending.FIRST
+        began = -math.inf if is_net else settled.began
+        found = [min(older)] if older else settled.cached
+        for choice in range(0, len(found), settled.n):
+            cached = found[choice]
+            start = (choice << CHOICE_SHIFT) + cached
+            if any(each.start != start and each.choice == choice for each in self.attempts):
                 cached, free[choice] = self._divide(choice, cached, began, before)
             total += cached
         return total, free
+
+    def _skipped(self, before: float) -> dict[int, Bits]:
+        """By choice, the positions that all attempts had passed over by then."""
+        ran: defaultdict[int, Bits] = defaultdict(int)
+        for attempt in self.attempts:
+            for _, start, end in attempt.stretches(before):
+                ran[attempt.choice] |= attempt.bits(start, end)
+        return {choice: bits ^ (1 << bits.bit_length()) - 1 for choice, bits in ran.items()}
+
+    def _not_overtaken(self, known: list[Settlement], before: float) -> list[Settlement]:
+        """Sendings that raced for the first token may reach a ring in any order, and a later one
+        finds the winner's rows. The winner found as much as the earliest attempts skipped."""
+        raced = [each for each in known if each.sending is not Sending.RESENT]
+        if len(raced) < 2:
+            return known
+        skipped: dict[int, int] = {}
+        for attempt in sorted(self.attempts, key=_order):
+            if attempt.stretches(before):
+                skipped.setdefault(attempt.choice, attempt.start - (attempt.choice << CHOICE_SHIFT))
+        fits = [len(skipped.items() & enumerate(each.cached)) for each in raced]
+        best = max(fits)
+        return [each for each, fit in zip(raced, fits, strict=True) if fit == best]
 
     def _divide(self, choice: int, found: int, began: float, before: float) -> tuple[int, Bits]:
         """The same for one prompt, of which a sending that `began` then had `found` so much."""
@@ -247,8 +290,9 @@ class Request(_Added, array_like=True, gc=False):
                 # Safeguard: an earlier sending's rows are not cached
                 if attempt.began < began and layer == last_layer:
                     own |= attempt.bits(start, end)
+        # Rows that a head had sent may have been lost with it, and then run by another request.
         skipped = ran.bit_length() - ran.bit_count()
-        cached = max(found - own.bit_count() + (own >> found).bit_count(), min(found, skipped))
+        cached = max(found - own.bit_count() + (own >> found).bit_count(), skipped)
         return cached, _lowest(ran & ~own, cached - skipped)
 
     def shed_repeats(self) -> list[Attempt]:

@@ -99,6 +99,7 @@ class _News(msgspec.Struct, gc=False):
     claims: list[Claim] = []
     settlements: list[Settlement] = []
     completion_id: str = ""
+    id_ending: tuple[float, str] = (NEVER, "")
     has_outlived: bool = False
 
 
@@ -269,9 +270,11 @@ class Booking:
         news.latest = max(news.latest, min(born, now + RETENTION_S))
         news.claims.append(claim_of(at, delivery))
         if delivery.prompt_tokens and delivery.cached_by_choice:
-            found = Settlement(at, delivery.sending, began, delivery.cached_by_choice)
-            news.settlements.append(found)
-        news.completion_id = delivery.completion_id
+            found = delivery.cached_by_choice, delivery.is_exact, delivery.n
+            news.settlements.append(Settlement(at, delivery.sending, began, *found))
+        news.completion_id, x, cached = delivery.completion_id.partition("x")
+        if x:
+            news.id_ending = min(news.id_ending, (at, x + cached))
 
     def _about(self, key: Key, tenant: int, born: float, at: float) -> _News:
         news = self._news.get(key)
@@ -430,6 +433,7 @@ class Booking:
         if self._older:
             request = self._older.apply(key, request, news.first, news.latest)
         request.completion_id = request.completion_id or news.completion_id
+        request.id_ending = min(request.id_ending, news.id_ending)
         self._count(request, key[1], news.first, 1)
         if len(request.attempts) > MAX_ATTEMPTS:
             self._db.execute_many(

@@ -370,7 +370,7 @@ class Search:
     def _request_line(self, key: bytes, generation: int, request: Request, counts: Counts) -> Line:
         result = request.result(self._until)
         return {
-            "id": (result and request.completion_id) or key.hex(),
+            "id": (result and request.id_by(self._until)) or key.hex(),
             "generation": generation,
             "tenant": self._named(request.tenant),
             "began": utc(request.first),

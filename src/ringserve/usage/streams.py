@@ -18,11 +18,13 @@ from msgspec.structs import replace
 
 from ringserve.protocol.usage import Delivery
 
-SLOTS = 65_536
-SLOT_BYTES = 1024
-"""It divides a page, so a kill cannot tear the write of a slot."""
-COUNTS_BYTES = 4 * SLOTS
-"""The counts come first, and only they are mapped."""
+SLOTS = 65_535
+SLOT_BYTES = 4096
+"""Any delivery fits. It divides a page, so a kill cannot tear the write of a slot."""
+COUNTS_BYTES = 4 * (SLOTS + 1)
+"""The counts come first, and then the size of a slot. Only these are mapped."""
+UNSTATED_SLOT_BYTES = 1024
+"""Of a file from before 0.9.0."""
 
 
 def path_of(memory: Path, run: int) -> Path:
@@ -53,7 +55,7 @@ class Streams:
             if self._file is None or slot >= SLOTS or len(data) > SLOT_BYTES:
                 raise OSError("a stream's count has no room in memory")
             self._counts[slot] = delivery.completion_tokens
-            os.pwrite(self._file, data.ljust(SLOT_BYTES, b"\0"), COUNTS_BYTES + slot * SLOT_BYTES)
+            os.pwrite(self._file, data, COUNTS_BYTES + slot * SLOT_BYTES)
         except OSError as error:
             self.error = OSError(f"{self._path.parent}: {error.strerror or error}")
 
@@ -66,7 +68,7 @@ class Streams:
             os.close(file)
             self._path.unlink()
             raise
-        self._file = file
+        self._file, self._counts[SLOTS] = file, SLOT_BYTES
 
     def count(self, client: int, tokens: int) -> None:
         if (slot := self._slots.get(client, SLOTS)) < SLOTS:
@@ -107,7 +109,8 @@ def left_in(path: Path) -> Iterator[Delivery]:
         raise ValueError(f"{path} is another user's")
     data = path.read_bytes()
     counts = memoryview(data[:COUNTS_BYTES]).cast("I")
-    for slot, at in enumerate(range(COUNTS_BYTES, len(data), SLOT_BYTES)):
+    slot_bytes = sum(counts[SLOTS:]) or UNSTATED_SLOT_BYTES
+    for slot, at in enumerate(range(COUNTS_BYTES, len(data), slot_bytes)):
         if size := int.from_bytes(data[at : at + 2]):
             left = msgspec.msgpack.decode(data[at + 2 : at + 2 + size], type=Delivery)
             tokens = max(left.completion_tokens, counts[slot])

@@ -4,7 +4,8 @@
   again with no store. The nonce is random, or derived from the tenant and an idempotency key.
 - It also holds the load's random id. A generation's number can return when every disk is put back
   to an old copy, and the id must not then get another model's answer.
-- It ends with the request's birth: see `gateway.births`. Ids that lack one have a birth of 0.
+- Then comes the request's birth: see `gateway.births`. Ids that lack one have a birth of 0.
+- It ends with the cached count, if that was settled when it was made, for a resend to state.
 - The request id that rows carry is derived from the nonce, the hash and the birth. Otherwise a
   client could send new prompts under an old nonce, and have their rows counted as repeats.
 """
@@ -29,6 +30,7 @@ _ENDPOINTS = {prefix: endpoint for endpoint, prefix in _PREFIXES.items()}
 _ID = re.compile(
     f"({'|'.join(_ENDPOINTS)})"
     r"([0-9]{1,18})-([0-9a-f]{32})([0-9a-f]{32})(?:([0-9a-f]{16})([0-9a-f]{12})?)?"
+    r"(?:x([0-9]{1,9}))?"
 )
 
 
@@ -40,6 +42,7 @@ class CompletionId(Struct, frozen=True):
     load_id: int = NO_LOAD
     born: int = 0
     """Unix time in milliseconds, on the cluster's clock."""
+    cached: int | None = None
 
     @property
     def request(self) -> bytes:
@@ -49,18 +52,18 @@ class CompletionId(Struct, frozen=True):
         kind = _PREFIXES[self.endpoint]
         load = "" if self.load_id == NO_LOAD else f"{self.load_id:016x}"
         born = f"{self.born:012x}" if load and self.born else ""
-        return f"{kind}{self.generation}-{self.nonce.hex()}{self.input_hash.hex()}{load}{born}"
+        cached = "" if self.cached is None else f"x{self.cached}"
+        return f"{kind}{self.generation}-{(self.nonce + self.input_hash).hex()}{load}{born}{cached}"
 
 
 def parse_completion_id(text: str) -> CompletionId | None:
     """Return the id's parts, or None if the text is no completion's id."""
     if match := _ID.fullmatch(text):
-        prefix, generation, nonce, input_hash, load, born = match.groups()
+        prefix, generation, nonce, input_hash, load, born, cached = match.groups()
         load_id = int(load, 16) if load else NO_LOAD
         hashes = bytes.fromhex(nonce), bytes.fromhex(input_hash)
-        return CompletionId(
-            _ENDPOINTS[prefix], int(generation), *hashes, load_id, int(born or "0", 16)
-        )
+        rest = load_id, int(born or "0", 16), int(cached) if cached else None
+        return CompletionId(_ENDPOINTS[prefix], int(generation), *hashes, *rest)
     return None
 
 

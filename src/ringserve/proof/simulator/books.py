@@ -394,7 +394,8 @@ class Books:
             billed = int(line["completion_tokens"])
             is_whole = any(each.result == "completed" for each in own)
             cached, found = line["cached_tokens"], [each.cached_tokens for each in own] or [0]
-            is_resent = len({each.began for each in sent if each.completion_id == name}) > 1
+            requests = {(each.request, each.generation) for each in own}
+            is_resent = len({e.began for e in sent if (e.request, e.generation) in requests}) > 1
             first = [each.cached_tokens for each in own if each.sending is Sending.FIRST]
             if first or not is_resent:
                 is_settled = cached == min(first or found)

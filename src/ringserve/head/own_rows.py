@@ -1,0 +1,57 @@
+"""Remembers the rows that recent requests have run of their prompts.
+
+A retry may find its own request's rows in the cache, and those do not count as cached. This memory
+begins with the service, so it cannot say whose rows the stages held before then.
+"""
+
+from bisect import bisect_left
+from collections import OrderedDict
+
+from ringserve.head.cache import KvCache
+from ringserve.head.session import Session
+from ringserve.rows import BLOCK_ROWS
+
+MAX_PROMPTS = 32_768
+
+_Prompt = tuple[bytes, int]
+"""A request, and the prompt's first choice."""
+
+
+class OwnRows:
+    def __init__(self, cache: KvCache) -> None:
+        self._cache = cache
+        self._prompts: OrderedDict[_Prompt, tuple[float, list[tuple[int, int]]]] = OrderedDict()
+        """When each last ran rows, and their starts and ends. No two of those touch."""
+        self._since = 0.0
+        """Nothing later has been forgotten. Times are by the clock of time served."""
+
+    def ran(self, session: Session, start: int, end: int, served_s: float) -> None:
+        """These rows are back, of a session that has no token yet."""
+        prompt, apart = _prompt_of(session), []
+        for span in self._prompts.pop(prompt, (0, []))[1]:
+            if span[1] < start or end < span[0]:
+                apart.append(span)
+            else:
+                start, end = min(start, span[0]), max(end, span[1])
+        self._prompts[prompt] = served_s, [*apart, (start, end)]
+        if len(self._prompts) > MAX_PROMPTS:
+            _, (self._since, _) = self._prompts.popitem(last=False)
+
+    def settle(self, session: Session) -> None:
+        """Note what a session has saved, once its prompt's last row is back."""
+        own = sum(end - start for start, end in self._prompts[_prompt_of(session)][1])
+        # Safeguard: a request's own rows are not cached
+        session.saved = min(session.cached, len(session.tokens) - own)
+        if session.saved and session.opened_at - session.request.age_s <= self._since:
+            session.unsure = self._unsure(session)
+
+    def _unsure(self, session: Session) -> int:
+        found, writers = session.blocks[: session.cached // BLOCK_ROWS], self._cache.writers
+        is_from_host_tier = writers[found[-1]] == session.serial
+        if self._since or is_from_host_tier:
+            return session.cached
+        return BLOCK_ROWS * bisect_left(found, True, key=lambda block: writers[block] > 0)
+
+
+def _prompt_of(session: Session) -> _Prompt:
+    return session.request.request, session.choice.first if session.choice else 0
