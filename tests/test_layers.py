@@ -16,7 +16,7 @@ LAYERS = (
 )
 """Each imports only from those before it. `migrate` has a test of its own below."""
 SHELLS = {
-    "gateway": "key_keeper key_log parse_pool metrics reply shell site tenants",
+    "gateway": "parse_pool metrics reply shell site tenants",
     "gateway/api": "",
     "gateway/api/anthropic": "",
     "gateway/api/responses": "",

@@ -12,9 +12,9 @@ from pathlib import Path
 import httpx
 
 from ringserve.cli.local.ports import reserve
-from ringserve.gateway import key_log
 from ringserve.proof.local import HANG_S, RINGSERVE, wait_for
 from ringserve.proof.plans import ring
+from ringserve.usage import key_log
 from tests.backends.models import tiny_model
 from tests.certificates import certificate
 from tests.cli.clients import answered_by, more_answers, unharmed_traffic

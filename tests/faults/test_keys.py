@@ -56,8 +56,9 @@ def answer_of(run, body, key):
 def test_a_key_that_the_store_lost_comes_back_from_its_gateway(cluster, start, how):
     run = start(cluster.plan(EAST, **TABLES), "--gateways", 2)
     first = lose_the_store(cluster, run, how)
-    for copy in cluster.node("gw2").state_dir.glob("keys/*.v4"):
-        copy.unlink()
+    for node in cluster.node("gw2"), *cluster.role("agent"):
+        for copy in node.state_dir.glob("keys/*.v4"):
+            copy.unlink()
     cluster.restart("loader")
     wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
     assert run.ask(first.body, key="k", gateway=1).status == 503
@@ -91,21 +92,37 @@ def test_a_key_that_is_lost_with_the_store_and_its_gateway_comes_back_from_anoth
     assert answer_of(run, first.body, "k").status == 410
 
 
-@pytest.mark.xfail(strict=True, reason="only a second gateway keeps a third copy of a key")
-def test_a_lone_gateway_s_key_gets_no_second_answer_when_both_disks_are_lost(cluster):
-    def send():
-        url, key = f"{cluster.gateways[0]}/v1/completions", {"Idempotency-Key": "k"}
-        body = {"model": "m", "prompt": "Hi", "max_tokens": 2}
-        wait_for(lambda: serves(cluster), "the gateway")
-        while (
-            reply := httpx.post(url, json=body, headers=key, timeout=120, trust_env=False)
-        ).status_code == 503:
-            pass
-        return reply.json().get("id")
+def send(cluster):
+    url, key = f"{cluster.gateways[0]}/v1/completions", {"Idempotency-Key": "k"}
+    body = {"model": "m", "prompt": "Hi", "max_tokens": 2}
+    wait_for(lambda: serves(cluster), "the gateway")
+    while (
+        reply := httpx.post(url, json=body, headers=key, timeout=120, trust_env=False)
+    ).status_code == 503:
+        pass
+    return reply.json().get("id")
 
+
+def test_keys_that_are_lost_before_any_mark_has_counted_them_come_back(cluster):
+    """As at an upgrade from a release that had no marks."""
+    cluster.up(cluster.plan(EAST, **TABLES))
+    first = send(cluster)
+    nodes = [node.name for node in cluster.nodes]
+    for name in nodes:
+        cluster.kill(name)
+    for name in nodes:
+        for pattern in "keys.sqlite*", "mark.*", "assignment.*":
+            for path in cluster.node(name).state_dir.glob(pattern):
+                path.unlink()
+        cluster.restart(name)
+    assert first and send(cluster) == first
+    assert "halted" not in cluster.problems()
+
+
+def test_a_lone_gateway_s_key_gets_no_second_answer_when_both_disks_are_lost(cluster):
     cluster.up(cluster.plan(EAST, **TABLES))
     old_disk = cluster.copy_disk("loader")
-    first = send()
+    first = send(cluster)
     cluster.wipe("gw1")
     cluster.wipe("loader", old_disk)
     cluster.run("recover", "--restored", "--state-dir", cluster.node("loader").state_dir)
@@ -114,7 +131,7 @@ def test_a_lone_gateway_s_key_gets_no_second_answer_when_both_disks_are_lost(clu
     cluster.run("forget", "gateway", "gw1")
     await_keys(cluster, awaited=False)
     cluster.restart("gw1")
-    assert send() in (first, None)
+    assert first and send(cluster) == first
 
 
 def test_a_gateway_that_has_restarted_learns_the_horizon_from_the_ledger(cluster, start):

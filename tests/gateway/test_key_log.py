@@ -2,15 +2,17 @@
 
 import asyncio
 import math
+import shutil
+import struct
 from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
 
-from ringserve.gateway import key_log
-from ringserve.gateway.key_keeper import KeyKeeper
 from ringserve.protocol.control import Bound
 from ringserve.protocol.keys import RETENTION_S, ForKeyLog
+from ringserve.usage import key_log
+from ringserve.usage.key_keeper import KeyKeeper
 from tests.usage.world import full, until
 
 NOW, TERM, OFF_S = 1.8e9, 7, 2 * RETENTION_S
@@ -54,6 +56,25 @@ def test_a_log_that_had_no_room_for_a_key_is_not_whole_for_a_day(log, add, tmp_p
     assert key_log.KeyLog(tmp_path).begun_in() == math.inf
     add(3, OFF_S, OFF_S)
     assert log.begun_in() == TERM
+
+
+@pytest.mark.parametrize("pattern", ["keys", "keys/*", "keys/*.v*"])
+def test_a_log_that_is_deleted_in_use_is_not_whole_for_a_day(log, add, tmp_path, pattern):
+    add(1)
+    for path in list(tmp_path.glob(pattern)):
+        shutil.rmtree(path) if path.is_dir() else path.unlink()
+    assert log.begun_in() == math.inf
+    add(2)
+    assert key_log.KeyLog(tmp_path).begun_in() == math.inf
+    for number in 3, 4:
+        add(number, OFF_S, OFF_S)
+    assert log.begun_in() <= TERM
+
+
+def test_a_log_of_format_3_is_read(log, tmp_path):
+    old = bytes(16), 1, b"k" * 16, NOW, 77, 5
+    (tmp_path / "keys" / "1.v3").write_bytes(struct.pack("<16sQ16sdQQ", *old))
+    assert list(log.newest_first()) == [Bound(0, *old)]
 
 
 def test_no_answer_leaves_under_a_key_whose_lack_cannot_even_be_noted(log, monkeypatch):

@@ -7,8 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory, Piece
-from ringserve.gateway.key_keeper import KeyKeeper
-from ringserve.gateway.key_log import KeyLog
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.loader.keys import KeyService
 from ringserve.proof.local import HANG_S
@@ -16,6 +14,8 @@ from ringserve.protocol.control import Bind, Bound, Fetching, SendKeys
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.operator import Save
 from ringserve.system.files import SETTLED_LOOKS
+from ringserve.usage.key_keeper import KeyKeeper
+from ringserve.usage.key_log import KeyLog
 from tests.loader.world import PIN, World, plan
 
 

@@ -10,17 +10,20 @@ from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
 
-from ringserve.gateway import key_keeper, key_log
-from ringserve.gateway.key_keeper import KeyKeeper
-from ringserve.gateway.key_log import KeyLog
 from ringserve.loader import keys
 from ringserve.loader.keys import KeyService
 from ringserve.protocol.control import SILENT_S, Bind, Bound, KeyPage, SendKeys
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import PAGE, RETENTION_S, ForKeyLog
 from ringserve.protocol.marks import Mark, Marked
+from ringserve.protocol.signing import Signer
 from ringserve.system import clock
+from ringserve.usage import key_keeper, key_log
+from ringserve.usage.key_keeper import KeyKeeper
+from ringserve.usage.key_log import KeyLog
 from tests.loader.world import World, plan
 
 COUNT, AT, TERM = 2 * PAGE + 7, 1.8e9, 7
@@ -43,6 +46,8 @@ class Core:
         self.sure = True
         self.counts = []
         self.state = SimpleNamespace(recoveries=(), gateways={"g1", "g2"}, sources={})
+        self.state.halted, self.state.highest_generation, self.state.agents = "", 0, set()
+        self.signer = Signer(Ed25519PrivateKey.generate())
 
     def unix_time(self, now):
         return AT
@@ -63,7 +68,7 @@ class Gateway:
     """A gateway's keeper, and the loader's end of its link."""
 
     def __init__(self, service, name, keeper):
-        self.peer = SimpleNamespace(name=name)
+        self.peer = SimpleNamespace(name=name, role="agent" if name == "h1" else "gateway")
         self.service, self.keeper = service, keeper
         self.answers, self.pages = {}, []
         self.most_pages = math.inf
@@ -131,6 +136,23 @@ async def cluster(folder, core=None):
 
 def kinds(service):
     return [problem.kind for problem in service.problems()]
+
+
+def test_a_host_is_awaited_once_a_gateway_is_forgotten_and_returns_only_signed_keys(tmp_path):
+    async def main():
+        async with cluster(tmp_path) as c:
+            copies = [c.core.signer.copy(replace(logged(n), cached=16)) for n in (1, 2)]
+            KeyLog(tmp_path / "g2").add(copies[0], replace(copies[1], generation=3), logged(3))
+            c.core.state.agents = {"h1"}
+            c.core.recover("g1")
+            c.core.state.gateways.remove("g1")
+            await until(lambda: not c.service.awaited())
+            assert await c.ask(1) == [None] and "host h1" in c.service.problems()[0].text
+            c.link("h1", "g2")
+            await until(lambda: not kinds(c.service))
+            assert await c.ask(1, 2, 3) == [1, 9, 9]
+
+    asyncio.run(main())
 
 
 def test_unknown_keys_wait_until_every_named_gateway_has_sent_its_whole_log(tmp_path):

@@ -332,13 +332,6 @@ def judge_usage(usage):
     owed, inexact, attempts = Counter(), set(), {}
     blackout = float(sys.argv[-1]) if "--blackout" in sys.argv else 0
     admitted = forgotten(usage, blackout)
-    # A resend states what it found cached, and not what is billed.
-    resent = {
-        (line["generation"], line["id"]): line["cached_tokens"]
-        for line in usage["requests"]["requests"]
-        if line["attempts"] > 1
-    }
-    uses = Counter(seen["key"] for seen in record if seen["key"])
     for seen in answered:
         _, _, prompt, count = seen["reference"]
         name = seen["generation"], seen["id"]
@@ -356,8 +349,6 @@ def judge_usage(usage):
             inexact.add(name)
         if seen.get("done") and seen.get("usage"):  # With none, it is a wrong answer.
             cached = seen["usage"]["prompt_tokens_details"]["cached_tokens"]
-            if uses[seen["key"]] > 1 or uses[seen["id"]] or str(seen["key"]).endswith(" again"):
-                cached = resent.get(name, cached)
             rows = prompt - cached + seen["reference"][3] - 1
             owed[name] = max(owed[name], rows)
             if excused:

@@ -173,9 +173,6 @@ class Judge:
                 owed = (prompt, count), seen["tenant"], seen["body"]["model"], "completed"
                 self.require(billed == owed, "5: a wrong bill", line, owed)
                 cached = min(s["usage"]["prompt_tokens_details"]["cached_tokens"] for s in done)
-                # A resend states what it found, and not what is billed.
-                if line["attempts"] > 1 and (seen["key"] or len(own) > 1):
-                    cached = line["cached_tokens"]
                 rows = prompt - cached + count - 1
                 self.require(line["rows"] >= rows, "5: too few rows", line, rows)
                 if line["attempts"] == 1 and "stop" not in seen["body"]:

@@ -226,9 +226,7 @@ class Verdict(Judge):
         billed = *tokens(line), line["result"]
         self.check(billed == (prompt, count, "completed"), "5: a wrong bill", call, line, count)
         cached = [each["usage"][-1][2] for each in done]
-        # A resend states what it found, and not what is billed. The transport may hide one.
-        is_resent = call["key"] or len(own) > 1 or self.met(call["sent"], call["end"], "gw")
-        rows = prompt - (line["cached_tokens"] if is_resent else min(cached)) + count - unread
+        rows = prompt - min(cached) + count - unread
         self.check(line["rows"] >= rows, "5: too few rows", call, line, rows)
         if line["attempts"] == choices and not body["stop"]:
             self.counts["rows that were checked exactly"] += 1

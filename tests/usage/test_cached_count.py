@@ -155,6 +155,7 @@ def billed(cluster, answer):
     asked = "--by", "request", "--request", answer["id"]
     wait_for(lambda: cluster.json("usage", *asked)["complete"], "a complete report")
     (line,) = cluster.json("usage", *asked)["requests"]
+    assert line["id"] == answer["id"]
     new = line["prompt_tokens"] - line["cached_tokens"] + line["completion_tokens"]
     assert line["rows"] == new - len(answer["choices"])
     return line["cached_tokens"], line["rows"]
@@ -243,4 +244,28 @@ def test_a_prefill_that_its_client_gave_up_is_not_cached(cluster):
     with socket.create_connection((url.host, url.port)) as client:
         client.sendall(f"{head}Content-Length: {len(text)}\r\n\r\n{text}".encode())
         await_rows(cluster)
-    assert billed(cluster, post(cluster, body, "order")) == (0, 6003)
+    assert billed(cluster, again := post(cluster, body, "order")) == (0, 6003)
+    assert stated(again) == 0
+
+
+def stated(answer):
+    return answer["usage"]["prompt_tokens_details"]["cached_tokens"]
+
+
+def test_every_sending_states_the_billed_count_on_a_warmer_or_colder_ring(cluster):
+    limits = {"context_tokens": 2048, "cache_rows": 2048, "host_cache_rows": 0}
+    cluster.up(cluster.plan(ring("east", "h1 h2", 12), limits=limits))
+    post(cluster, asking([1] * 161))
+    keyed, plain = (asking([1] * 160 + [each] * 300) for each in (2, 3))
+    with ThreadPoolExecutor(4) as pool:
+        hedges = list(pool.map(lambda _: post(cluster, keyed, "order"), range(4)))
+    others = [post(cluster, plain)]
+    for evictions in 0, 3:
+        for other in range(evictions):
+            post(cluster, asking([4 + other] * 2000))
+        others.append(post(cluster, plain, others[0]["id"]))
+        hedges += (post(cluster, keyed, key) for key in ("order", hedges[0]["id"]))
+    for answers in hedges, others:
+        assert {(each["id"], stated(each)) for each in answers} == {(answers[0]["id"], 160)}
+    post(cluster, plain, others[0]["id"].replace("x160", "x448"))
+    assert billed(cluster, hedges[0]) == billed(cluster, others[0]) == (160, 303)

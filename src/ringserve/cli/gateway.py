@@ -11,7 +11,6 @@ from urllib.parse import urlsplit
 
 from ringserve.cli import options
 from ringserve.gateway.explain.access_log import FILE_NAME, AccessLog, Tracing
-from ringserve.gateway.key_log import KeyLog
 from ringserve.gateway.origins import Origins
 from ringserve.gateway.shell import Settings, Shell
 from ringserve.gateway.site import Access
@@ -23,6 +22,7 @@ from ringserve.protocol.link import advertised, bind
 from ringserve.protocol.node import run_node
 from ringserve.protocol.state_file import StateFile
 from ringserve.system.errors import OptionError, RingserveError
+from ringserve.usage.key_log import KeyLog
 from ringserve.weights.courier import Courier
 
 

@@ -238,9 +238,8 @@ class Request:
         endpoint = self.arrival.ask.endpoint
         # A key that was stored with no load id was first answered under an id with none.
         load_id = NO_LOAD if self.origin and not self.origin.load_id else load.load_id
-        hashes = self.nonce, self.input_hash
-        rest = load_id, self.born or 0, self.cached
-        return CompletionId(endpoint, load.generation, *hashes, *rest)
+        rest = self.nonce, self.input_hash, load_id, self.born or 0, self.cached
+        return CompletionId(endpoint, load.generation, *rest)
 
     def check_choices(self, generation: Generation) -> None:
         """Each choice is a session, and no ring would ever admit more than its limit at once."""
@@ -315,7 +314,8 @@ class Request:
             return Delivery(*known, 0, 0, 0, str(self.completion_id(load)), born=born)
         tokens = len(draft.prompt.tokens), sum(draft.cached_by_choice), draft.completion_tokens
         found = draft.cached_by_choice, self.sending, draft.is_exact, self.arrival.ask.extras.n
-        return Delivery(*known, *tokens, draft.completion_id, born, *found)
+        fields = *known, *tokens, draft.completion_id, born, *found
+        return Delivery(*fields)
 
     @property
     def must_bind(self) -> bool:

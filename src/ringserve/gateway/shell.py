@@ -41,8 +41,6 @@ from ringserve.gateway.instructions import (
     Tokenize,
     ToLoader,
 )
-from ringserve.gateway.key_keeper import KeyKeeper
-from ringserve.gateway.key_log import KeyLog
 from ringserve.gateway.rings import context_tokens
 from ringserve.gateway.site import Access, Site
 from ringserve.gateway.trials import trial_prompt
@@ -82,6 +80,8 @@ from ringserve.protocol.weights import Shares
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import LOOK_S, keep_reading
+from ringserve.usage.key_keeper import KeyKeeper
+from ringserve.usage.key_log import KeyLog
 from ringserve.usage.reporter import REAL_DISK, Reporter
 from ringserve.weights.courier import Courier
 

@@ -239,6 +239,10 @@ class Loader:
         self._requests[link] = _Request(request, now)
         self._news = True
 
+    @property
+    def signer(self) -> Signer:
+        return self._signer
+
     def sign_with(self, signer: Signer) -> None:
         """After a rotation, every node gets its assignment again under the new keys."""
         if signer is not self._signer:

@@ -38,6 +38,7 @@ TABLES = (
 )
 COLUMNS = "input_hash, generation, request, bound_at, load_id, born, cached"
 """In the order of the fields of `Bound`."""
+AWAIT_LOGS = "UPDATE keys_clock SET recovered_at = ?, recovered_until = ?"
 HALF_RESTORED = (
     "PostgreSQL: a dump is being restored, or its restore left the table `keys` without its "
     "primary key; see the runbook on `keys_down`"
@@ -51,7 +52,7 @@ class Returns(Struct, frozen=True):
     until: float = 0
     """A day later, on the store's `SureClock`. By then every key that was lost has expired."""
     gateways: frozenset[str] = frozenset()
-    """Those that have sent their whole log, or have been forgotten."""
+    """Those that have sent their whole log, or have been forgotten. A host is `host NAME`."""
 
 
 class Keys:
@@ -67,11 +68,18 @@ class Keys:
         self._clock = SureClock(clock.now(), 0)
         self.sure = 0.0
 
-    def open(self, unix_time: float) -> None:
-        """Make or migrate the tables, and read how far the store has got."""
+    def open(self, unix_time: float, *, has_a_past: bool = False) -> None:
+        """Make or migrate the tables, and read how far the store has got.
+
+        A cluster that has served and has no tables has lost them, even if no mark says so.
+        """
         database = self._database
         with database.transaction():
+            is_lost = has_a_past and not database.has_table("keys")
             self._prepare(unix_time)
+            # Safeguard: a missing store of keys is refilled from the logs
+            if is_lost:
+                database.execute(AWAIT_LOGS, (unix_time, unix_time + RETENTION_S))
             if not database.path:  # A row's lock is a write, which would wait for a replica.
                 # Safeguard: a new leader's count waits for the last one's commit
                 database.execute("LOCK TABLE keys_clock IN SHARE MODE")
@@ -86,19 +94,20 @@ class Keys:
 
     def lacks_logs(self, gateways: Collection[str], unix_time: float) -> list[str]:
         """Those of these gateways that may have keys which the store has lost."""
-        is_over = self._clock.read(clock.now(), unix_time) >= self.returns.until
-        return [] if is_over else sorted(set(gateways) - self.returns.gateways)
+        return sorted(set(gateways) - self.returns.gateways) if self.wants_logs(unix_time) else []
+
+    def wants_logs(self, unix_time: float) -> bool:
+        return self._clock.read(clock.now(), unix_time) < self.returns.until
 
     def begin_recovery(self, recovered_at: float, unix_time: float) -> None:
         """Want every gateway's log again."""
         with self._commit(unix_time):
             returns = Returns(recovered_at, self.sure + RETENTION_S)
-            sql = "UPDATE keys_clock SET recovered_at = ?, recovered_until = ?"
-            self._database.execute(sql, (recovered_at, returns.until))
+            self._database.execute(AWAIT_LOGS, (recovered_at, returns.until))
             self._database.execute("DELETE FROM keys_returned")
         self.returns = returns
 
-    def take_back(self, keys: Sequence[Bound], unix_time: float) -> None:
+    def take_back(self, keys: Iterable[Bound], unix_time: float) -> None:
         """Store a page of a gateway's log."""
         logged = [key for key in keys if _is_storable(key)]
         with self._commit(unix_time):

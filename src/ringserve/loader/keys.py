@@ -30,6 +30,9 @@ MAX_WAITING = 65_536
 RETRY_S = 0.5
 LOOK_S = 0.1
 """How often an idle service looks whether the loader has become sure, or has recovered."""
+HOST_COPIES = 2
+FORGOTTEN = "a forgotten gateway"
+"""Stored among the returned logs, once one of them is known never to come."""
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -41,6 +44,14 @@ def named_gateways(recoveries: Sequence[Recovery]) -> set[str]:
     return {name for each in recent for name in each.gateways}
 
 
+def _is_host(link: Link) -> bool:
+    return link.peer.role == "agent"
+
+
+def _log_name(link: Link) -> str:
+    return f"host {link.peer.name}" if _is_host(link) else link.peer.name
+
+
 class KeyService:
     def __init__(self, location: str | Path, core: Loader) -> None:
         self._core = core
@@ -48,7 +59,9 @@ class KeyService:
         self._keys = self._new_keys()
         self._waiting: deque[tuple[float, Bind, Link]] = deque(maxlen=MAX_WAITING)
         self._asked_for: dict[Link, float] = {}
-        """For each gateway's link, the last recovery for which its log was asked for."""
+        """For each node's link, the last recovery for which its log was asked for."""
+        self._copiers: dict[Link, list[Link]] = {}
+        """Who else logs each gateway's keys."""
         self._pages: dict[Link, KeyPage] = {}
         self._news = asyncio.Event()
         self._error = ""
@@ -57,10 +70,12 @@ class KeyService:
         if self._error:
             text = f"requests with a key of their own are refused: {self._error}"
             return [Problem("keys_down", text)]
-        if awaited := self.awaited():
+        gateways, hosts = self.awaited(), self._awaited_hosts()
+        if gateways or hosts:
+            awaited = listed("gateway", gateways) if gateways else listed("host", hosts)
             text = (
                 "requests with a new key of their own are refused, since the store may have lost "
-                f"keys: it waits for the key log of {listed('gateway', awaited)}; start each, or "
+                f"keys: it waits for the key log of {awaited}; start each, or "
                 "`forget` one that is gone or has lost its disk"
             )
             return [Problem("keys_awaited", text)]
@@ -68,22 +83,35 @@ class KeyService:
 
     def awaited(self) -> list[str]:
         """The gateways that a recovery has named, and whose logs new keys wait for."""
-        recoveries = self._core.state.recoveries
-        named = named_gateways(recoveries)
+        state = self._core.state
+        recoveries = state.recoveries
+        named = named_gateways(recoveries) if recoveries or state.halted else state.gateways
         if recoveries and recoveries[-1].at != self._keys.returns.recovered_at:
             return sorted(named)
         return self._keys.lacks_logs(named, self._unix_time())
+
+    def _awaited_hosts(self) -> list[str]:
+        """One that is away is awaited only if a gateway's own log will never come."""
+        state, keys = self._core.state, self._keys
+        if not keys.wants_logs(self._unix_time()):
+            return []
+        hosts = {link.peer.name for link in self._asked_for if _is_host(link)}
+        if FORGOTTEN in keys.returns.gateways:
+            hosts.update(state.agents)
+        return sorted(name for name in hosts if f"host {name}" not in keys.returns.gateways)
 
     def needs_log_of(self, gateway: str) -> bool:
         """Whether a recovery waits for that gateway's log, or one that is to come will."""
         return bool(self._core.state.halted) or gateway in self.awaited()
 
-    def linked(self, gateway: Link) -> None:
-        self._asked_for.setdefault(gateway, 0)
+    def linked(self, node: Link) -> None:
+        self._asked_for.setdefault(node, 0)
+        self._copiers.clear()
         self._news.set()
 
     def disconnected(self, link: Link) -> None:
-        self._asked_for.pop(link, None)
+        if self._asked_for.pop(link, None) is not None:
+            self._copiers.clear()
         self._pages.pop(link, None)
 
     def ask(self, link: Link, bind: Bind) -> None:
@@ -111,7 +139,8 @@ class KeyService:
             self._keys = self._new_keys()
 
     async def _serve(self, worker: Worker) -> NoReturn:
-        await self._call(worker, self._keys.open)
+        has_a_past = bool(self._core.state.highest_generation)
+        await self._call(worker, partial(self._keys.open, has_a_past=has_a_past))
         while True:
             self._news.clear()
             # A gateway repeats a question that it still has. Any other request has been refused,
@@ -136,7 +165,8 @@ class KeyService:
         self._ask_for_logs()
         # This is stored, since a new gateway may take the name.
         if forgotten := [name for name in self.awaited() if name not in self._core.state.gateways]:
-            await self._call(worker, partial(keys.stop_awaiting, forgotten[0]))
+            for name in FORGOTTEN, forgotten[0]:
+                await self._call(worker, partial(keys.stop_awaiting, name))
         # Pages and questions take turns, so that a long log holds up no key that is known.
         elif self._pages and (not self._waiting or keys.commits % 2):
             await self._take_back(worker, next(iter(self._pages)))
@@ -150,21 +180,23 @@ class KeyService:
         """A gateway that was not named is asked too, since it may have left before the loss."""
         recovered_at = self._keys.returns.recovered_at
         unasked = [link for link, at in self._asked_for.items() if at != recovered_at]
-        lacking = self._keys.lacks_logs([link.peer.name for link in unasked], self._unix_time())
+        lacking = self._keys.lacks_logs([*map(_log_name, unasked)], self._unix_time())
         for link in unasked:
             self._asked_for[link] = recovered_at
             self._pages.pop(link, None)
-            if link.peer.name in lacking:
+            if _log_name(link) in lacking:
                 link.send(SendKeys(recovered_at))
 
     async def _take_back(self, worker: Worker, link: Link) -> None:
-        page = self._pages[link]
+        page, state, signer = self._pages[link], self._core.state, self._core.signer
         if page.keys:
-            await self._call(worker, partial(self._keys.take_back, page.keys))
+            # Safeguard: a host's copy of a key is signed
+            keys = filter(signer.has_copied, page.keys) if _is_host(link) else page.keys
+            await self._call(worker, partial(self._keys.take_back, keys))
             link.send(SendKeys(page.recovered_at))
-        elif ends_whole_log(page, self._core.state.terms[0].term):
-            await self._call(worker, partial(self._keys.stop_awaiting, link.peer.name))
-            log.info("gateway %s has sent its log of idempotency keys", link.peer.name)
+        elif _is_host(link) or not state.recoveries or ends_whole_log(page, state.terms[0].term):
+            await self._call(worker, partial(self._keys.stop_awaiting, _log_name(link)))
+            log.info("%s %s has sent its log of idempotency keys", link.peer.role, link.peer.name)
         else:
             log.warning("the key log of gateway %s is younger than the recovery", link.peer.name)
         self._pages.pop(link, None)
@@ -172,9 +204,10 @@ class KeyService:
     async def _answer(self, worker: Worker) -> None:
         batch = [self._waiting.popleft() for _ in range(min(PAGE, len(self._waiting)))]
         binds = [bind for _, bind, _ in batch]
+        lacks_logs = bool(self.awaited() or self._awaited_hosts())
         try:
             answers = await self._call(
-                worker, partial(self._keys.bind, binds, lacks_logs=bool(self.awaited()))
+                worker, partial(self._keys.bind, binds, lacks_logs=lacks_logs)
             )
         except (StoreError, FileGoneError):
             self._waiting.extendleft(reversed(batch))
@@ -189,25 +222,35 @@ class KeyService:
         for link, keys in by_link.items():
             copies = [replace(key, question=0) for key in keys if key.generation]
             # Safeguard: a second gateway logs each key
-            if copies and (second := self._second(link)):
-                second.send(marked)
-                second.send(ForKeyLog(self._keys.sure, copies))
+            if copies and (copiers := self._copiers_for(link)):
+                if any(map(_is_host, copiers)):
+                    copies = [*map(self._core.signer.copy, copies)]
+                for copier in copiers:
+                    copier.send(marked)
+                    copier.send(ForKeyLog(self._keys.sure, copies))
             # Safeguard: a key comes with its mark
             link.send(marked)
             link.send(ForKeyLog(self._keys.sure, []))
             for key in keys:
                 link.send(key)
 
-    def _second(self, first: Link) -> Link | None:
-        """The next gateway by name, on another machine if there is one."""
+    def _copiers_for(self, first: Link) -> list[Link]:
+        """The next gateway by name on another machine. With none, one beside it and some hosts."""
         sources, name = self._core.state.sources, first.peer.name
 
         def rank(link: Link) -> tuple[bool, bool, str]:
             other = link.peer.name
-            is_beside = sources.get(("gateway", other)) == sources.get(("gateway", name))
-            return is_beside, other < name, other
+            source = sources.get(("agent" if _is_host(link) else "gateway", other))
+            return source == sources.get(("gateway", name)), other < name, other
 
-        return min((each for each in self._asked_for if each is not first), key=rank, default=None)
+        if first not in self._copiers:
+            others = sorted((each for each in self._asked_for if _log_name(each) != name), key=rank)
+            chosen = [each for each in others if not _is_host(each)][:1]
+            # Safeguard: hosts log a lone gateway's keys
+            if all(rank(each)[0] for each in chosen):
+                chosen += [*filter(_is_host, others)][:HOST_COPIES]
+            self._copiers[first] = chosen
+        return self._copiers[first]
 
     async def _call(self, worker: Worker, transaction: Callable[[float], T]) -> T:
         result = await worker.call(partial(transaction, self._unix_time()))

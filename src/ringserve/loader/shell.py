@@ -105,7 +105,7 @@ class Leadership:
                         return  # It stays enrolled, as if it had been killed.
                     else:
                         core.node_said(clock.now(), number, said)
-                        if isinstance(said, Join) and peer.role == "gateway":
+                        if isinstance(said, Join):
                             self._keys.linked(link)
                         self._wake_for_news()
         except LinkError as error:

@@ -379,10 +379,12 @@ class Bound(Struct, frozen=True, tag=True):
     """The birth of the key's request. 0 in a key that was stored without one."""
     cached: int | None = None
     """The count of cached tokens that every answer states. None in a key from before 0.9.0."""
+    signature: bytes = b""
+    """The loader's, in a host's copy."""
 
 
 class SendKeys(Struct, frozen=True, tag=True):
-    """After a recovery: send the next page of the gateway's log of keys."""
+    """After a recovery: send the next page of the node's log of keys."""
 
     recovered_at: float
 
@@ -396,7 +398,7 @@ class KeyPage(Struct, frozen=True, tag=True):
     """The term in which the log was begun. It is infinite if there is no log."""
 
 
-AgentToLoader = Join | AgentStatus | Verified
+AgentToLoader = Join | AgentStatus | Verified | KeyPage
 LoaderToAgent = Assignment | Shares | Current | Hold | Verify
 GatewayToLoader = Join | GatewayStatus | Verified | Bind | KeyPage | Leave
 LoaderToGateway = Assignment | Current | Hold | Bound

@@ -8,6 +8,7 @@
   operator named has done so, the store answers only for keys that it knows. A log that was begun
   after the recovery is on a new disk, and does not count. Nor does one with a hole.
 - The loader also sends each key to a second gateway, in case the first is lost with the store.
+  With none on another machine, hosts log it. Their copies are signed, so they can make up no key.
 """
 
 import math
@@ -23,7 +24,7 @@ PAGE = 1000
 
 
 class ForKeyLog(Struct, frozen=True, tag=True):
-    """From the loader to a gateway."""
+    """From the loader to a gateway or host."""
 
     sure: float
     """The time on the store's `SureClock`."""

@@ -21,7 +21,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec.structs import replace
 
-from ringserve.protocol.control import Assignment, Seal
+from ringserve.protocol.control import Assignment, Bound, Seal
 from ringserve.protocol.fence import Move, Notice, Refused, RingId
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.weights import Grant
@@ -30,6 +30,7 @@ from ringserve.protocol.weights import Grant
 SEAL = b"ringserve assignment 2\0"
 FORMAT_1_SEAL = b"ringserve assignment\0"
 MARK = b"ringserve mark\0"
+KEY = b"ringserve key\0"
 NOTICE = b"ringserve tombstone\0"
 GRANT = b"ringserve weights\0"
 NOTICES_CACHED = 4096
@@ -83,6 +84,12 @@ class Signer:
     def grant(self, role: str, name: str, inventory: str, layers: frozenset[int]) -> Grant:
         unsigned = Grant(inventory, layers)
         return replace(unsigned, signature=_grant_signature(self, role, name, unsigned))
+
+    def copy(self, key: Bound) -> Bound:
+        return replace(key, signature=self.key.sign(_key_wording(key)))
+
+    def has_copied(self, key: Bound) -> bool:
+        return _signed(self.signers, key.signature, _key_wording(key))
 
     def _unsealed(self, seal: Seal) -> Assignment | None:
         # Safeguard: a seal is checked
@@ -185,6 +192,11 @@ def _wording(notice: Notice) -> bytes:
 
 def _mark_wording(mark: Mark) -> bytes:
     return MARK + msgspec.msgpack.encode((mark.term, mark.journal, mark.keys, mark.ledger))
+
+
+def _key_wording(key: Bound) -> bytes:
+    load = key.generation, key.load_id, float(key.at)
+    return KEY + msgspec.msgpack.encode((key.request, key.input_hash, *load, key.born, key.cached))
 
 
 def _signed(signers: tuple[bytes, ...], signature: bytes, text: bytes) -> bool:

@@ -62,8 +62,8 @@ def parse_completion_id(text: str) -> CompletionId | None:
         prefix, generation, nonce, input_hash, load, born, cached = match.groups()
         load_id = int(load, 16) if load else NO_LOAD
         hashes = bytes.fromhex(nonce), bytes.fromhex(input_hash)
-        rest = load_id, int(born or "0", 16), int(cached) if cached else None
-        return CompletionId(_ENDPOINTS[prefix], int(generation), *hashes, *rest)
+        rest = *hashes, load_id, int(born or "0", 16), int(cached) if cached else None
+        return CompletionId(_ENDPOINTS[prefix], int(generation), *rest)
     return None
 
 

@@ -40,10 +40,12 @@ from ringserve.protocol.control import (
     Hold,
     Join,
     LoaderToAgent,
+    SendKeys,
     Verify,
 )
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Identity
+from ringserve.protocol.keys import ForKeyLog
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.marks import Marked
 from ringserve.protocol.memo import ASK_FIRST_S, Memos
@@ -54,6 +56,8 @@ from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
 from ringserve.system import clock, host_memory
 from ringserve.system.linux import memory_file
+from ringserve.usage.key_keeper import KeyKeeper
+from ringserve.usage.key_log import KeyLog
 from ringserve.usage.reporter import Reporter
 from ringserve.weights.courier import Courier
 
@@ -62,7 +66,7 @@ LAST_WORD_S = 0.005
 SHUT_DOWN_S = 3.0
 TURN_S = 0.005
 """How long one gateway's messages may keep the event loop."""
-_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | Marked)
+_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | Marked | ForKeyLog | SendKeys)
 _FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered | Unjournaled)
 log = logging.getLogger(__name__)
 
@@ -84,8 +88,10 @@ async def run(
     core = AgentCore(identity.name, identity.incarnation, state.read())
     reporter = Reporter(identity, state_dir)
     reporter.store_mark = state.store_mark
+    keys = KeyKeeper(KeyLog(state_dir))
     async with asyncio.TaskGroup() as tasks:
-        shell = Shell(identity, address, core, state, tasks, children, reporter, courier, inherited)
+        helpers = children, reporter, keys, courier
+        shell = Shell(identity, address, core, state, tasks, *helpers, inherited)
         asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, shell.restart)
         inherited.clear()  # Or this list would keep the memory.
         tasks.create_task(shell.go_on_alone())
@@ -105,6 +111,7 @@ async def run(
             children.run(),
             courier.run(shell.start_weights_helper),
             reporter.run(),
+            keys.run(lambda key: None),
         ):
             tasks.create_task(work)
         log.info("listening on %s", address)
@@ -136,6 +143,7 @@ class Shell:
         tasks: asyncio.TaskGroup,
         children: Children,
         reporter: Reporter,
+        keys: KeyKeeper,
         courier: Courier,
         inherited: Sequence[Parcel],
     ) -> None:
@@ -144,6 +152,7 @@ class Shell:
         self._flags = ReadyFlags(memory_file("ringserve-flags"))
         self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, children)
         self._reporter = reporter
+        self._keys = keys
         self._children = children
         self._courier = courier
         courier.changed = self._weights_changed
@@ -254,6 +263,10 @@ class Shell:
                 self._state.keep_mark(message.mark)
             elif isinstance(message, Marked):
                 self._state.keep_mark(message.mark)
+            elif isinstance(message, ForKeyLog):
+                self._keys.hear(message)
+            elif isinstance(message, SendKeys):
+                self._keys.send_page(link.send, message)
             elif isinstance(message, Shares):
                 self._courier.assign(message)
             elif isinstance(message, Hold):

@@ -5,17 +5,14 @@ request ran more than its whole prompt and answer, in any generation that it cou
 The two bounds meet for a request with nothing cached, and for one that had a single attempt.
 """
 
-from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cache
 from itertools import pairwise
 
 from ringserve.proof.check.facts import DISK_LOSSES, Facts
 from ringserve.proof.check.verdict import Verdict
 from ringserve.proof.history import Exchange, UsageReport
 from ringserve.proof.oracle import bodies_alone, max_tokens
-from ringserve.rows import BLOCK_ROWS
 
 REPORTED_S = 60
 """A request's rows are taken to be in the ledger this long after its end."""
@@ -127,23 +124,7 @@ def _shares(facts: Facts, generation: int) -> list[_Share]:
     born_at = load.at - facts.slack.skew_s if load else 0
     stopped_at = facts.stopped_at(generation)
     retirement = facts.retirement(generation)
-
-    def openings(request: list[Exchange]) -> list[tuple[int, ...]]:
-        model, bodies = facts.models[generation], bodies_alone(request[0].body | {"n": 1})
-        return [tuple(facts.oracle.prompt(model, each)[:BLOCK_ROWS]) for each in bodies]
-
-    @cache
-    def uses() -> Counter[tuple[int, ...]]:
-        return Counter(each for request, *_ in reached for each in openings(request))
-
-    def begins_like_another(request: list[Exchange]) -> bool:
-        """A short prompt counts too, since its answer may fill the rest of the block."""
-        return any(
-            sum(uses()[each[: size + 1]] for size in range(len(each))) > 1
-            for each in openings(request)
-        )
-
-    reached = []
+    shares = []
     for request in _by_body(facts.requests):
         own = [each for each in request if each.generation == generation and each.chunks]
         start = request[0].at
@@ -156,17 +137,12 @@ def _shares(facts: Facts, generation: int) -> list[_Share]:
             continue
         if not own and end < born_at and request[-1].outcome in ("complete", "refused", "error"):
             continue
-        reached.append((request, own, start, end))
-    shares = []
-    for request, own, start, end in reached:
         body = (own or request)[0].body
         prompt = facts.oracle.prompt_tokens(facts.models[generation], body)
         choices = len(bodies_alone(body))
         whole = next((e.tokens for e in own if e.outcome == "complete" and e.tokens), None)
         most = prompt + (whole[2] if whole else choices * max_tokens(body)) - choices
-        # An earlier sending may have found more of another request's rows cached.
-        unsure = request[1:] if request[1:] and begins_like_another(request) else []
-        least = max((_rows_shown(each, is_sure=each not in unsure) for each in own), default=0)
+        least = max((_rows_shown(exchange) for exchange in own), default=0)
         calm = whole and len(request) == 1 and not facts.faults_during(start, end)
         shares.append(_Share(request, least, most, least if calm else most))
     return shares
@@ -179,11 +155,10 @@ def _by_body(requests: list[list[Exchange]]) -> Iterator[list[Exchange]]:
         yield from ([each] for each in request if each.body != request[0].body)
 
 
-def _rows_shown(exchange: Exchange, *, is_sure: bool) -> int:
+def _rows_shown(exchange: Exchange) -> int:
     """The rows that must have run for the client to get what it got."""
     if exchange.tokens:
         prompt, cached, completion = exchange.tokens
         last_tokens = min(completion, len(bodies_alone(exchange.body)))  # These have no rows.
-        read = prompt - cached if is_sure else 1
-        return read + completion - last_tokens if completion else 0
+        return prompt - cached + completion - last_tokens if completion else 0
     return sum(1 for chunk in exchange.chunks if chunk.text)

@@ -397,7 +397,10 @@ class Books:
             requests = {(each.request, each.generation) for each in own}
             is_resent = len({e.began for e in sent if (e.request, e.generation) in requests}) > 1
             first = [each.cached_tokens for each in own if each.sending is Sending.FIRST]
-            if first or not is_resent:
+            exact = [e.cached_tokens for e in own if e.is_exact and e.sending is not Sending.RESENT]
+            if exact:
+                is_settled = cached == min(exact) == max(exact)
+            elif first or not is_resent:
                 is_settled = cached == min(first or found)
             else:  # What a resend found may include rows that the request itself had run.
                 ran = max(map(self.site.usage.rows_before, own), default=0)

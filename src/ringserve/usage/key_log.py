@@ -1,8 +1,9 @@
-"""A gateway's copy of the idempotency keys that it has answered under, a file an hour.
+"""A node's copy of the idempotency keys that it has answered under or been sent, a file an hour.
 
 Every call blocks. Keys are not synced: the copy is there for the loss of another machine's disk.
 The log also says in which term it was begun, so that one on a new disk does not pass for the whole.
-Nor does one that has an empty file `HOUR.hole`, which says that the disk had no room for some keys.
+Nor does one that has an empty file `HOUR.hole`, which says that some keys found no room or were
+deleted.
 """
 
 import logging
@@ -20,7 +21,7 @@ from ringserve.protocol.control import Bound
 from ringserve.protocol.keys import PAGE, RETENTION_S
 from ringserve.system.files import write_durably
 
-ENTRY = struct.Struct("<16sQ16sdQQi")
+ENTRY = struct.Struct("<16sQ16sdQQi64s")
 """The fields of `Bound`, less its question. No cached count is -1."""
 SUFFIX = ".v4"
 SUFFIXES = (".v1", ".v2", ".v3", SUFFIX)
@@ -39,6 +40,8 @@ class KeyLog:
         self._expired_hour = 0
         self._failing = False
         self._term = math.inf
+        self._needed: set[Path] = set()
+        """Files that this process has seen, and without which the log is not whole."""
 
     def begin(self, term: float) -> None:
         """Make the log, unless there is one. Raise `OSError` if the disk refuses."""
@@ -48,11 +51,12 @@ class KeyLog:
             draft.mkdir(mode=0o700, exist_ok=True)
             write_durably(draft / BEGUN, repr(term).encode())
             draft.rename(self._folder)
+        self._needed.update(self._folder.glob(BEGUN))
 
     def begun_in(self) -> float:
         """The term. It is infinite if the log is missing, has a hole, or that file is damaged."""
         # Safeguard: a key log with a hole ends no wait
-        if self._files(HOLE):
+        if self._files(HOLE) or self._deleted():
             return math.inf
         try:
             return float((self._folder / BEGUN).read_bytes())
@@ -63,7 +67,9 @@ class KeyLog:
 
     def add(self, *keys: Bound) -> None:
         """Raise `OSError` if the disk takes neither the keys nor a note of their lack."""
-        if not self.try_add(*keys):
+        if self.try_add(*keys):
+            self._needed.add(self._folder / f"{self._hour}{SUFFIX}")
+        else:
             (self._folder / f"{_hour_of(keys)}{HOLE}").touch()
 
     def try_add(self, *keys: Bound) -> bool:
@@ -71,6 +77,12 @@ class KeyLog:
         entries = [_packed(key) for key in keys]
         hour = _hour_of(keys)
         try:
+            # Safeguard: a key log that was deleted has a hole
+            if deleted := self._deleted():
+                self.begin(self._term)
+                (self._folder / f"{hour}{HOLE}").touch()
+                self._needed -= self._deleted()
+                log.warning("some idempotency keys were deleted with %s", min(deleted))
             if hour > self._hour:
                 self.begin(self._term)
                 # The clock may have been set back.
@@ -82,7 +94,7 @@ class KeyLog:
                 file.write(b"".join(entries))
         except OSError as error:
             if not self._failing:
-                log.warning("this gateway keeps no copy of new idempotency keys: %s", error)
+                log.warning("this node keeps no copy of new idempotency keys: %s", error)
             self._failing = True
             self._hour = 0
         else:
@@ -102,6 +114,9 @@ class KeyLog:
                     yield from (to_key(*fields) for fields in reversed(entries))
                     end = start
 
+    def _deleted(self) -> set[Path]:
+        return {path for path in self._needed if not path.exists()}
+
     def _files(self, *suffixes: str) -> list[tuple[int, Path]]:
         found = self._folder.iterdir() if self._folder.exists() else ()
         paths = (path for path in found if path.suffix in suffixes)
@@ -114,6 +129,7 @@ class KeyLog:
             for begun, path in self._files(HOLE, *SUFFIXES):
                 if begun < hour:
                     path.unlink()
+                    self._needed.discard(path)
             self._expired_hour = hour
 
 
@@ -127,7 +143,8 @@ def _packed(key: Bound) -> bytes:
 
 def _unpacked(*fields: Any) -> Bound:
     key = Bound(0, *fields)
-    return replace(key, cached=None) if key.cached == -1 else key
+    cached = None if key.cached == -1 else key.cached
+    return replace(key, cached=cached, signature=key.signature if any(key.signature) else b"")
 
 
 def _format_of(path: Path) -> tuple[struct.Struct, Callable[..., Bound]]:

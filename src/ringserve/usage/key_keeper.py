@@ -1,6 +1,7 @@
 """Logs each key that the loader has bound before the gateway's core hears of it, and sends the log.
 
-The log is used on a thread, so a slow disk delays only the requests that have a key.
+The log is used on a thread, so a slow disk delays only the requests that have a key. A host has
+a keeper too, for copies alone.
 """
 
 import asyncio
@@ -10,9 +11,9 @@ from contextlib import suppress
 from itertools import islice
 from typing import NoReturn
 
-from ringserve.gateway.key_log import KeyLog
 from ringserve.protocol.control import Bound, KeyPage, SendKeys
 from ringserve.protocol.keys import PAGE, ForKeyLog
+from ringserve.usage.key_log import KeyLog
 
 MAX_WAITING = 65_536
 """Past this, keys are dropped. The core asks again, and refuses the request at its deadline."""
@@ -89,7 +90,7 @@ class KeyKeeper:
         try:
             page = await asyncio.to_thread(self._read_page, order.recovered_at)
         except OSError as error:
-            log.warning("cannot send the loader this gateway's idempotency keys: %s", error)
+            log.warning("cannot send the loader this node's idempotency keys: %s", error)
             self._sending = None
             asyncio.get_running_loop().call_later(RETRY_S, self._try_again, send, order)
         else:
