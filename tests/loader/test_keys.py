@@ -5,7 +5,7 @@ import math
 import struct
 import threading
 import time
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, closing
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from ringserve.loader import keys
+from ringserve.loader.key_store import Keys
 from ringserve.loader.keys import KeyService
 from ringserve.protocol.control import SILENT_S, Bind, Bound, KeyPage, SendKeys
 from ringserve.protocol.handshake import LinkError
@@ -329,6 +330,8 @@ def test_a_store_that_is_emptied_while_in_use_tells_the_loader_before_it_binds(t
 
 def test_a_gateway_that_has_been_told_of_a_key_halts_a_store_that_lacks_it(tmp_path):
     world, link = World(), Mock()
+    with closing(Keys(tmp_path)) as keys:
+        keys.open(AT)
     world.load(plan())
 
     async def main():
