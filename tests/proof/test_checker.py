@@ -194,12 +194,12 @@ def test_each_of_several_choices_is_judged_and_their_prompt_counts_once(honest, 
     assert judged(rows=8) == {(5, "rows missing")}
 
 
-def test_a_prompt_that_only_a_resend_counts_is_owed_unless_another_could_have_cached_it(honest):
+def test_a_prompt_that_only_a_resend_counts_is_owed(honest):
     broken = replace(honest["old"], chunks=honest["old"].chunks[:2], outcome="broken")
     lacking = honest | {"old": broken, "usage": report(52, old=(5, 5))}
     assert (5, "rows missing") in rules(lacking)
     other = Exchange(2, 3, "g", BODY, "broken", (), 200)
-    assert (5, "rows missing") not in rules(lacking | {"other": other})
+    assert (5, "rows missing") in rules(lacking | {"other": other})
 
 
 def test_a_fault_excuses_only_its_own_victim(honest):

@@ -194,3 +194,21 @@ def test_a_period_that_has_not_begun_is_not_complete():
         books.checkpoint(10)
         assert books.gaps(since=books.now) == ""
         assert books.gaps(since=books.now + 60) == "the period has not ended"
+
+
+def test_a_dump_of_format_7_that_is_restored_in_place_gives_no_lower_export():
+    books = Books(InMemory())
+    books.checkpoint(1)
+    dump = books.db.image()
+    books.send(1)
+    books.checkpoint(10)
+    period = {"by": "tenant", "until": books.now}
+    assert not books.gaps(**period)
+    restored = InMemory(dump)
+    with books.db.transaction(), restored.transaction():
+        restored.execute("UPDATE usage_ledger SET version = 7")
+        for row in books.db.execute("SELECT * FROM usage_final"):  # The dump has no such table.
+            restored.execute(f"INSERT INTO usage_final VALUES ({','.join('?' * len(row))})", row)
+    books.silent = set(books.runs)
+    books.lose_ledger(restored.image())
+    assert books.bill() == [] and books.gaps(**period)

@@ -85,10 +85,12 @@ def test_a_node_that_was_absent_at_a_recovery_has_a_gap(returns_with):
     assert (books.bill(since=since), books.gaps(since=since)) == ([(10, 3, 1)], "")
 
 
-def test_an_absent_node_whose_gap_is_accepted_is_listed_until_it_returns(books):
+@pytest.mark.parametrize("is_journaled", [False, True])
+def test_an_absent_node_whose_gap_is_accepted_is_listed_until_it_returns(books, is_journaled):
     books.checkpoint(10)
     books.silent.add("h6")
-    del books.journal[books.runs["h6"]]
+    if not is_journaled:
+        del books.journal[books.runs["h6"]]
     books.named = (("agent", "h6"),)
     books.lose_ledger()
     books.checkpoint(10)

@@ -223,8 +223,7 @@ class KeyService:
             copies = [replace(key, question=0) for key in keys if key.generation]
             # Safeguard: a second gateway logs each key
             if copies and (copiers := self._copiers_for(link)):
-                if any(map(_is_host, copiers)):
-                    copies = [*map(self._core.signer.copy, copies)]
+                copies = [*map(self._core.signer.copy, copies)]
                 for copier in copiers:
                     copier.send(marked)
                     copier.send(ForKeyLog(self._keys.sure, copies))
@@ -235,7 +234,7 @@ class KeyService:
                 link.send(key)
 
     def _copiers_for(self, first: Link) -> list[Link]:
-        """The next gateway by name on another machine. With none, one beside it and some hosts."""
+        """The next gateway and hosts by name, on other machines if there are any."""
         sources, name = self._core.state.sources, first.peer.name
 
         def rank(link: Link) -> tuple[bool, bool, str]:
@@ -245,11 +244,9 @@ class KeyService:
 
         if first not in self._copiers:
             others = sorted((each for each in self._asked_for if _log_name(each) != name), key=rank)
-            chosen = [each for each in others if not _is_host(each)][:1]
+            gateways = [each for each in others if not _is_host(each)]
             # Safeguard: hosts log a lone gateway's keys
-            if all(rank(each)[0] for each in chosen):
-                chosen += [*filter(_is_host, others)][:HOST_COPIES]
-            self._copiers[first] = chosen
+            self._copiers[first] = gateways[:1] + [*filter(_is_host, others)][:HOST_COPIES]
         return self._copiers[first]
 
     async def _call(self, worker: Worker, transaction: Callable[[float], T]) -> T:

@@ -37,6 +37,8 @@ KEPT = {
     "unproven": f"gap TEXT, until {TIME}",
 }
 """The tables that `exports` reads."""
+SINCE_FORMAT_8 = "final", "absences", "spared"
+"""These outlive the restore of an older dump, and then speak of counts that the ledger lacks."""
 
 
 class _Head(NamedTuple):
@@ -80,6 +82,9 @@ class OldAccount(msgspec.Struct, array_like=True):
 def upgrade(db: Database, version: int) -> Head:
     row = db.execute("SELECT * FROM usage_ledger")[0]
     db.execute("DROP TABLE usage_ledger")
+    for name in SINCE_FORMAT_8:
+        db.execute(f"DROP TABLE IF EXISTS usage_{name}")
+        db.tables_seen.discard(f"usage_{name}")
     if version < tables.SAME_HEAD:
         _from_before_counts(db, version, _Head(*row))
     else:

@@ -380,7 +380,7 @@ class Bound(Struct, frozen=True, tag=True):
     cached: int | None = None
     """The count of cached tokens that every answer states. None in a key from before 0.9.0."""
     signature: bytes = b""
-    """The loader's, in a host's copy."""
+    """The loader's, in a copy."""
 
 
 class SendKeys(Struct, frozen=True, tag=True):

@@ -8,7 +8,8 @@
   operator named has done so, the store answers only for keys that it knows. A log that was begun
   after the recovery is on a new disk, and does not count. Nor does one with a hole.
 - The loader also sends each key to a second gateway, in case the first is lost with the store.
-  With none on another machine, hosts log it. Their copies are signed, so they can make up no key.
+  There may be none, or all may be off at the recovery, so hosts log it too. Copies are signed, so
+  a host can make up no key.
 """
 
 import math

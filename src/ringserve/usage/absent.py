@@ -6,7 +6,7 @@ which does not show that the node has stopped. So later reports go on listing it
 log could come. Use this inside a `transaction`.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -20,16 +20,19 @@ Node = tuple[str, str]
 """Role and name."""
 
 
-def stand_in(db: Database, named: Iterable[Node], runs: Iterable[Run], now: float) -> None:
-    awaited = {(run.role, run.name) for run in runs if run.idle_since == NEVER}
-    made_up = (Run(tenant_id(repr((node, now))), *node, now) for node in set(named) - awaited)
+def stand_in(db: Database, named: Collection[Node], runs: Iterable[Run], now: float) -> None:
+    """A run that the journal still has needs none, but is listed in the same way."""
+    known = read_accounts(db, (run.number for run in runs if run.idle_since == NEVER)).values()
+    unknown = set(named) - set(map(_node, known))
+    made_up = (Run(tenant_id(repr((node, now))), *node, now) for node in unknown)
+    write_accounts(db, [replace(each, named_at=now) for each in known if _node(each) in named])
     write_accounts(db, [Account(run, stands_in=True) for run in made_up])
 
 
 def note_returns(db: Database, on_disk: Mapping[Node, Iterable[int]]) -> None:
     """Only the runs that a node still has count. A backup also knows those of its earlier disks."""
     unsettled = read_accounts(db).values()
-    waiting = [each for each in unsettled if each.stands_in] + _written_off(db)
+    waiting = [each for each in (*unsettled, *_written_off(db)) if each.stands_in]
     reported = {_node(each) for each in unsettled if each.through}
     if not any(_node(each) in reported for each in waiting):
         return
@@ -54,7 +57,8 @@ def accepted(db: Database, until: float) -> list[Gap]:
 
 def _written_off(db: Database) -> list[Account]:
     numbers = (run for (run,) in db.execute("SELECT run FROM usage_absences"))
-    return [a for a in read_accounts(db, numbers).values() if a.stands_in and not a.whole]
+    silent = (a for a in read_accounts(db, numbers).values() if a.written_off_at and not a.whole)
+    return [each for each in silent if each.stands_in or each.through < each.named_at]
 
 
 def _node(account: Account) -> Node:

@@ -62,10 +62,8 @@ class Ledger:
         db = self._db
         with transaction(db) as head:
             # Safeguard: a recovery is a gap
-            if journaled.recovered not in (0, head.recovered):
+            if is_recovery := journaled.recovered not in (0, head.recovered):
                 gaps.note_loss(db, head, now)
-                # Safeguard: a node that is absent at a recovery is awaited
-                absent.stand_in(db, journaled.named, journaled.runs.values(), now)
                 update(db, recovered=journaled.recovered)
             accounts = read_accounts(db, journaled.runs)
             closed = min(head.closed, now)
@@ -80,6 +78,9 @@ class Ledger:
                 write_accounts(db, changed)
                 tables.put_generations(db, head, new)
                 update(db)
+            if is_recovery:
+                # Safeguard: a node that is absent at a recovery is awaited
+                absent.stand_in(db, journaled.named, journaled.runs.values(), now)
             if journaled.named:
                 absent.note_returns(db, on_disk or {})
         return [number for number, account in accounts.items() if account.is_settled]

@@ -36,6 +36,8 @@ class Account(msgspec.Struct, array_like=True):
     """A gateway has logged all that it ever will of the requests that were born before this."""
     stands_in: bool = False
     """See `absent`."""
+    named_at: float = 0
+    """When a recovery last named its node."""
 
     def note_work(self, at: float = 0) -> None:
         """After a loss of the journal, a run's log is older than the journal's word of it."""
