@@ -76,6 +76,7 @@ class Node:
     stage_state: str = "ready"
     step_s: float = 0.01
     share_busy: float = 0.9
+    starved: bool = False
     stalled_s: float = 0
     """Of each of its stages."""
     bytes_per_s: float = 1e9
@@ -344,6 +345,7 @@ class World:
             status = control.AgentStatus(self.now, sequence, *self._stages_and_reports(node))
             neighbours, staged = tuple(self._neighbours(node)), tuple(node.staged())
             status = msgspec.structs.replace(status, neighbours=neighbours, staged=staged)
+            status = msgspec.structs.replace(status, starved=node.starved)
         failed = node.failed_dials(node.known.addresses if node.known else ())
         self.core.node_said(
             self.now, node.link, msgspec.structs.replace(status, unreachable=failed)

@@ -82,6 +82,7 @@ class Node:
     reports: dict[RingId, RingReport] = field(default_factory=dict)
     problem: str = ""
     restarting: bool = False
+    starved: bool = False
     neighbours: dict[str, Neighbour] = field(default_factory=dict)
     staged: dict[int, Staged] = field(default_factory=dict)
     fetching: dict[int, Fetching] = field(default_factory=dict)
@@ -160,6 +161,7 @@ class Node:
             self.reports = {report.ring: report for report in status.rings}
             self.problem = status.problem
             self.restarting |= status.restarting
+            self.starved = status.starved
             self.neighbours = {each.host: each for each in status.neighbours}
             self.staged = {each.generation: each for each in status.staged}
             self.devices = status.devices

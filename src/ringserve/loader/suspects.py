@@ -10,6 +10,7 @@
 - In a partition, the ring keeps the side that its standbys are on, if they suffice for the rest.
 - Gateways are a head's neighbours too. One that does not hear a healthy ring dials its head and
   another host. If only the head fails, it is the head that must move, since a gateway cannot.
+- If rows keep stopping at the heads of most rings, the load is at fault, and no head moves.
 - A host that holds one ring up does the same to its other rings, even if they are idle.
 - A stage that cannot start fails a new load. But nothing comes after a rollback or a restoration,
   so there a standby is tried first.
@@ -17,9 +18,11 @@
 
 from dataclasses import replace
 from functools import partial
+from statistics import median_low
 
-from ringserve.host.health.judge import Evidence, Judge, Suspicion
+from ringserve.host.health.judge import KEEP_STOPPING, Evidence, Judge, Suspicion, excused
 from ringserve.host.health.links import Link, links
+from ringserve.host.health.stalls import AS_BAD
 from ringserve.loader import preflight
 from ringserve.loader.fleet import Fleet
 from ringserve.loader.live import LiveLoad, LiveRing
@@ -43,6 +46,8 @@ def find(review: Review) -> None:
     for ring in rings:
         judge = review.judges[ring.id.unplaced] = before.get(ring.id.unplaced) or Judge()
         review.suspicions[ring.id] = judge.suspicions(_evidence(review, ring), review.now)
+    _excuse_heads(review, rings)
+    for ring in rings:
         if not review.suspicions[ring.id] and (cut := _gateways_cut_off(review, ring)):
             stops = len(cut) == len(review.fleet.gateways)
             who = "no gateway can" if stops else f"{listed('gateway', cut)} cannot"
@@ -57,6 +62,24 @@ def find(review: Review) -> None:
             named = {host for each in found for host in each.hosts}
             if set(suspicion.hosts) <= set(ring.hosts) - named:
                 found.append(suspicion)
+
+
+def _excuse_heads(review: Review, rings: list[LiveRing]) -> None:
+    """Compare the rings' heads, and set aside the suspicions that no move would end."""
+    judges = {ring.id: review.judges[ring.id.unplaced] for ring in rings}
+    lost_s: dict[str, float] = {}
+    for ring in rings if any(review.suspicions.values()) else ():
+        head = ring.ring.head
+        lost_s[head] = max(lost_s.get(head, 0), judges[ring.id].lately_lost_s(head))
+    usual_s = median_low(lost_s.values()) if len(lost_s) > 1 else 0
+    for ring in rings:
+        found, head = review.suspicions[ring.id], ring.ring.head
+        for at, each in enumerate(found):
+            is_stalling = (each.hosts, each.reason) == ((head,), KEEP_STOPPING)
+            if is_stalling and usual_s > AS_BAD * lost_s[head]:
+                found[at] = excused(each, "as at the heads of most rings")
+        judges[ring.id].futile = [each for each in found if each.futile]
+        found[:] = (each for each in found if not each.futile)
 
 
 def take_sides(review: Review, live: LiveLoad, ring: LiveRing, standbys: list[str]) -> None:
@@ -129,7 +152,9 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
     stages = fleet.stages(ring) if ring.state >= RingState.SERVING else []
     gone = gone if gone and _is_broken(fleet, ring) else []
     unseen = not any(("agent", host) in fleet.heard for host in ring.hosts)
-    return Evidence(ring.ring, gone, words, stages, unseen)
+    near = (fleet.agents.get(host) for host in (*ring.hosts, *ring.ring.standby))
+    starved = [agent.name for agent in near if agent and agent.starved]
+    return Evidence(ring.ring, gone, words, stages, unseen, starved, fleet.agents, fleet.hung_up_at)
 
 
 def _is_more_than_late(review: Review, host: str) -> bool:

@@ -24,7 +24,8 @@ def problems(review: Review) -> Iterator[Problem]:
 def _sick_hosts(review: Review) -> Iterator[Problem]:
     """One problem for each host. A silent host has a problem of its own."""
     texts = {}
-    for suspicion in (each for found in review.suspicions.values() for each in found):
+    futile = (judge.futile for judge in review.judges.values())
+    for suspicion in (each for found in (*futile, *review.suspicions.values()) for each in found):
         verb = "is" if len(suspicion.hosts) == 1 else "may be"
         for host in suspicion.hosts:
             texts[host] = f"host {host} {verb} sick: {suspicion.reason}"

@@ -257,6 +257,8 @@ class AgentStatus(Struct, frozen=True, tag=True):
     restarting: bool = False
     """The agent is about to exit, and leaves its stages to the next one."""
     fetching: tuple[Fetching, ...] = ()
+    starved: bool = False
+    """The host is short of processor time."""
 
 
 class GatewayStatus(Struct, frozen=True, tag=True):

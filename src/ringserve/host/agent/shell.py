@@ -26,6 +26,7 @@ from ringserve.host.agent.keeping import Keeping
 from ringserve.host.agent.link import Transmit
 from ringserve.host.agent.stages import Stages
 from ringserve.host.agent.verify import verify
+from ringserve.host.health.starvation import Starvation
 from ringserve.host.keeper.messages import Parcel
 from ringserve.host.memory.tiers import HostMemory, held_bytes
 from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
@@ -54,7 +55,7 @@ from ringserve.protocol.sessions import GatewayToHead
 from ringserve.protocol.state_file import StateFile
 from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
-from ringserve.system import clock, host_memory
+from ringserve.system import clock, host_memory, processor
 from ringserve.system.linux import memory_file
 from ringserve.usage.key_keeper import KeyKeeper
 from ringserve.usage.key_log import KeyLog
@@ -175,6 +176,7 @@ class Shell:
         self._memos = Memos(memo_file.contents(memo), partial(memo_file.overwrite, memo))
         self._memos.take_over(core.known, clock.now(), reporter.begin_unjournaled)
         self._restarting = False
+        self._starvation = Starvation()
         self._gateways: dict[int, Link] = {}
         self._gateway_numbers = itertools.count()
         self._state = state
@@ -238,7 +240,8 @@ class Shell:
         shelf = self._keeping.shelf
         host_bytes = status.host_bytes + self._staged_bytes()
         status = replace(status, restarting=self._restarting, fetching=self._courier.stock.status)
-        return replace(status, staged=shelf.status, host_bytes=host_bytes)
+        starved = self._starvation.observe(*processor.ran_and_waited_s(), clock.now())
+        return replace(status, staged=shelf.status, host_bytes=host_bytes, starved=starved)
 
     def _staged_bytes(self) -> int:
         return self._keeping.shelf.host_bytes + self._mirrors.images.counted_bytes

@@ -13,12 +13,16 @@ ends. There are three kinds of evidence:
 
 Hosts that are themselves slow or starting are poor witnesses: all may be short of CPU time, or
 booting after a power cut. If most are, the ring is `shaken`, and a suspect gets more time.
+While most are starved (see `starvation`), only rows that stop for that long count at all.
+
+A head has the most work, so its rows stop first in any overload. If the head before it had the same
+trouble, that move did not help: this one gets more time, and stays if its rows only keep stopping.
 """
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Hashable, Iterator, Sequence
-from dataclasses import dataclass
+from collections.abc import Collection, Container, Hashable, Iterator, Sequence
+from dataclasses import dataclass, replace
 
 from ringserve.host.health.links import Link, links, row_links
 from ringserve.host.health.slowness import SAMPLE_S, Sample, Slowness
@@ -44,7 +48,11 @@ AS_GOOD_AS_STOPPED = 20
 SLOW_EXCESS_S = 0.008
 """A busy host can keep any stage waiting for a time slice or two."""
 CALM_S = 15.0
-"""After a move, a replay or a cold cache strains every host, so none is called slow."""
+"""After a move, a replay or a cold cache strains every host, so none is called slow.
+A host that was starved has as long to catch up."""
+REPEAT_S = 60.0
+"""Trouble at a new head this soon after trouble at the last one has the same cause."""
+KEEP_STOPPING = "rows keep stopping there"
 
 
 @dataclass(frozen=True)
@@ -58,6 +66,8 @@ class Suspicion:
     """Next to no rows get through now. Otherwise running answers can finish where they are."""
     cut: bool = False
     """It rests on failed links alone, so the hosts at their other ends could leave instead."""
+    futile: bool = False
+    """No move would help, so it is only shown."""
 
 
 @dataclass(frozen=True)
@@ -73,6 +83,17 @@ class Evidence:
     """Empty unless the ring has begun to serve. A stage that never starts fails its load."""
     unseen: bool
     """This loader has never heard from any of its hosts."""
+    starved: Collection[str]
+    """Its hosts and standbys that say they are short of processor time."""
+    in_contact: Container[str]
+    """All hosts that the loader hears."""
+    hung_up: Container[str]
+    """Those that have closed their link to it, as no busy host does."""
+
+
+def excused(suspicion: Suspicion, why: str) -> Suspicion:
+    reason = f"{suspicion.reason}, {why}, so no standby takes over"
+    return replace(suspicion, reason=reason, futile=True)
 
 
 def cannot_start(stage: StageStatus) -> bool:
@@ -84,7 +105,13 @@ class Judge:
 
     def __init__(self) -> None:
         self.shaken = False
-        """Most of the unsuspected hosts are in trouble too."""
+        """Most of the unsuspected hosts are in trouble too, or a move has just failed to help."""
+        self.futile: list[Suspicion] = []
+        """For `status`. Those of the last review that were kept from causing a move."""
+        self._starved_at: dict[str, float] = {}
+        self._troubled_at: dict[str, float] = {}
+        self._stalling_at: dict[str, float] = {}
+        """When each head of the ring was last suspected, and when rows last kept stopping there."""
         self._ring: Ring | None = None
         self._now = 0.0
         self._since: dict[Hashable, float] = {}
@@ -111,15 +138,48 @@ class Judge:
         self._stalls.observe(stalling, evidence.words, now)
         stages = zip(evidence.ring.stage_hosts, evidence.stages, strict=False)
         self._stalls.observe_stages({(at, s.index): s.stalled_s for at, s in stages if s}, now)
-        if now >= self._sampled_at + SAMPLE_S:
+        if is_starved := self._is_starved(evidence):
+            self._stalls.forget()
+            self._forget_slowness()
+        elif now >= self._sampled_at + SAMPLE_S:
             self._sampled_at = now
             self._slow = [*self._slow_stages(evidence), *self._slow_links(evidence)]
         found = list(stops)
         for other in (*self._stalled(evidence.ring), *self._slow):
             if all(set(each.hosts).isdisjoint(other.hosts) for each in found):
                 found.append(other)
-        self.shaken = self._lacks_witnesses(evidence, found)
-        return found
+        stops_again = self._stops_again(evidence, found)
+        self.shaken = is_starved or stops_again or self._lacks_witnesses(evidence, found)
+        return [self._unless_repeated(each, evidence.ring.head) for each in found]
+
+    def lately_lost_s(self, host: str) -> float:
+        return self._stalls.lately_lost_s(host, self._now)
+
+    def _is_starved(self, evidence: Evidence) -> bool:
+        """Whether most of the ring's hosts lately were. One alone may be sick."""
+        self._starved_at |= dict.fromkeys(evidence.starved, self._now)
+        lately = {host for host, at in self._starved_at.items() if self._now < at + CALM_S}
+        hosts = evidence.ring.hosts
+        return len(lately) > 1 and 2 * len(lately.intersection(hosts)) > len(hosts)
+
+    def _earlier_heads(self, times: dict[str, float], head: str) -> list[str]:
+        return [host for host, at in times.items() if host != head and self._now < at + REPEAT_S]
+
+    def _stops_again(self, evidence: Evidence, found: list[Suspicion]) -> bool:
+        """Whether the head alone is suspected, as was the last one, which has proved alive."""
+        head = evidence.ring.head
+        if [each.hosts for each in found if each.stops] != [(head,)] or head in evidence.hung_up:
+            return False
+        self._troubled_at[head] = self._now
+        earlier = self._earlier_heads(self._troubled_at, head)
+        return any(host in evidence.in_contact for host in earlier)
+
+    def _unless_repeated(self, suspicion: Suspicion, head: str) -> Suspicion:
+        if (suspicion.hosts, suspicion.reason) != ((head,), KEEP_STOPPING):
+            return suspicion
+        earlier = self._earlier_heads(self._stalling_at, head)
+        self._stalling_at |= dict.fromkeys((*earlier, head), self._now)
+        return excused(suspicion, f"as they did at {earlier[0]}") if earlier else suspicion
 
     def _lacks_witnesses(self, evidence: Evidence, found: list[Suspicion]) -> bool:
         others = evidence.words.keys() - {host for each in found for host in each.hosts}
@@ -133,6 +193,9 @@ class Judge:
             self._sampled_at = self._now + CALM_S
         self._ring = ring
         self._stalls.keep(ring.hosts)
+        self._forget_slowness()
+
+    def _forget_slowness(self) -> None:
         self._slow = []
         self._stage_costs.start_again()
         self._link_costs.start_again()
@@ -220,8 +283,8 @@ class Judge:
         found = [*((host,) for host in sorted(hosts)), *_cuts(bad, ())]
         # Safeguard: stops on several hosts count only if the others have next to none
         for ends in _if_few(found, ring) if stand_out or len(found) == 1 else ():
-            where = _between(ends) if len(ends) == 2 else "there"
-            yield Suspicion(ends, f"rows keep stopping {where}", stops=mostly)
+            reason = f"rows keep stopping {_between(ends)}" if len(ends) == 2 else KEEP_STOPPING
+            yield Suspicion(ends, reason, stops=mostly)
 
     # Rows are slow
 

@@ -5,10 +5,12 @@
   So has a stage whose steps stand still, as under a CPU quota.
 - A place keeps stalling once its stops are many, long in all, and a fair share of the time since
   the first. So one long pause does not count, and nor do a few hiccups an hour.
-- It is then compared with all other places over that same time, since a fault that they share
-  reaches the limit somewhere first.
+- It has recovered once it has had no stop for `RECENT_S`, and for as long as its last few took.
+- A place that keeps stalling is compared with all others over the same time, since a fault that
+  they share reaches the limit somewhere first.
 """
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Collection, Hashable, Mapping
 from typing import NamedTuple
@@ -23,6 +25,9 @@ MOSTLY_STALLED = 0.3
 """At this share of the time, running answers are better computed again than finished there."""
 AS_BAD = 0.2
 """A place that has lost this share of what the worst one has is part of the same fault."""
+RECENT_S = 20.0
+LATELY_S = 3 * RECENT_S
+"""Rings are compared over this time, so that the last one to recover does not stand out."""
 MEMORY_S = 600.0
 MOST_REMEMBERED = 64
 UNSEEN_S = 0.5
@@ -50,6 +55,7 @@ class Stalls:
         self._stopped_at: dict[Place, float] = {}
         self._stops: dict[Place, deque[tuple[float, float]]] = {}
         """When each began, and how long it was."""
+        self._recovered_at: dict[Place, float] = {}
         self._totals_s: dict[Hashable, float] = {}
         """The last that each stage, and each link's receiver, has reported."""
         self._hosts: Place = frozenset()
@@ -60,6 +66,15 @@ class Stalls:
         self._stops = {place: each for place, each in self._stops.items() if place <= self._hosts}
         self._stopped_at = {}
         self._totals_s = {}
+
+    def forget(self) -> None:
+        """The stops so far say nothing about any one place."""
+        self._stops.clear()
+        self._stopped_at.clear()
+
+    def lately_lost_s(self, host: str, now: float) -> float:
+        stops = self._stops.get(frozenset([host]), ())
+        return sum(length_s for began, length_s in stops if began + length_s > now - LATELY_S)
 
     def observe(self, stopped: set[Place], words: Words, now: float) -> None:
         for place in self._stopped_at.keys() - stopped:
@@ -82,7 +97,7 @@ class Stalls:
                 self._add(frozenset([host]), min(length_s, STATUS_S), now)
 
     def worst(self, now: float) -> Worst:
-        spells = {place: _spell(stops, now) for place, stops in self._stops.items()}
+        spells = {place: self._present_spell(place, now) for place in self._stops}
         since = max((began for began in spells.values() if began is not None), default=None)
         if since is None:
             return Worst([], mostly=False, stand_out=False)
@@ -96,6 +111,17 @@ class Stalls:
         stand_out = all(spells[at] is not None and rest_s < AS_BAD * lost_s[at] for at in places)
         return Worst(places, most_s >= MOSTLY_STALLED * (now - since), stand_out)
 
+    def _present_spell(self, place: Place, now: float) -> float | None:
+        stops = self._stops[place]
+        since = _spell(stops, max(now - MEMORY_S, self._recovered_at.get(place, -math.inf)), now)
+        if since is None or place in self._stopped_at:
+            return since
+        ended_at = sum(stops[-1])
+        if now - ended_at < max(RECENT_S, ended_at - stops[-STALLS][0]):
+            return since
+        self._recovered_at[place] = ended_at
+        return None
+
     def _growth(self, source: Hashable, total_s: float) -> float:
         before_s = self._totals_s.get(source, total_s)
         self._totals_s[source] = total_s
@@ -106,11 +132,11 @@ class Stalls:
         stops.append((now - length_s, length_s))
 
 
-def _spell(stops: deque[tuple[float, float]], now: float) -> float | None:
+def _spell(stops: deque[tuple[float, float]], earliest: float, now: float) -> float | None:
     """The latest time since which a place has kept stalling."""
     total_s = 0.0
     for count, (began, length_s) in enumerate(reversed(stops), 1):
-        if now - began > MEMORY_S:
+        if began < earliest:
             break
         total_s += length_s
         # Safeguard: a flapping host is given up

@@ -1,0 +1,123 @@
+"""A shortage of processor time that all hosts share spends no standby, and leaves no trace.
+
+A head's agent has the most work, so its rows are the first to stop.
+"""
+
+import pytest
+
+from ringserve.host.health.starvation import Starvation
+from tests.health.scenes import FAULTS, HOSTS, RING, UNMOVED, loaded, stutter
+from tests.loader.scenes import in_force, lose
+from tests.loader.world import World, plan
+
+RINGS = {"east": "h1 h2 h3", "west": "h4 h5 h6", "north": "h7 h8 h9"}
+
+
+def starve_heads(world, seconds):
+    for _ in range(seconds):
+        heads = {each.head for _, each, *_ in world["g1"].rings()}
+        for head in heads:
+            world[head].stalled_s += 0.75
+        world.run(1)
+
+
+def test_no_head_is_moved_when_the_heads_of_all_rings_keep_stopping():
+    world = World(" ".join([*RINGS.values(), "spare"]))
+    world.load(plan("a", RINGS, "spare"))
+    world.run(6)
+    assert world.states() == {1: "serving"}
+    starve_heads(world, 30)
+    assert not world.status().moves
+
+
+def test_a_head_is_not_moved_again_when_its_first_move_did_not_help():
+    world = World(f"{HOSTS} h7 h8")
+    world.load(plan("a", RING, "h7 h8"))
+    world.run(6)
+    assert world.states() == {1: "serving"}
+    starve_heads(world, 50)
+    assert len(world.status().moves) <= 1
+    assert "as they did at h1" in world.problems()["host_sick"]
+
+
+def test_a_host_whose_stops_ended_long_ago_is_not_moved_when_a_standby_comes_free():
+    world = loaded()
+    world["h7"].up = False
+    world.run(5)
+    starve_heads(world, 30)
+    world.run(100)
+    assert in_force(world) == UNMOVED
+    world["h7"].up = True
+    world.run(10)
+    assert not world.status().moves
+    starve_heads(world, 1)
+    world.run(10)
+    assert not world.status().moves, "one more stop has revived the old ones"
+
+
+def test_the_one_head_of_several_at_which_rows_keep_stopping_is_moved():
+    world = World(" ".join([*RINGS.values(), "spare"]))
+    world.load(plan("a", RINGS, "spare"))
+    stutter(world, "h4", 20)
+    assert len(world.status().moves) == 1
+
+
+def starve(world, hosts, starved=True):
+    for host in hosts.split():
+        world[host].starved = starved
+    world.run(1)
+
+
+@pytest.mark.parametrize("fault", ["slow stage", "slow both ways"])
+def test_a_slow_host_among_starved_ones_goes_only_if_it_outlasts_the_shortage(fault):
+    world = loaded()
+    starve(world, HOSTS)
+    FAULTS[fault](world)
+    starve_heads(world, 30)
+    starve(world, HOSTS, False)
+    assert in_force(world) == UNMOVED
+    world.run(25)
+    assert in_force(world) == (1, "h1 h2 h7 h4")
+
+
+@pytest.mark.parametrize(("silent_s", "hosts"), [(8, HOSTS), (13, "h7 h2 h3 h4")])
+def test_among_starved_hosts_one_that_stops_has_10_s(silent_s, hosts):
+    world = loaded()
+    starve(world, HOSTS)
+    lose(world, "h1", silent_s)
+    assert in_force(world)[1] == hosts
+
+
+def test_a_host_that_is_starved_alone_goes():
+    world = loaded()
+    starve(world, "h3")
+    stutter(world, "h3", 20)
+    assert in_force(world) == (1, "h1 h2 h7 h4")
+
+
+@pytest.mark.parametrize(
+    ("is_back", "later_s", "moves"), [(True, 5, 1), (False, 5, 2), (True, 70, 2)]
+)
+def test_a_head_that_freezes_soon_after_the_last_one_did_has_10_s(is_back, later_s, moves):
+    world = World(f"{HOSTS} h7 h8")
+    world.load(plan("a", RING, "h7 h8"))
+    world.run(6)
+    lose(world, "h1", 4)
+    world["h1"].up = is_back
+    world.run(later_s)
+    lose(world, "h7", 5)
+    assert in_force(world)[0] == moves
+    world.run(8)
+    assert in_force(world)[0] == 2
+
+
+@pytest.mark.parametrize(
+    ("ran_s", "waited_s", "starved"),
+    [(0.007, 0.45, True), (0.3, 0.6, False), (0.002, 0.04, False), (0, 0, False)],
+    ids=["among 70 busy loops", "busy", "idle", "unknown"],
+)
+def test_an_agent_is_starved_while_it_mostly_waits_for_a_processor(ran_s, waited_s, starved):
+    starvation = Starvation()
+    said = [starvation.observe(at * ran_s, at * waited_s, at) for at in (1, 2, 3)]
+    assert said == [False, starved, starved]
+    assert not starvation.observe(4 * ran_s, 3 * waited_s, 4)
