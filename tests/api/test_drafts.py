@@ -93,5 +93,13 @@ def test_a_continued_mention_opens_no_thinking_wherever_it_was_cut(tmp_path):
     tokenizer, text = tokenizer_of(tmp_path, "own_hermes"), "It opens with: <think> and goes on."
     for cut in range(1, len(text)):
         chat = [*HI, {"role": "assistant", "content": text[:cut]}]
-        asked = prepared(tokenizer, "chat", chat, **CONTINUES)
+        asked = prepared(tokenizer, "chat", chat, continue_final_message=True)
         assert by_chat(*sent(*asked, [text[cut:].encode()]))[:2] == ("", text[cut:])
+
+
+def test_continued_thinking_keeps_the_line_breaks_at_its_cut(tmp_path):
+    chat = [*HI, {"role": "assistant", "content": "<think>One."}]
+    asked = prepared(
+        tokenizer_of(tmp_path, "own_hermes"), "chat", chat, continue_final_message=True
+    )
+    assert by_chat(*sent(*asked, [b"\n\nTwo.</think>\n\n3"]))[:2] == ("\n\nTwo.", "3")

@@ -106,8 +106,9 @@ def test_a_stop_token_does_not_cut_json(ask, gateway):
 
 def test_a_stop_token_that_a_schema_needs_gets_400(ask, gateway):
     seven = {"type": "json_schema", "json_schema": {"name": "seven", "schema": {"const": 7}}}
-    with pytest.raises(openai.BadRequestError, match="allow no token"):
+    with pytest.raises(openai.BadRequestError, match="allow no token") as caught:
         ask("<json>", response_format=seven, stop_token_ids=tokens(gateway, prompt="7"))
+    assert caught.value.param == "stop_token_ids"
 
 
 @pytest.mark.parametrize("strict", [False, True])

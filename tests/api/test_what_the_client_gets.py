@@ -235,7 +235,9 @@ def test_a_grammar_lets_llama_begin_a_call_with_its_silent_marker(tmp_path, stri
     calls = ["<asked>", "<|python_tag|>", '{"name": "f", "parameters": {}}']
     scripts = calls, calls, ["<asked>", "I cannot."]
     model = scripted(tmp_path, *scripts, call_format="llama3", special=[calls[1]])
-    assert choice(model, tools=tools(strict=strict))["finish_reason"] == "tool_calls"
+    for skip in True, False:
+        found = choice(model, tools=tools(strict=strict), skip_special_tokens=skip)
+        assert found["finish_reason"] == "tool_calls"
 
 
 def test_a_model_that_begins_its_json_with_a_space_is_not_steered_to_a_call(tmp_path):
@@ -311,3 +313,10 @@ def test_a_closing_tag_as_a_stop_token_cuts_no_enum_that_spells_it(tmp_path):
 def test_thinking_after_a_colon_comes_back_apart(tmp_path):
     model = scripted(tmp_path, ["<:>", "Well:", "<think>", "Hm.", "</think>", "12"])
     assert choice(model)["message"].get("reasoning") == "Hm."
+
+
+def test_a_malformed_first_call_shows_though_only_one_call_is_allowed(tmp_path):
+    model = Model(tmp_path, "hermes")
+    asked = prepared(model.tokenizer, "chat", HI, parallel_tool_calls=False)
+    text = BROKEN["hermes"][0] + model.call()[0] * 2
+    assert by_chat(*sent(*asked, [text.encode()]))[3] == "length"

@@ -185,3 +185,11 @@ def test_a_past_answer_that_shows_a_closing_tag_loses_nothing(tmp_path, said):
     template = THINKS.replace("m.content", "m.content.split('</think>')[-1]")
     chat = [*HI, say("assistant", said), *HI]
     assert said in prompt(scripted(tmp_path, ["<:>"], template=template), chat)
+
+
+@pytest.mark.parametrize("template", [STRICT, "llama3"], ids=["strict", "one call a turn"])
+def test_a_result_that_follows_the_user_s_text_is_moved_up_to_its_call(tmp_path, template):
+    model = scripted(tmp_path, ["<:>"], template=CALLING_TEMPLATES.get(template, template))
+    start, late = [*HI, calling("a", "b")], result("a", "ONE")
+    expected = prompt(model, [*start, late, *HI], tools=tools())
+    assert prompt(model, [*start, *HI, late], tools=tools()) == expected

@@ -1,5 +1,6 @@
 """A pin is of one version of its source, as the source has it now."""
 
+import fcntl
 import json
 import os
 import shutil
@@ -14,11 +15,12 @@ from huggingface_hub import constants
 from msgspec.structs import replace
 from obstore.store import S3Store
 
-from ringserve.backends import remote
+from ringserve.backends import download, remote
 from ringserve.backends.folder import WEIGHTS
 from ringserve.backends.freshness import View
 from ringserve.backends.llama import checkpoint
 from ringserve.backends.pieces import MANIFEST
+from ringserve.backends.registry import backend_for
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.local import RINGSERVE
 from ringserve.proof.plans import ring, write_plan
@@ -374,6 +376,20 @@ def test_another_command_leaves_a_running_ones_download_alone(tmp_path, web, pla
     for seed in 2, 3:
         pinned_by_command(plan(f"{web.url}/v{seed}"))
     assert (copy / WEIGHTS).exists() and len(list(copy.parents[1].iterdir())) == 2
+
+
+def test_no_other_command_can_rewrite_a_download_before_it_is_pinned(
+    tmp_path, web, plan, monkeypatch
+):
+    def try_meanwhile(folder):
+        with pytest.raises(BlockingIOError), download._locked(folder, fcntl.LOCK_NB):
+            pass
+        tried.append(folder)
+        return backend_for(folder)
+
+    web.folder, tried = release(tmp_path / "v1"), []
+    monkeypatch.setattr("ringserve.protocol.plan.file.backend_for", try_meanwhile)
+    assert [read_plan(plan(web.url))[1].inventory.copy] == list(map(str, tried))
 
 
 def break_off(web, refusals):

@@ -11,7 +11,7 @@ import hashlib
 import os
 import shutil
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
 
@@ -62,13 +62,18 @@ def likely_etags(path: Path) -> tuple[str, ...]:
     return md5.hexdigest(), sha256.hexdigest(), f"{_md5(b''.join(parts)).hexdigest()}-{len(parts)}"
 
 
-def download(source: Source, may_read_any_file: Callable[[Path], bool]) -> Path:
-    """Return the copy's folder. The question about its back end is put once it has the config."""
+def download(source: Source, may_read_any_file: Callable[[Path], bool], held: ExitStack) -> Path:
+    """Return the copy's folder, which no other command rewrites until `held` is closed.
+
+    The question about its back end is put once it has the config.
+    """
     home = Path(os.environ.get("RINGSERVE_CACHE") or "~/.cache/ringserve").expanduser()
     cache = home.absolute() / "pinned"
     files = cache / hashlib.sha256(source.url.encode()).hexdigest()[:32] / "files"
     try:
         _occupy(files.parent)
+        # For another command, the same URL may have another endpoint or query.
+        held.enter_context(_locked(files))
         _Download(source, files, may_read_any_file).run()
     except OSError as error:
         raise ModelError(
@@ -110,10 +115,9 @@ class _Download:
         """The files that came wholly from the cache, and that nothing has shown to be changing."""
 
     def run(self) -> None:
-        with _locked(self._files):
+        changed = self._attempt()
+        if changed and changed <= self._reused:  # It was the cache that was out of date.
             changed = self._attempt()
-            if changed and changed <= self._reused:  # It was the cache that was out of date.
-                changed = self._attempt()
         # Another try could fall between two files of an upload, and find nothing amiss.
         # Safeguard: a download is of one version
         if changed:

@@ -21,6 +21,8 @@ UNASKED = "unasked"
 """An effort that turns off a template's switch for thinking, but adds nothing to its prompt."""
 CALL_TAGS = ("<tool_call>", "</tool_call>")
 MARKERS = (*CALL_TAGS, "[TOOL_CALLS]", "[CALL_ID]", "[ARGS]")
+SILENT_MARKER = "<|python_tag|>"
+"""Llama 3.1 may begin a call with it. It has no text, so a grammar never sees it."""
 RESULT_TAGS = ("<tool_response>", "</tool_response>")
 """What some clients put around a tool's result themselves."""
 

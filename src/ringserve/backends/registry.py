@@ -3,6 +3,7 @@
 import functools
 import importlib
 from collections.abc import Iterable, Mapping
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -77,13 +78,17 @@ def renewed(pin: Pin) -> Pin:
     return replace(pin, rules=max(pin.rules, RULES))
 
 
-def resolve_model(text: str, base: Path, patience_s: float = 0) -> Path:
+def resolve_model(
+    text: str, base: Path, patience_s: float = 0, held: ExitStack | None = None
+) -> Path:
     """Return the absolute folder that a plan's `model` value means. It need not exist here.
 
-    A Hugging Face name or a URL is downloaded first.
+    A Hugging Face name or a URL is downloaded first. A URL's copy stays as it is while `held` is
+    open.
     """
     if is_url(text):
-        return download(Source(text, patience_s), _needs_plug_in)
+        with ExitStack() as own:
+            return download(Source(text, patience_s), _needs_plug_in, held or own)
     if hub.is_name(text, base):
         return hub.download(text, base)
     return (base / Path(text).expanduser()).resolve()

@@ -4,6 +4,7 @@ import argparse
 import datetime
 import sys
 import time
+from contextlib import ExitStack
 from pathlib import Path
 
 from ringserve.backends.interface import ModelError
@@ -45,9 +46,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    reference = Reference(
-        resolve_model(args.model, Path.cwd()), args.date and args.date.isoformat()
-    )
+    with ExitStack() as held:
+        folder = resolve_model(args.model, Path.cwd(), held=held)
+        reference = Reference(folder, args.date and args.date.isoformat())
     context_tokens = min(args.context_tokens, reference.pin.context_tokens or args.context_tokens)
     refusals = []
     for number, line in enumerate(sys.stdin.buffer, 1):

@@ -23,7 +23,7 @@ from msgspec import Raw, Struct, json, msgpack
 
 from ringserve.backends.answer import NO_TOKEN, Finish
 from ringserve.backends.attachments import MAX_SAMPLER_BYTES, samplers
-from ringserve.backends.features import CALL_TAGS, MARKERS, Logprob, Sampling
+from ringserve.backends.features import CALL_TAGS, MARKERS, SILENT_MARKER, Logprob, Sampling
 from ringserve.backends.interface import Floats, PromptError, Token
 from ringserve.backends.sampling import grammar
 from ringserve.backends.sampling.draw import GREEDY_BELOW, exact_log, log_total, pick
@@ -32,8 +32,6 @@ from ringserve.backends.sampling.thinking import Thought
 from ringserve.backends.text.vocabulary import Vocabulary
 from ringserve.rows import HAS_SAMPLER, MAY_END, PROBE, SCORE, Table, TokenIds
 
-SILENT_MARKER = "<|python_tag|>"
-"""Llama 3.1 may begin a call with it. It has no text, so a grammar never sees it."""
 MAX_GRAMMAR_BYTES = 2 << 20
 _CALL_START = re.compile(rb'<tool_call>\s*(\{\s*"name")')
 

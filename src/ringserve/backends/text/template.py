@@ -31,7 +31,7 @@ from ringserve.backends.features import UNASKED, CallFormat, Chat
 from ringserve.backends.folder import digest
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.text.files import TextFiles
-from ringserve.backends.text.turns import FORMS, Form
+from ringserve.backends.text.turns import FORMS, Form, results_at_calls
 from ringserve.backends.text.vocabulary import Vocabulary
 from ringserve.backends.think_tags import ends_a_thought
 
@@ -377,7 +377,7 @@ def _check_user_begins(messages: list[dict[str, Any]]) -> None:
 def _one_call_a_turn(messages: list[dict[str, Any]]) -> list[dict[str, Any]]:
     """Give each call a message of its own, which its result follows."""
     turns = []
-    pending = messages[::-1]
+    pending = results_at_calls(messages, least=2)[::-1]
     while pending:
         message = pending.pop()
         calls = message.get("tool_calls", ())

@@ -19,7 +19,7 @@ _INSTRUCTING = ("system", "developer")
 
 def alternating(messages: list[_Message]) -> list[_Message]:
     turns: list[_Message] = []
-    for message in _with_every_result(messages):
+    for message in _with_every_result(results_at_calls(messages)):
         if message["role"] == "developer":
             message = message | {"role": "system"}
         role = message["role"]
@@ -36,6 +36,20 @@ def alternating(messages: list[_Message]) -> list[_Message]:
             turns.append({"role": "user", "content": ""})
         turns.append(message)
     return turns
+
+
+def results_at_calls(messages: list[_Message], least: int = 1) -> list[_Message]:
+    """Move results up to their calls, for each message that has at least so many calls."""
+    turns: list[list[_Message]] = []
+    calling: list[_Message] | None = None
+    for message in messages:
+        if message["role"] == "tool" and calling:
+            calling.append(message)
+            continue
+        turns.append([message])
+        if calls := message.get("tool_calls"):
+            calling = turns[-1] if len(calls) >= least else None
+    return [message for turn in turns for message in turn]
 
 
 def _with_every_result(messages: list[_Message]) -> list[_Message]:

@@ -62,4 +62,6 @@ class ApiError(RingserveError):
 
 
 def failed_answer(cause: str) -> ApiError:
-    return ApiError("invalid_value" if cause == NO_TOKEN else "model_error", cause)
+    if cause == NO_TOKEN:
+        return ApiError("invalid_value", cause, param="stop_token_ids")
+    return ApiError("model_error", cause)

@@ -14,7 +14,14 @@ from msgspec.structs import asdict, replace
 
 from ringserve.backends.answer import Options
 from ringserve.backends.choices import Choices
-from ringserve.backends.features import MARKERS, Chat, Features, Sampling, ThinkingBudget
+from ringserve.backends.features import (
+    MARKERS,
+    SILENT_MARKER,
+    Chat,
+    Features,
+    Sampling,
+    ThinkingBudget,
+)
 from ringserve.backends.interface import PromptError, Tokenizer
 from ringserve.gateway.api.blocks import BlockEncoder, SummarizedText
 from ringserve.gateway.api.choices import ChoicesText, Echo, Several
@@ -327,7 +334,7 @@ def _calling(extras: Extras, features: Features, thinking: Thinking) -> Calling 
 def _budget(
     tokens: int | None, thinking: Thinking | None, features: Features
 ) -> ThinkingBudget | None:
-    if tokens is None or thinking is None or (thinking.preamble is None and not thinking.opened):
+    if tokens is None or thinking is None or thinking.preamble is None:
         return None
     closing = features.text(thinking.tags[1], False).tolist()
     return ThinkingBudget(
@@ -344,6 +351,9 @@ def _spelled_tokens(ask: Ask, features: Features) -> tuple[int, ...]:
         return features.special_tokens(ask.stop)
     if features.silent_tokens is None:
         raise unsupported("skip_special_tokens", "is not supported by this model")
+    if features.call_format == "llama3" and ask.extras.constraint.functions:  # It frames a call.
+        framing = features.special_tokens([SILENT_MARKER.encode()])
+        return tuple(token for token in features.silent_tokens if token not in framing)
     return features.silent_tokens
 
 

@@ -35,6 +35,8 @@ class Thinking(Struct, frozen=True):
     """The tokenizer puts a space before a text's first word, which is no part of the text."""
     preamble: str | None = ""
     """The text that the answer continues, or None if no thinking can follow that."""
+    midway: bool = False
+    """The thinking that it continues has text, so line breaks that come next belong to no tag."""
 
 
 def thinking_after(
@@ -53,7 +55,10 @@ def thinking_after(
     ending, begun = ("".join(normalize("NFKC", text).split()) for text in (ending, begun))
     # Safeguard: a prompt can open thinking
     opened = ending.removesuffix(begun).endswith(opener) or has_opened
-    return Thinking(tags, opened and closer not in begun, shown, padded, preamble)
+    if opened and closer not in begun:
+        midway = bool(begun) and not begun.endswith(opener)
+        return Thinking(tags, True, shown, padded, midway=midway)
+    return Thinking(tags, False, shown, padded, preamble)
 
 
 class ThoughtParser:
@@ -71,7 +76,7 @@ class ThoughtParser:
             self._place = "inside"
         self._preamble = thinking.preamble or ""
         """The text that has been released at the start."""
-        self._after_tag = thinking.opened
+        self._after_tag = thinking.opened and not thinking.midway
         """Only line breaks have come since a tag."""
         self._held = ""
         """Text that may yet turn out to belong to a tag."""

@@ -87,7 +87,7 @@ class CallParser:
         self._name_first = calling.format == "mistral_args"
         self._arguments: list[list[str]] = []
         """Of each call so far."""
-        self._malformed = False
+        self._malformed = self._was_first_malformed = False
         self._read: Callable[[str], None] = self._at_start
         """The state, as the method that takes the next character."""
         if calling.or_json:
@@ -130,7 +130,7 @@ class CallParser:
         """Whether all that was meant as a call is one, with a JSON object for its arguments."""
         arguments = map(read_arguments, map("".join, self._arguments))
         if self._calling.one_call and self.calls > 1:
-            return next(arguments) is not None
+            return not self._was_first_malformed and next(arguments) is not None
         return not self._malformed and None not in arguments
 
     def feed(self, text: str, finish: int) -> list[Event]:
@@ -459,6 +459,8 @@ class CallParser:
         return name in self._calling.names or bool(self._opener and NAME.fullmatch(name))
 
     def _begin(self, name: str) -> None:
+        if self.calls == 1:
+            self._was_first_malformed = self._malformed
         token = digest(self._calling.salt + str(self.calls).encode()).hex()[:24]
         self._release(Call(self.calls, f"call_{token}", name))
         self._arguments.append([])

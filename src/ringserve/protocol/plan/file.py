@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -70,9 +70,14 @@ def make_manifest(path: Path) -> Manifest:
 
 
 def _pin_model(path: Path, written: Plan, *, with_traits: bool = False) -> Manifest:
-    base, model = path.absolute().parent, public(written.model)
-    folder = resolve_model(written.model, base, written.reload.place_s)
-    backend = backend_for(folder)
+    base = path.absolute().parent
+    with ExitStack() as held:
+        folder = resolve_model(written.model, base, written.reload.place_s, held)
+        return _pin_folder(folder, written, base, with_traits)
+
+
+def _pin_folder(folder: Path, written: Plan, base: Path, with_traits: bool) -> Manifest:
+    backend, model = backend_for(folder), public(written.model)
     settings = own_settings(written.settings, backend.settings_table)
     with unchanging(folder) as read:
         pin = backend.pin(folder, settings)
