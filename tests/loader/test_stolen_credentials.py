@@ -50,6 +50,17 @@ def test_after_one_rotation_a_leaked_loader_s_key_halts_nothing(folder):
     assert world.core.sure
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery needs the old key")
+def test_after_one_rotation_a_leaked_loader_s_key_misleads_no_recovery(folder):
+    world = World(signer=(leaked := credentials.signer(folder)))
+    world.load(plan("a"))
+    world.signer, thief = rotated(folder), world["h2"]
+    thief.known = leaked.sign(replace(thief.known, tombstones=Tombstones(((1, 1),))))
+    world.lose_journal()
+    world.recover()
+    assert world.states() == {1: "serving"}
+
+
 def test_an_old_store_shows_after_a_rotation_that_no_node_has_heard_of(folder):
     world = World(signer=credentials.signer(folder))
     world.load(plan("a"))

@@ -17,6 +17,6 @@ without the keys file, could be closed by giving heads the keys' hashes. It was 
 
 **A credential with no name poses as any node of its role.** Machines that hold the same secret can give the same
 proofs, so no check can tell them apart. `--name` gives each its own. Test:
-`test_a_credential_with_no_name_cannot_be_two_nodes`.
+`test_an_exported_credential_cannot_be_two_nodes`, since [exports now need a name](../commands/nameless-credential-by-default.md).
 
 **Cost.** Not measured.

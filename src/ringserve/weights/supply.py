@@ -116,6 +116,7 @@ class Supplies:
         if not (share := self._shares.get(want.generation)):
             # Safeguard: a node that has not heard of a load does not deny having its weights
             raise LinkError(f"this node has not heard of generation {want.generation}")
+        # Safeguard: a peer gets only the weights that it was granted
         if want.digest not in self._granted_to(link.peer, share, want.grant):
             raise LinkError(f"{link.peer.role} {link.peer.name} was not assigned these weights")
         sent, send = 0, partial(self._send, link, pipe, want)
