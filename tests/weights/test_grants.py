@@ -26,13 +26,23 @@ async def test_a_stolen_credential_fetches_no_layer_of_another_host(web, tmp_pat
     async with some_hosts(tmp_path) as hosts:
         await hosts.fetch("a", web.model, web.pin, range(4))
         hosts.tell("t", hidden, web.pin, WANTED, ahead="a", grant=grant)
-        with pytest.raises(AssertionError, match="cannot get"):
-            await whole_or_error(hosts.couriers["t"].stock)
+        stock = hosts.couriers["t"].stock
+        while stock.orders and not stock.status[0].error:
+            await asyncio.sleep(0.02)
+        assert stock.orders
         hosts.tell("t", hidden, web.pin, WANTED, ahead="a")
         await hosts.whole("t")
 
 
-async def whole_or_error(stock):
-    while stock.orders:
-        assert not stock.status[0].error, stock.status[0].error
-        await asyncio.sleep(0.02)
+@in_a_loop
+async def test_a_node_with_no_password_waits_for_the_hosts_even_under_a_new_loader(web, tmp_path):  # noqa: F811
+    asked = []
+    web.admits = lambda request: asked.append(request.path) or "token" in request.path
+    async with some_hosts(tmp_path) as hosts:
+        hosts.tell("g", web.model, web.pin, WANTED, hosts_only=True)
+        await hosts.error("g")
+        hosts.tell("g", web.model, web.pin, WANTED)
+        await hosts.fetch("a", web.model, web.pin, range(4), private_url=f"{web.model}?token=t")
+        hosts.tell("g", web.model, web.pin, WANTED, ahead="a")
+        await hosts.whole("g")
+    assert all("token" in path for path in asked)

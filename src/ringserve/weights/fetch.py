@@ -60,7 +60,9 @@ class Fetch:
     def reroute(self, share: Share, addresses: dict[str, str]) -> None:
         """A holder that the loader has lost touch with may still have the only copy."""
         holders = dict.fromkeys((*share.holders, *self.choices.share.holders))
-        share = replace(share, holders=tuple(holders))
+        # A loader that restarts forgets that the URL has credentials.
+        hosts_only = share.hosts_only or self.choices.share.hosts_only
+        share = replace(share, holders=tuple(holders), hosts_only=hosts_only)
         if share != self.choices.share:
             self._rerouted.set()
         self.choices.share = share
