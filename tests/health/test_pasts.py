@@ -72,10 +72,13 @@ def test_a_past_counts_only_beside_one_that_is_as_old(other, slow):
     assert set().union(*found) == slow
 
 
-@pytest.mark.xfail(
-    strict=True, reason="an uneven plan with a slowness that both share looks the same"
-)
 def test_a_host_that_slowed_is_found_beside_a_sound_one_that_has_restarted_since():
     slowness = Slowness(2, 0.008, of_links=False)
     samples = {1: Sample("h1", 0.01, 1, 0.01, 6), 2: Sample("h2", 0.03, 1, 0.01, 60)}
     assert set().union(*(slowness.find(samples, now) for now in range(20))) == {2}
+
+
+def test_a_smaller_stage_that_began_after_all_had_slowed_says_nothing_against_a_larger():
+    slowness = Slowness(2, 0.008, of_links=False)
+    samples = {1: Sample("h1", 0.01, 1, 0.01, 6, 1), 2: Sample("h2", 0.03, 1, 0.01, 60, 3)}
+    assert not any(slowness.find(samples, now) for now in range(20))

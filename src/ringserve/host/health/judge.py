@@ -23,6 +23,7 @@ import math
 from collections import defaultdict
 from collections.abc import Collection, Container, Hashable, Iterator, Sequence
 from dataclasses import dataclass, replace
+from itertools import pairwise
 
 from ringserve.host.health.links import Link, links, row_links
 from ringserve.host.health.slowness import SAMPLE_S, Sample, Slowness
@@ -191,6 +192,10 @@ class Judge:
     def _moved(self, ring: Ring) -> None:
         if self._ring:
             self._sampled_at = self._now + CALM_S
+            for old, new in zip(
+                pairwise(self._ring.stage_hosts), pairwise(ring.stage_hosts), strict=True
+            ):
+                self._link_costs.succeed(old, new)
         self._ring = ring
         self._stalls.keep(ring.hosts)
         self._forget_slowness()
@@ -294,7 +299,8 @@ class Judge:
         for stage in evidence.stages:
             if stage and stage.row_s and stage.state == "ready":
                 cost_s = stage.fixed_s + PROBE_ROWS * stage.row_s
-                past = stage.usual_s, stage.usual_age_s
+                layers = len(evidence.ring.stages[stage.index].layers)
+                past = stage.usual_s, stage.usual_age_s, layers
                 samples[stage.index] = Sample(hosts[stage.index], cost_s, stage.busy, *past)
         slow = self._stage_costs.find(samples, self._now)
         # A ring that has stopped measures nothing, so its hosts stay as they last were.

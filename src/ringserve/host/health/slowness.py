@@ -6,10 +6,12 @@
 - Hosts that are all short of something are slow in turn. So a stage is also compared with the worst
   that any other host's has lately been, unless that host holds the ring up now too.
 - A stage's past belongs to its place in the ring, so a standby that is no better is found slow too.
-  A link's belongs to its two hosts, since a network may have several speeds.
+  A link's belongs to its two hosts, since a network may have several speeds. A standby's link may
+  be `OTHER_SPEED` times slower than the one that it replaces, before any of that counts.
 - Hosts keep the least of their own costs too, so that a new loader or generation does not take a
   sick host's for normal. Such a past is compared only with others that are as old, since a younger
-  one may have begun after all hosts had slowed.
+  one may have begun after all hosts had slowed. But a younger stage whose layers cost what this
+  one's used to shows that the work has not changed.
 """
 
 from collections.abc import Callable, Hashable, Iterable
@@ -24,6 +26,11 @@ slow may work for half of that."""
 SAMPLE_S = 0.5
 SMOOTHING = 0.1
 PEAK_HALF_LIFE_S = 15.0
+OTHER_SPEED = 3.0
+SAME_COST = 1.25
+BESIDE_THE_QUICKEST = 1.5
+"""Two sick hosts may slow most links. So the others excuse a link by at most so many times what the
+least slowed of them shows."""
 SAME_AGE_S = 5.0
 """Pasts that began together differ in age by less than this."""
 
@@ -39,6 +46,7 @@ class Sample(NamedTuple):
     busy: float
     usual: float = 0
     usual_age_s: float = 0
+    layers: int = 1
 
 
 @dataclass
@@ -57,7 +65,7 @@ class Usual:
         self._samples += 1
         self.smooth += (cost - self.smooth) * max(SMOOTHING, 1 / self._samples)
         # The first samples come from a few probes, so they set no record.
-        if self._samples * SMOOTHING > 1:
+        if self._samples * SMOOTHING >= 1:
             self.least = min(self.least or self.smooth, self.smooth)
 
     def tick(self, elapsed_s: float, cost: float) -> None:
@@ -86,13 +94,23 @@ class _Past:
         return sample.cost / (self.usual.least or self.usual.smooth)
 
 
+def _middle_link(ratios: Iterable[float]) -> float:
+    ordered = sorted(ratios)
+    return min(median_low(ordered), BESIDE_THE_QUICKEST * max(1, ordered[0]))
+
+
+def _is_as_it_was(other: Sample, slow: Sample) -> bool:
+    usual = slow.usual * other.layers / slow.layers
+    return usual / SAME_COST < other.cost < usual * SAME_COST
+
+
 class Slowness(Generic[Key]):
     """What is `limit` times as costly as it should be, and by `excess` at least, is slow."""
 
     def __init__(self, limit: float, excess: float, *, of_links: bool) -> None:
         """One sick host slows two links with different senders, so neither may excuse the other."""
         self._keeps_peaks = not of_links
-        self._middle: Callable[[Iterable[float]], float] = median_low if of_links else median
+        self._middle: Callable[[Iterable[float]], float] = _middle_link if of_links else median
         self._limit = limit
         self._excess = excess
         self._pasts: dict[Key, _Past] = {}
@@ -100,6 +118,10 @@ class Slowness(Generic[Key]):
     def start_again(self) -> None:
         for past in self._pasts.values():
             past.slow_since = None
+
+    def succeed(self, old: Key, new: Key) -> None:
+        if old in self._pasts and new not in self._pasts:
+            self._pasts[new] = _Past(Usual(OTHER_SPEED * self._pasts[old].usual.least))
 
     def find(self, samples: dict[Key, Sample], now: float) -> dict[Key, float]:
         """How many times too costly each slow one is."""
@@ -122,7 +144,7 @@ class Slowness(Generic[Key]):
             for key, (host, cost, busy, *_) in samples.items()
             if self._is_slow(cost, ratios[key]) and self._holds_up(busy, ratios[key])
         }
-        for key, (host, cost, busy, _, age_s) in samples.items():
+        for key, (host, cost, busy, _, age_s, _) in samples.items():
             past = self._pasts[key]
             ratio = ratios[key]
             if remembered[key] >= self._limit:
@@ -133,6 +155,9 @@ class Slowness(Generic[Key]):
                 # Safeguard: hosts that are slow in turn share a fault
                 ratio /= max(1, usual, *peaks)
                 as_old = [each for each in others if samples[each].usual_age_s > age_s - SAME_AGE_S]
+                as_old = as_old or [
+                    each for each in others if _is_as_it_was(samples[each], samples[key])
+                ]
                 if as_old:
                     usual = self._middle(remembered[other] for other in as_old)
                     ratio = max(ratio, remembered[key] / max(1, usual, *peaks))

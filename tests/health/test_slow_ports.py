@@ -1,17 +1,10 @@
-"""What still goes wrong with sick hosts and restarts. The page of known issues has each."""
-
-import pytest
+"""Slow links that do not stand out from their own past, or from the ring's middle link."""
 
 from tests.health.scenes import HOSTS, RING, slow_port
 from tests.loader.scenes import in_force, lose
 from tests.loader.world import World, plan
 
 
-def known(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-@known("a link that was always slow cannot be told from a network of mixed speeds")
 def test_a_standby_with_a_slow_link_is_left():
     world = World(f"{HOSTS} h7 h8")
     world["h7"].bytes_per_s = 1e8
@@ -21,7 +14,6 @@ def test_a_standby_with_a_slow_link_is_left():
     assert in_force(world)[1] == "h1 h2 h8 h4"
 
 
-@known("a link is compared with the ring's middle one, and four of these five are slow")
 def test_two_hosts_leave_whose_ports_slow_most_of_the_links():
     world = World("h1 h2 h3 h4 h5 h6 h7 h8")
     world.load(plan("a", {"east": "h1 h2 h3 h4 h5 h6"}, "h7 h8"))
