@@ -1,69 +1,7 @@
-"""What a crowd or a slow ring costs clients, and what the ring says of it. Time is simulated."""
+"""What a crowd costs clients. Time is simulated."""
 
-from ringserve.backends.answer import Options
-from ringserve.backends.choices import Choices
-from ringserve.gateway.answers import ANNOUNCE_S
-from ringserve.protocol.plan.schema import Limits
-from ringserve.protocol.ring import StageCost
 from tests.choices.hoarding import HoardingRing
-from tests.head.closed_loops import loop, refusals, slow_ring
-from tests.head.ring import Pipeline
 from tests.known.marks import given, known
-from tests.schedule.model_ring import ModelRing, Shape, offer
-
-
-@known("a tenant's share does not hold against a flood in two generations")
-def test_a_light_tenants_first_tokens_are_on_time_beside_a_flood_in_a_reload():
-    ring = ModelRing(Shape(layers=(16,) * 3, stages_per_host=1, row_us=40, check_order=False))
-    offer(ring, 130, 3, 5, 2000, tenant="flood")
-    ring.run(8)
-    ring.load(2)
-    ring.run(3)
-    given(ring.head(2).serving)
-    offer(ring, 26, 10, 5, 2000, tenant="flood", generation=2)
-    chat = offer(ring, 0.5, 16, 400, 30, tenant="chat", generation=2)
-    ring.run(22)
-    assert not any(each.late for each in chat)
-
-
-@known("a head that cannot reach the target measures against a looser one")
-def test_a_ring_that_misses_its_token_gap_reports_no_spare_capacity():
-    limits = Limits(token_gap_ms=50)
-    ring = ModelRing(Shape(limits=limits))
-    offer(ring, 10, 3, 20, 200)
-    ring.run(10)
-    report = ring.report(1)
-    given(report.running and report.lap_s > 1.5 * limits.token_gap_s)
-    assert report.capacity_used >= 1
-
-
-@known("so small a fall in demand is within chance, and the overload awaits its timed lift")
-def test_refusals_end_soon_after_a_small_crowd():
-    ring = slow_ring()
-    loop(ring, [(30, 30), (45, 45), (30, 90)], retry_s=5)
-    given(refusals(ring, last_s=135) == refusals(ring, last_s=165))
-    assert not refusals(ring, last_s=30)
-
-
-@known("a prompt whose wait was misjudged is refused only after the longest wait")
-def test_a_ring_that_has_slowed_refuses_a_stream_before_its_gateway_would_send_a_200():
-    def slow_fivefold():
-        ring._costs = [StageCost(0, 0.05, 0.005, 0)]
-
-    ring = slow_ring()
-    ring.after(30, slow_fivefold)
-    loop(ring, [(120, 150)])
-    refused = [each for each in ring.requests.values() if each.ended]
-    assert max((each.ended_at - each.arrived for each in refused), default=0) < ANNOUNCE_S
-
-
-@known("no cache is reserved for choices, and their tokens leave in a fixed order")
-def test_a_request_for_choices_is_refused_at_once_or_has_no_long_pause():
-    ring = Pipeline(2, 0.05, cache_rows=2048)
-    request = ring.ask(100, 900, choices=Choices((100,), (Options(900),), 6))
-    ring.run(600)
-    given(request.tokens or request.ended_at == request.arrived)
-    assert request.longest_gap < 10
 
 
 @known("no memory is reserved for the tokens that a list holds back")

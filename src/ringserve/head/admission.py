@@ -8,6 +8,7 @@ so a flood gets no other tenant refused. `backlog` moves that limit.
 
 import math
 from collections import defaultdict
+from collections.abc import Iterator
 
 from ringserve.head.backlog import Backlog
 from ringserve.head.session import Priority, Session, Tenant
@@ -34,6 +35,9 @@ FEW_RIVALS = 8
 MOST_WEIGHED = 64
 """A new prompt is judged against so many of a queue's last ones. Those before them count as a sum
 of rows that is ahead of it, or a burst would cost the head its size squared."""
+JUDGED_AGAIN_S = 36.0
+"""A prompt that has waited so long is refused if it would not start within the longest wait either.
+Its gateway sends a stream's status line after 40 s, and can then give no 429."""
 MOST_WARMING = 256
 """The most sessions that only fill the prefix cache."""
 
@@ -79,7 +83,7 @@ class Admission:
     ) -> float | None:
         work, tenant = self._work, session.tenant
         backlog = self._backlogs.get(tenant.name) or Backlog(self._served_s)
-        backlog.demand += 1
+        backlog.count_request()
         if work.waiting.replaying:  # They may have come since the last tick.
             backlog.since = self._served_s
         wait_s = tenant.stuck_s
@@ -223,7 +227,7 @@ class Admission:
         # Late prompts also let the tenant's prompts in other generations pass.
         return min(each.tenant.stuck_s for each in self._work.shares.queues_of(tenant)) + passed_s
 
-    def overdue(self, limits: Limits) -> list[Session]:
+    def overdue(self, limits: Limits, now: float) -> list[Session]:
         """The prompts whose wait was predicted wrongly, and which must be refused after all."""
 
         def is_overdue(session: Session) -> bool:
@@ -240,7 +244,45 @@ class Admission:
             )
             return is_stuck and not self._work.room.is_within_share(session)
 
-        return [each for each in self._work.waiting if is_overdue(each)]
+        waiting = self._work.waiting
+        hopeless = (
+            each for queue in waiting.queues.values() for each in self._hopeless(queue, limits, now)
+        )
+        return [*filter(is_overdue, waiting), *hopeless]
+
+    def _hopeless(self, queue: TenantQueue, limits: Limits, now: float) -> Iterator[Session]:
+        """Judge the prompts that have waited long. Those that stay must then start in time."""
+        waited_s = {
+            each: self._served_s - each.silent_since
+            for each in queue.sessions
+            if each.silent_since < self._served_s - JUDGED_AGAIN_S
+            and each.refusable
+            and not each.has_begun
+        }
+        if not waited_s:
+            queue.is_pressed = False
+            return
+        # One that was taken as on time has lost its place, and goes right behind the others.
+        late_s = self._work.capacity.late_s + 1
+        in_line = {
+            each: each.deadline
+            for each, age_s in waited_s.items()
+            if each.priority is Priority.LATE and each.deadline < now - age_s + late_s
+        }
+        last = max(in_line.values(), default=0)
+        for session in waited_s:
+            if now > session.token_due and session not in in_line:
+                self._work.waiting.make_late(session, last)
+        row_s = self._wait_s(queue.tenant, [queue]) / queue.rows / SURE_RATE
+        rows, queue.is_pressed = 0, False
+        for session in queue.sessions:
+            if session in waited_s:
+                left_s = limits.longest_wait_s - waited_s[session]
+                if rows * row_s > left_s:
+                    yield session
+                    continue
+                queue.is_pressed |= OVERDUE_QUEUES * rows * row_s + limits.first_token_s > left_s
+            rows += session.unsent_rows
 
 
 def _length_s(session: Session, limits: Limits) -> float:

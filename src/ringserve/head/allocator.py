@@ -141,6 +141,28 @@ class Allocator:
     def give_turn(self, session: Session, rows: int) -> None:
         self.turns.setdefault(session, self._turn_s(rows))
 
+    def swap(self, choices: Iterable[Session], still_s: float) -> bool:
+        """Have a request's choices that are ahead give their blocks to those that it waits for."""
+        running = (each for each in choices if each.state is not State.CLOSED)
+        ordered = sorted(running, key=lambda each: each.ending.count)
+        behind = [each for each in ordered if each.ending.count == ordered[0].ending.count]
+        ahead = [each for each in ordered[len(behind) :] if each.state in STREAMING]
+        has_swapped, rows = False, 0
+        for session in (each for each in behind if each.state is State.WAITING and each.lacks_room):
+            still_s -= self._turn_s(session.unsent_rows)
+            rows += len(session.tokens) - session.borrowed_rows
+            givers = []
+            while rows > 0 and ahead:
+                givers.append(giver := ahead.pop())
+                rows -= len(giver.tokens) - max(giver.borrowed_rows, session.borrowed_rows)
+            if rows > 0 or still_s < 0:
+                break
+            for giver in givers:
+                self.preempt(giver)
+            self.give_turn(session, session.unsent_rows)
+            has_swapped = True
+        return has_swapped
+
     def _turn_s(self, rows: int) -> float:
         return TURN * rows / self._capacity.most_rows_per_s
 

@@ -11,7 +11,8 @@ journal/decisions/overloads-end.md have what each part gains.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from statistics import fmean
 
 from ringserve.protocol.plan.schema import Limits
 
@@ -36,6 +37,10 @@ and the first gives clients only `BURST_S` to return."""
 DEMAND_S = 5.0
 FALL = 0.8
 """Demand is the requests of about the last `DEMAND_S`. It has fallen at this share of a level."""
+SPELL_S = 10.0
+SPELLS = 3
+LASTING_FALL = 0.9
+"""A smaller fall stands out from chance once it has lasted for so many spells."""
 
 
 @dataclass(slots=True)
@@ -56,8 +61,17 @@ class Backlog:
     """The tenant's recent requests, refused or not."""
     excess_demand: float = 0
     """The least demand that is known to be too much: its peak, or that at a lift which failed."""
+    spells: list[int] = field(default_factory=lambda: [0])
+    """The requests in each of an overload's last spells, and in the present one."""
+    spell_s: float = 0
+    calmest_spell: float = math.inf
+    """The fewest that a spell had before the last lift."""
     lift_at: float = math.inf
     return_s: float = BURST_S
+
+    def count_request(self) -> None:
+        self.demand += 1
+        self.spells[-1] += 1
 
     def limit_s(self, queue_s: float, wait_s: float, now: float) -> float:
         """The longest wait for a new prompt, which would find a queue of `wait_s`."""
@@ -83,6 +97,7 @@ class Backlog:
             self.since = now
         self.burst_s = wait_s if before < self.since + BURST_S else min(self.burst_s, wait_s)
         self.demand *= math.exp((before - now) / DEMAND_S)
+        self._count_spells(now - before)
         if before >= self.lift_at:
             self._watch_lift(sessions, before, now)
             return
@@ -99,12 +114,29 @@ class Backlog:
         if self.return_s < RETURN_S:  # No lift has failed yet.
             self.excess_demand = max(self.excess_demand, self.demand)
         has_fallen = self.demand < FALL * self.excess_demand - 1.5 * _chance(self.excess_demand)
+        has_fallen |= self._has_stayed_lower()
         # Safeguard: an overload is lifted once its crowd has gone
         if has_fallen and not is_long and self.lift_at < math.inf:
             self.lift_at, self.return_s = now, RETURN_S
         if now >= self.lift_at:
             self.long_since, self.most_sessions = math.inf, 0
             self.excess_demand = min(self.excess_demand, self.demand)
+            # In an overload's first spell, many clients are still in the queue.
+            self.calmest_spell = min([self.calmest_spell, *self.spells[1:-1]])
+
+    def _count_spells(self, passed_s: float) -> None:
+        self.spell_s += passed_s
+        if self.lift_at == math.inf:
+            self.spells, self.spell_s, self.calmest_spell = [0], 0, math.inf
+        elif self.spell_s >= SPELL_S:
+            self.spells, self.spell_s = [*self.spells[-SPELLS:], 0], 0
+
+    def _has_stayed_lower(self) -> bool:
+        calmest = self.calmest_spell
+        if calmest == math.inf:
+            return False
+        most = min(LASTING_FALL * calmest, calmest - 1.5 * _chance(calmest))
+        return fmean(self.spells[:-1]) < most
 
     def _watch_lift(self, sessions: int, before: float, now: float) -> None:
         if before < self.lift_at + self.return_s:

@@ -29,6 +29,8 @@ BYTES_PER_S = 4 << 20
 """The rest of them follow at this pace, or they could overfill the link to their gateway."""
 ENTRY_BYTES = 32
 """About what an entry takes besides its text."""
+SWAP_S = 3.0
+"""After so long with no entry, choices that lack room in the cache get that of those ahead."""
 MAX_GROUP_BYTES = 128 << 20
 MAX_RING_BYTES = 256 << 20
 """The memory of the entries that await their turn, for one group and for all. It is counted as it
@@ -67,6 +69,7 @@ class Group:
         self._unsure: dict[int, int] = {}
         self._first_sent_at: float | None = None
         self._failure: Entry | None = None
+        self._still_s = 0.0
         self._allowance = float(BURST_BYTES)
 
     def open(self, served_s: float, admits: Callable[[Session], bool]) -> bool:
@@ -176,6 +179,7 @@ class Group:
         numbered = enumerate([self._failure] if self._failure else self._paced(), self._given)
         entries = [(self.id, index, *entry) for index, entry in numbered]
         self._given += len(entries)
+        self._still_s *= not entries
         prefill_s = {self.id: now - (self._first_sent_at or now)}
         for at in range(0, len(entries), MESSAGE_ENTRIES):
             some = entries[at : at + MESSAGE_ENTRIES]
@@ -191,6 +195,14 @@ class Group:
 
     def tick(self, passed_s: float) -> None:
         self._allowance = min(self._allowance + passed_s * BYTES_PER_S, BURST_BYTES)
+        self._still_s += passed_s
+        has_tokens = self._given > self._choices.scores
+        if (
+            has_tokens
+            and self._still_s > SWAP_S
+            and self._work.allocator.swap(self.sessions, self._still_s)
+        ):
+            self._still_s = 0
         # Once one prompt has started, the others are not refused for waiting behind it.
         if any(session.attempt for session in self.sessions):
             for session in self.sessions:

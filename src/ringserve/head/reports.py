@@ -5,7 +5,8 @@ from operator import attrgetter
 
 from msgspec.structs import replace
 
-from ringserve.head.schedule.capacity import Use, use
+from ringserve.head.schedule.capacity import MOST_USED, Use, use
+from ringserve.head.schedule.planner import reachable_target_s
 from ringserve.head.service import Service
 from ringserve.head.session import Priority
 from ringserve.protocol.sessions import RingReport
@@ -21,6 +22,10 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
     conditions = dataclasses.replace(work.capacity.plan.conditions, costs=costs)
     tokens_per_s = totals.tokens.per_s(now)
     used = use(conditions, tokens_per_s, totals.prompt_rows.per_s(now))
+    gap_s = service.limits.token_gap_s
+    if work.queues.streams and gap_s < min(totals.trip_s, reachable_target_s(conditions)):
+        # That use is of a looser target, while the plan's own is missed already.
+        used = Use(max(used.share, min(totals.trip_s / gap_s, MOST_USED)), used.bottleneck)
     cache_used = work.cache.held / max(1, work.cache.most_quota, work.cache.held)
     sessions_used = len(work.sessions) / service.limits.sessions
     uses = used, Use(cache_used, ("cache", 0)), Use(sessions_used, ("sessions", 0))

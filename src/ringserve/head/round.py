@@ -114,14 +114,18 @@ class Round:
         plan, work = self.plan, epoch.work
         most, plain_rows = self._microbatch_rows(epoch), work.capacity.plain_rows_of
         plain_share = plan.conditions.costs.trip.row_s / plan.conditions.decode.trip.row_s
-        prompts = []
+        prompts, times = [], 1.0
         if work.shares.divides_microbatches:
             only = work.shares.is_owed if plan.crowded else work.shares.rides
             share = max(work.shares.riding_share, 1 / OWED_SHARE)
-            prompts = work.batcher.take_prefill(
-                math.ceil(share * most / plain_share), Lane.DECODE, now, only
-            )
-        left = most - round(plain_share * plain_rows(prompts))
+            if work.shares.riding_share:  # The share is of the other generations' microbatches too.
+                times = max(
+                    1, sum(map(self._microbatches, self.order)) / max(1, self._microbatches(epoch))
+                )
+            owed = math.ceil(share * most / plain_share)
+            times = min(times, max(1, (MAX_STEP_ROWS - most) / owed))
+            prompts = work.batcher.take_prefill(math.ceil(times * owed), Lane.DECODE, now, only)
+        left = most - round(plain_share * plain_rows(prompts) / times)
         streams = work.batcher.take_decodes(max(1, left), plan.weigh)
         rows = plan.weigh(len(streams), sum(end for _, _, end in streams))
         warming = []
@@ -138,6 +142,9 @@ class Round:
             self.to_go.popleft()
             step.hint = self.hint(self.next_at - self.sent[0].starts_at)
         return step, plain_rows(prompts)
+
+    def _microbatches(self, epoch: Epoch) -> int:
+        return math.ceil(epoch.work.queues.streams / self.plan.layout.microbatch_rows)
 
     def _streams(self, epoch: Epoch) -> int:
         queues = epoch.work.queues

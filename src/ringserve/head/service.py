@@ -251,7 +251,7 @@ class Service:
             else:
                 self.totals.refused += 1
                 self._tell(over, "overloaded", max(1, self.limits.queue_s / 2))
-        for session in self._admission.overdue(self.limits):
+        for session in self._admission.overdue(self.limits, now):
             if session.state is not State.CLOSED:  # It is if another of its group was overdue.
                 self._close(session.whole)
                 self._refuse(session, max(1, self.limits.queue_s / 2))

@@ -107,10 +107,15 @@ class Shares:
             return False
         is_full = plan.fullest.prefill_s < SLOW_PREFILL * plan.fullest.period_s
         has_rivals = len(self._tenants) > 1 or self._tenants.on_devices.absent_weight > 0
-        # A prompt rides only with its own generation's streams, which may have no microbatch.
+        # A prompt rides only with its own generation's streams, which may have no microbatch,
+        # unless the round is mixed.
         # Safeguard: prompts ride only where most streams are
         has_most = 2 * self._queues.streams > sum(plan.conditions.streams)
-        return (is_full and has_rivals and has_most) or plan.crowded or self.is_throttling
+        return (
+            (is_full and has_rivals and (has_most or plan.layout.mixed))
+            or plan.crowded
+            or self.is_throttling
+        )
 
     @property
     def contested(self) -> bool:

@@ -45,6 +45,8 @@ class TenantQueue:
     started: dict[Session, None] = field(default_factory=dict)
     owed_rows: int = 0
     """What prompts on time get before an overdue one has its next turn."""
+    is_pressed: bool = False
+    """The overdue ones have no time left to take turns."""
 
     def index(self, priority: Priority, deadline: float = -math.inf) -> int:
         return bisect.bisect_left(self.sessions, (priority, deadline), key=ORDER)
@@ -60,7 +62,7 @@ class TenantQueue:
 
     def front(self, now: float) -> list[Session]:
         front = self.sessions[:LOOK_AHEAD]
-        if self.owed_rows <= 0:
+        if self.owed_rows <= 0 or self.is_pressed:
             prompts = self.index(Priority.PROMPT)
             front[prompts:prompts] = self.overdue(now)
         return front

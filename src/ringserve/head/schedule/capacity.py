@@ -12,7 +12,7 @@ from ringserve.head.schedule.rounds import Conditions, Layout, least
 
 BURST_ROOM = 1.2
 """Prompts arrive at random. With less room than this for their mean rate, over 1% are late."""
-_MOST_USED = 4.0
+MOST_USED = 4.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,7 +35,7 @@ def use(conditions: Conditions, tokens_per_s: float, prefill_rows_per_s: float) 
         room = full.prefill_rows_per_s / conditions.prefill_weight
         return full.prefill_rows > 0 and room >= BURST_ROOM * prefill_rows_per_s / share
 
-    share = least(fits, 1 / 1000, _MOST_USED)
+    share = least(fits, 1 / 1000, MOST_USED)
     costs = conditions.costs
     if round_at(share).link_bound:
         return Use(share, ("link", costs.links_row_s.index(costs.slowest_link_row_s)))
