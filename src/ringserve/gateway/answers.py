@@ -40,6 +40,7 @@ from ringserve.gateway.instructions import (
 )
 from ringserve.gateway.pacing import Pacing
 from ringserve.gateway.questions import Questions
+from ringserve.gateway.releases import Releases
 from ringserve.gateway.requests import Arrival, Awaits, Draft, KeyState, Origin, Request, opening
 from ringserve.gateway.resuming import catches_up, follows_loss, holder, mark_of
 from ringserve.gateway.rings import Generation, Rings, RingView
@@ -94,6 +95,7 @@ class Answers:
         self._sessions: dict[int, Request] = {}
         self.questions = Questions(self.births, random, out)
         self._backlog = Backlog(rings)
+        self._releases = Releases()
         self._inline_left = math.inf
         self.pacing = Pacing(out)
 
@@ -316,6 +318,7 @@ class Answers:
 
     def place_waiting(self, now: float) -> None:
         self._inline_left = INLINE_BURST
+        self._releases.recount()
         # Streams that have begun go first, and of those the ones that are cheapest to replay.
         for request in sorted(self.waiting.values(), key=lambda r: (not r.made, r.rows)):
             self._place_again(now, request)
@@ -427,10 +430,7 @@ class Answers:
             elif ring and not self.births.admit(request, ring.generation.load):
                 return
             elif ring and (prompt := self._prompt(now, request, ring.generation)):
-                if self.pacing.must_wait(ring.head, request.arrival.client):
-                    request.awaits = Awaits.LINK
-                else:
-                    self._open(now, request, ring, prompt)
+                self._open_if_room(now, request, ring, prompt)
             elif not (ring or request.draft or request.held):
                 self._hold(now, request)
             elif not ring and self._is_orphaned(request):
@@ -439,6 +439,17 @@ class Answers:
         except ApiError as error:
             # The traceback would keep the request alive in a cycle.
             self.fail(request, error.with_traceback(None))
+
+    def _open_if_room(self, now: float, request: Request, chosen: RingView, prompt: Prompt) -> None:
+        ring = holder(self._rings, request) or self._releases.ring_for(now, request, chosen)
+        if ring is None:
+            request.awaits, request.progress_at = Awaits.ROOM, now
+        elif self.pacing.must_wait(ring.head, request.arrival.client):
+            request.awaits = Awaits.LINK
+        else:
+            request.room_due_at = math.inf
+            self._open(now, request, ring, prompt)
+            self._releases.count(ring, request)
 
     def _is_orphaned(self, request: Request) -> bool:
         """Whether heads have told that its draft's rings are all retired, and it may do without."""

@@ -52,6 +52,8 @@ class Awaits(Enum):
     LEDGER = auto()
     """It is an old resend, and the gateway has yet to hear how old one may be."""
     TOKENIZER = auto()
+    ROOM = auto()
+    """The rings that are back are full, and more are on their way."""
     LINK = auto()
     """The link to its ring's head has too much to send."""
     TOKENS = auto()
@@ -182,6 +184,8 @@ class Request:
     """It has lost a session or waited for a ring, so the next ring may not refuse it for load."""
     held: bool = False
     """It found no ring when it arrived."""
+    room_due_at: float = math.inf
+    """When it will stop waiting for a ring that has room."""
     announced: bool = False
     """Its client has had the status line, ahead of any token."""
     cached_on: RingView | None = None
@@ -328,7 +332,7 @@ class Request:
     @property
     def has_found_ring(self) -> bool:
         """Whether it is about to be sent to one."""
-        return self.awaits in (Awaits.TOKENIZER, Awaits.LINK)
+        return self.awaits in (Awaits.TOKENIZER, Awaits.ROOM, Awaits.LINK)
 
     @property
     def made(self) -> int:
