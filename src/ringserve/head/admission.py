@@ -50,6 +50,7 @@ class Admission:
         self._served_s = 0.0
         self._backlogs: dict[str, Backlog] = {}
         self._recent_rows_per_s = 0.0
+        self._judged_again: list[TenantQueue] = []
 
     def judge(self, session: Session, limits: Limits, trip_s: float, now: float) -> float | None:
         """Give a new session its deadlines. To refuse it, return when its client should retry."""
@@ -245,22 +246,24 @@ class Admission:
             return is_stuck and not self._work.room.is_within_share(session)
 
         waiting = self._work.waiting
-        hopeless = (
-            each for queue in waiting.queues.values() for each in self._hopeless(queue, limits, now)
-        )
-        return [*filter(is_overdue, waiting), *hopeless]
-
-    def _hopeless(self, queue: TenantQueue, limits: Limits, now: float) -> Iterator[Session]:
-        """Judge the prompts that have waited long. Those that stay must then start in time."""
-        waited_s = {
-            each: self._served_s - each.silent_since
-            for each in queue.sessions
-            if each.silent_since < self._served_s - JUDGED_AGAIN_S
-            and each.refusable
-            and not each.has_begun
-        }
-        if not waited_s:
+        overdue = [*filter(is_overdue, waiting)]
+        old: defaultdict[TenantQueue, dict[Session, float]] = defaultdict(dict)
+        for each in waiting:
+            waited_s = self._served_s - each.silent_since
+            if waited_s > JUDGED_AGAIN_S and each.refusable and not each.has_begun:
+                old[waiting.queues[each.tenant.name]][each] = waited_s
+        for queue in self._judged_again:
             queue.is_pressed = False
+        self._judged_again = list(old)
+        for queue, ages_s in old.items():
+            overdue += self._hopeless(queue, ages_s, limits, now)
+        return overdue
+
+    def _hopeless(
+        self, queue: TenantQueue, waited_s: dict[Session, float], limits: Limits, now: float
+    ) -> Iterator[Session]:
+        """Judge the prompts that have waited long. Those that stay must then start in time."""
+        if len(queue.sessions) == 1:
             return
         # One that was taken as on time has lost its place, and goes right behind the others.
         late_s = self._work.capacity.late_s + 1
@@ -274,7 +277,7 @@ class Admission:
             if now > session.token_due and session not in in_line:
                 self._work.waiting.make_late(session, last)
         row_s = self._wait_s(queue.tenant, [queue]) / queue.rows / SURE_RATE
-        rows, queue.is_pressed = 0, False
+        rows = 0
         for session in queue.sessions:
             if session in waited_s:
                 left_s = limits.longest_wait_s - waited_s[session]
