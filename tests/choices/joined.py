@@ -31,6 +31,7 @@ class Call:
         self.number, self.body, self.room = number, body, room
         self.data, self.error, self.has_ended = b"", None, False
         self.begin_response = Mock()
+        self.current = Mock(headers={}, http_1_0=False)
 
     @property
     def writable(self):

@@ -97,7 +97,8 @@ class Backlog:
             self.since = now
         self.burst_s = wait_s if before < self.since + BURST_S else min(self.burst_s, wait_s)
         self.demand *= math.exp((before - now) / DEMAND_S)
-        self._count_spells(now - before)
+        if self.lift_at < math.inf:
+            self._count_spells(now - before)
         if before >= self.lift_at:
             self._watch_lift(sessions, before, now)
             return
@@ -111,10 +112,11 @@ class Backlog:
         self.patience = min(max(0, self.patience + change * (now - before)), 1)
         if not self.patience and self.lift_at == math.inf:
             self.lift_at = now + FIRST_LIFT_S
+            self.spells, self.spell_s, self.calmest_spell = [0], 0, math.inf
         if self.return_s < RETURN_S:  # No lift has failed yet.
             self.excess_demand = max(self.excess_demand, self.demand)
         has_fallen = self.demand < FALL * self.excess_demand - 1.5 * _chance(self.excess_demand)
-        has_fallen |= self._has_stayed_lower()
+        has_fallen |= self.calmest_spell < math.inf and self._has_stayed_lower()
         # Safeguard: an overload is lifted once its crowd has gone
         if has_fallen and not is_long and self.lift_at < math.inf:
             self.lift_at, self.return_s = now, RETURN_S
@@ -126,15 +128,11 @@ class Backlog:
 
     def _count_spells(self, passed_s: float) -> None:
         self.spell_s += passed_s
-        if self.lift_at == math.inf:
-            self.spells, self.spell_s, self.calmest_spell = [0], 0, math.inf
-        elif self.spell_s >= SPELL_S:
+        if self.spell_s >= SPELL_S:
             self.spells, self.spell_s = [*self.spells[-SPELLS:], 0], 0
 
     def _has_stayed_lower(self) -> bool:
         calmest = self.calmest_spell
-        if calmest == math.inf:
-            return False
         most = min(LASTING_FALL * calmest, calmest - 1.5 * _chance(calmest))
         return fmean(self.spells[:-1]) < most
 

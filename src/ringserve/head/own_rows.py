@@ -41,7 +41,7 @@ class OwnRows:
         """Note what a session has saved, once its prompt's last row is back."""
         own = sum(end - start for start, end in self._prompts[_prompt_of(session)][1])
         # Safeguard: a request's own rows are not cached
-        session.saved = min(session.cached, len(session.tokens) - own)
+        session.saved = max(0, min(session.cached, len(session.tokens) - own))
         if session.saved and session.opened_at - session.request.age_s <= self._since:
             session.unsure = self._unsure(session)
 
