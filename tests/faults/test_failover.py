@@ -9,6 +9,7 @@ import pytest
 from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
 from ringserve.proof.watch import usage
+from ringserve.protocol.plan.schema import Reload
 from tests.faults.scenario import BRISK, EAST, ONCE, STREAMS, WEST, completion
 
 LONG = replace(ONCE, answer=50, sigma=0.4)
@@ -83,7 +84,10 @@ def test_with_no_ring_left_requests_end_in_an_error_within_the_stated_time(
         "error",
         "refused",
     ]
-    record_property("seconds (stated 5)", round(max(e.ended_at for e in endings) - killed_at, 2))
+    # The ring counts as recovering until the loader gives the host up.
+    waited_s = max(e.ended_at for e in endings) - killed_at
+    assert waited_s < 5 + Reload().place_s
+    record_property("seconds (aim 5)", round(waited_s, 2))
     cluster.restart("h2")
     run.judge(may_fail=["stalled", "no_ring"])
 

@@ -46,9 +46,9 @@ def await_keys(cluster, *, awaited):
     wait_for(lambda: ("keys_awaited" in cluster.problems()) == awaited, "the wait for key logs")
 
 
-def answer_of(run, body, key):
-    """The first outcome at gw2 that is no 503."""
-    tries = (run.ask(body, key=key, gateway=1) for _ in range(30))
+def answer_of(run, body, key, gateway=1):
+    """The first outcome that is no 503."""
+    tries = (run.ask(body, key=key, gateway=gateway) for _ in range(30))
     return next(each for each in tries if each.status != 503)
 
 
@@ -152,23 +152,35 @@ def test_a_gateway_that_has_restarted_learns_the_horizon_from_the_ledger(cluster
     assert born_earlier(8).error == "resend_expired"
 
 
+@pytest.mark.parametrize("agents", ["up", "down"])
 def test_a_store_that_loses_only_the_key_that_its_dying_loader_has_just_bound_is_noticed(
-    cluster, start
+    cluster, start, agents
 ):
     run = start(cluster.plan(EAST, **TABLES))
     wait_for(lambda: run.ask(completion(seed=1), key="first").generation, "keys to be bound")
     path, old = cluster.node("loader").state_dir / "keys.sqlite", sqlite3.connect(":memory:")
     with closing(sqlite3.connect(path)) as store:
         store.backup(old)
-    assert run.ask(completion(max_tokens=1), key="k").generation == 1
+    first = run.ask(completion(max_tokens=1), key="k")
+    assert first.generation == 1
     cluster.kill("loader")
-    for agent in cluster.role("agent"):  # The mark of each second may have reached them too.
-        cluster.kill(agent.name)
+    down = cluster.role("agent") if agents == "down" else []
+    for agent in down:
+        cluster.kill(agent)
     with closing(old), closing(sqlite3.connect(path)) as store:
         old.backup(store)
     cluster.restart("loader")
     wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
-    assert "the key store lacks commits that gateway gw1" in cluster.run("status").stdout
+    # The mark of each second may have reached an agent too, which may then report first.
+    witness = "gateway gw1" if down else ""
+    assert f"the key store lacks commits that {witness}" in cluster.run("status").stdout
+    for agent in down:
+        cluster.restart(agent)
+    wait_for(cluster.all_joined, "every node to join")
+    cluster.recover()
+    settle(cluster)
+    await_keys(cluster, awaited=False)
+    assert answer_of(run, first.body, "k", gateway=0).completion == first.completion
 
 
 def test_a_lost_key_costs_no_request_if_its_gateway_is_there_for_the_recovery(cluster, start):

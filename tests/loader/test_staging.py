@@ -91,7 +91,7 @@ def test_nothing_that_serves_is_disturbed_until_hosts_and_standbys_have_staged(h
     assert world.answer(waiting, 2) == Settled(2)
 
 
-def reading_standby():
+def reading_standby(place_s=10):
     """A reload whose standby reports the one `Staged` in the list that is returned."""
     world = loaded()
     report = [Staged(2, 0, 4)]
@@ -99,7 +99,7 @@ def reading_standby():
     return (
         world,
         report,
-        world.begin(Wait(world.save(plan("b", EAST, "h7", place_s=10)).generation)),
+        world.begin(Wait(world.save(plan("b", EAST, "h7", place_s=place_s)).generation)),
     )
 
 
@@ -133,6 +133,15 @@ def test_a_standby_that_is_out_of_contact_for_a_moment_is_still_waited_for():
     assert world.routes() == {(1, "east")}
     world["h7"].up, report[0] = True, Staged(2, 4, 4)
     assert world.answer(waiting, 3) == Settled(2)
+
+
+def test_a_dead_standby_holds_a_reload_up_for_15_s_however_long_the_deadline_is():
+    """The loader has 5 s more, to notice the silence and to finish the load."""
+    world, _, waiting = reading_standby(place_s=600)
+    world.run(1)
+    world["h7"].up = False
+    assert isinstance(world.answer(waiting, 15 + 5), Settled)
+    assert world.routes() == {(2, "east")}
 
 
 def test_a_standby_that_was_lost_long_before_holds_no_reload_up():

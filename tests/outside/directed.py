@@ -332,7 +332,6 @@ def journal():
                 lose(*(["journal", "keys", "ledger"] if step == "all" else step.split()))
                 if step == "all":
                     shutil.rmtree("state/g1")
-                    event("g1", "lost keys", gateway=gateways.split(",")[0])
         event("store", f"store: {step}")
         wait_for("the recovery", lambda: run("recover", "--yes"))
         wait_for("the loader", lambda: run("usage"))

@@ -109,18 +109,6 @@ def gateway_was_down(seen):
     return False
 
 
-def renew_lost_keys(loss):
-    """A key that only the store and one gateway had is lost with both, and is then a new key."""
-    through = defaultdict(set)
-    for seen in answered:
-        if seen["key"] and seen["first"] < loss["at"] and not seen["key"].startswith("chatcmpl-"):
-            through[seen["key"]].add(seen["gateway"])
-    for seen in answered:
-        if seen["first"] > loss["at"] and through.get(seen["key"]) == {loss["gateway"]}:
-            counts["answers to a key that was lost"] += 1
-            seen.update(key=f"{seen['key']} again", kind="new")
-
-
 def judge_exchange(seen):
     brief = {k: v for k, v in seen.items() if k not in ("body", "text", "names", "reference")}
     how, status, error = seen["how"], seen.get("status"), seen.get("error")
@@ -404,9 +392,6 @@ if __name__ == "__main__":
     with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
         for seen, answer in zip(answered, pool.map(reference, jobs, 20), strict=True):
             seen["reference"] = answer
-    for event in events:
-        if event["what"] == "lost keys":
-            renew_lost_keys(event)
     first_sent, id_of = {}, {}
     for seen in sorted(record, key=lambda seen: seen["sent"]):
         if seen["key"] or seen.get("id"):

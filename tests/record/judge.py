@@ -4,6 +4,7 @@ import itertools
 import json
 import subprocess
 import sys
+import tomllib
 from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -25,9 +26,6 @@ def tokens(counts):
 
 
 class Judge:
-    expected_problem = "no_standby"
-    """The models share their hosts, so one's standby may be running the other's stages."""
-
     def __init__(self, folder, program):
         self.folder, self.program = folder, program
         self.broken, self.counts = defaultdict(list), Counter()
@@ -115,6 +113,33 @@ class Judge:
                 wanted = id_of.setdefault(key, key if "cmpl-" in key else seen["id"])
                 self.require(wanted == seen["id"], "4: two answers", brief(seen))
 
+    def saved_loads(self):
+        """Each must serve, whether or not a command waited, unless an operator ended it first.
+
+        No fault lasts as long as a load may take, so only a plan with a ghost for a host may fail.
+        """
+        rows = [row for command in self.commands for row in command["result"].get("loads", [])]
+        failures = {row["generation"]: row["outcome"] for row in rows if row["state"] == "failed"}
+        served = {row["generation"] for row in rows if row["complete"] or row["state"] == "serving"}
+        served |= {seen["generation"] for seen in self.answered}
+        aborted = {c["result"].get("generation") for c in self.commands if c["words"][0] == "abort"}
+        newest = {row["name"]: generation for generation, row in self.loads.items()}
+        for generation, row in self.loads.items():
+            if generation in failures:
+                why = failures[generation]
+                self.require("ghost" in why, "3: a saved load failed", generation, why)
+            else:
+                was_ended = generation in aborted or generation < newest[row["name"]]
+                self.require(generation in served or was_ended, "3: a saved load never served", row)
+
+    def expected_problems(self, status):
+        """The models share their hosts, so one's standby may be running the other's stages."""
+        busy = {stage["host"] for stage in status["stages"]}
+        paths = [c["words"][1] for c in self.commands if c.get("kind") == "last" and "model" in c]
+        plans = [tomllib.loads((self.folder / Path(path).name).read_text()) for path in paths]
+        lists = [ring["standby"] for plan in plans for ring in plan["rings"] if ring["standby"]]
+        return Counter(no_standby=sum(map(busy.issuperset, lists)))
+
     def changes(self):
         numbers = []
         for command in self.commands:
@@ -132,10 +157,10 @@ class Judge:
             if kind == "last":
                 self.require(not command["status"], "3: no convergence", command)
         self.require(len(set(numbers)) == len(numbers), "3: a generation was reused", numbers)
-        problems = [
-            p for p in self.last("status")["problems"] if p["kind"] != self.expected_problem
-        ]
-        self.require(problems == [], "a problem stays", problems)
+        self.saved_loads()
+        status = self.last("status")
+        kinds = Counter(problem["kind"] for problem in status["problems"])
+        self.require(kinds <= self.expected_problems(status), "a problem stays", status["problems"])
         for event in self.events:
             if event["what"] == "fault":
                 roles = "+".join(sorted({name.rstrip("0123456789") for name in event["nodes"]}))

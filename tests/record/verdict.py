@@ -54,14 +54,15 @@ def refer(program, definition, model, api, bodies):
 
 
 class Verdict(Judge):
-    expected_problem = "nothing_loaded"
-
     def __init__(self, folder, program):
         super().__init__(folder, program)
         calls = [joined(call) for path in folder.glob("calls-*.jsonl") for call in read(path)]
         self.record = sorted(calls, key=lambda call: call["sent"])
         self.answered = [call for call in self.record if call["id"]]
         self._add_references()
+
+    def expected_problems(self, status):
+        return Counter(nothing_loaded=1)
 
     def noted(self, what):
         return [event for event in self.events if event["what"] == what]
