@@ -320,3 +320,12 @@ def test_a_malformed_first_call_shows_though_only_one_call_is_allowed(tmp_path):
     asked = prepared(model.tokenizer, "chat", HI, parallel_tool_calls=False)
     text = BROKEN["hermes"][0] + model.call()[0] * 2
     assert by_chat(*sent(*asked, [text.encode()]))[3] == "length"
+
+
+@pytest.mark.parametrize(
+    ("name", "marker"), [("hermes", "<tool_call>"), ("mistral", "[TOOL_CALLS]")]
+)
+def test_a_mention_of_the_marker_spoils_no_later_call(tmp_path, name, marker):
+    model = Model(tmp_path, name)
+    text, call = model.call()
+    assert model.answer(f"{text}\nIt needs a {marker} too.\n{text}")[2:] == ([call, call], False)

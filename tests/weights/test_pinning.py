@@ -186,6 +186,28 @@ def test_mirrors_are_one_source_only_if_they_have_one_release(tmp_path, web, pla
             read_plan(plan(web.url))
 
 
+@ETAGS
+def test_equal_mirrors_of_different_ages_are_no_half_upload(tmp_path, web, plan, etag):
+    first, later = release(tmp_path / "first"), tiny_model(tmp_path / "later", shards=3)
+    asked = defaultdict(count)
+
+    class Mirrors:
+        def __truediv__(self, name):
+            return (first, later)[(next(asked[name]) + ("model-0" in name)) % 2] / name
+
+    web.folder, web.etag = Mirrors(), etag
+    assert read_plan(plan(web.url))[1].bare == read_plan(plan(first))[1].bare
+
+
+def test_a_manifest_s_comparison_outlasts_an_outage(tmp_path, web, plan, caplog):
+    write_model(folder := tmp_path / "v1", 3, 1)
+    (given := tmp_path / "m.json").write_text(make_manifest(plan(folder)).encode())
+    asked, web.refusal = count(), 503
+    web.admits = lambda request: not request.path.endswith(WEIGHTS) or next(asked) >= 4
+    read_plan(plan(f"{web.url}/v1"), given)
+    assert "not compared" not in caplog.text
+
+
 def test_a_folder_that_is_rewritten_meanwhile_is_refused(tmp_path, plan, monkeypatch):
     old, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
 

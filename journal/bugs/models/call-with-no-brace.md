@@ -12,3 +12,6 @@ with `length`. Without the name, an answer that only shows the format would be c
 **Tests.** Three more cases of `test_a_malformed_call_cannot_be_run_and_loses_nothing`.
 
 **Cost.** None.
+
+**A bug that this caused.** A mention's frame ran on into the next sound call, which was then called cut (a model's
+`mention-spoils-a-sound-call.py`). The next marker now ends it: `test_a_mention_of_the_marker_spoils_no_later_call`.

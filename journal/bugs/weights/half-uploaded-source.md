@@ -18,3 +18,7 @@ every source with no manifest would, but it would refuse every plain folder too.
 `tests/weights/test_pinning.py`. `test_a_half_upload_with_even_times_is_refused` is expected to fail.
 
 **Cost.** A download that was resumed the next day, or a release that changed only some shards, needs a `touch` or a manifest.
+
+**A bug that this caused.** Equal mirrors with hashes for ETags, synced an hour apart, were refused (a model's
+`equal-mirrors-are-refused.py`). Mirrors are now looked for whatever the ETag, and their times count for nothing:
+`test_equal_mirrors_of_different_ages_are_no_half_upload`.

@@ -32,3 +32,6 @@ whose ETag is a hash of other bytes than it sends is found out only by a host th
 **Cost.** `plan manifest` reads the model once more, for three hashes. Each `check` and `load` reads all of a folder, or of a source
 whose ETags are no hashes, such as nginx. Such a source thus sends one more copy, also of tensors that every host holds. While a
 host is silent, a manifest whose folder no other machine has cannot be loaded.
+
+**A bug that this caused.** One 503 ended a comparison, and so the load (a model's `manifest-load-fails-on-a-rare-503.py`). It now waits
+out an outage as a download does: `test_a_manifest_s_comparison_outlasts_an_outage`.

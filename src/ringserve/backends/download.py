@@ -26,7 +26,7 @@ from ringserve.backends.remote import MissingError, Source, Version
 UPLOAD_PART_BYTES = 8 << 20
 """The AWS tools upload in such parts, and S3 makes an ETag from the parts' hashes."""
 LOOKS = 16
-"""A file with no hash is asked about this often, to find the mirrors that give it another time."""
+"""A file outside a bucket is asked about this often, to find mirrors that give it other times."""
 _md5 = partial(hashlib.md5, usedforsecurity=False)
 _OTHER_FORMATS = ".bin", ".gguf", ".pt", ".pth", ".onnx"
 
@@ -160,15 +160,18 @@ class _Download:
             return not (receipt or now)
         if version.names_content:
             return True
-        if version.may_be_hash and version.etag in likely_etags(self._files / name):
-            return True
         seen = {version, now, *(self._version(name) for _ in range(LOOKS))}
         if len(seen) > 1:
             self._reused.discard(name)
             self._keep(name, msgspec.structs.replace(receipt, mirrored=True))
+        is_agreed = all(each and version.may_equal(each) for each in seen)
+        if not is_agreed or (
+            version.may_be_hash and version.etag in likely_etags(self._files / name)
+        ):
+            return is_agreed
         read: set[Version] = set()
         tries = range(LOOKS if len(seen) > 1 else 1)
-        return None not in seen and all(self._reads_alike(name, receipt, read) for _ in tries)
+        return all(self._reads_alike(name, receipt, read) for _ in tries)
 
     def _reads_alike(self, name: str, receipt: Receipt, read: set[Version]) -> bool:
         """Read a file again, unless the source answers with a version that has been read."""

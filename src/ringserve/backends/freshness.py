@@ -41,6 +41,8 @@ class Look(Struct, frozen=True, tag=True):
     """A folder, a URL with any credentials, or a name on the hub."""
     inventory: Inventory
     traits: dict[str, Traits | None]
+    patience_s: float = 0
+    """How long an outage may last, once the source has answered."""
 
 
 class View(Struct, frozen=True):
@@ -107,7 +109,7 @@ def view(look: Look) -> View:
         if is_url(model):
             with suppress(MissingError, RefusedError):  # Either is an answer.
                 Source(model, probing=True).peek(CONFIG)
-            return compare(Source(model), inventory, look.traits)
+            return compare(Source(model, look.patience_s), inventory, look.traits)
         if inventory.hub:
             has_moved = hub.has_moved(model, inventory.hub)
             files = frozenset(dict(inventory.files))

@@ -118,7 +118,8 @@ class Source:
         self.url = public(text)
         url = _split(text)
         self.is_bucket = url.scheme in _KEYS
-        self._patience_s = patience_s
+        # A probe outlasts a brief outage, but does not repeat a request that has timed out.
+        self._patience_s = 0.75 * PROBE_S if probing else patience_s
         self._abandoned = threading.Event()
         self._secrets = [url.query, url.password or url.username or ""]
         with self._naming(""):

@@ -5,7 +5,8 @@ The depot has a folder for each model, named by its inventory's digest. In it ar
 reads it as it would the operator's folder.
 
 Nothing records what is whole: a piece counts once its bytes have been hashed. So a crash or a power
-loss needs no repair. The operator's folders are only ever read.
+loss needs no repair. A share is synced before it is reported whole, since its source may then go.
+The operator's folders are only ever read.
 """
 
 import errno
@@ -27,7 +28,7 @@ from ringserve.backends.pieces import READ_BYTES, digest_of
 from ringserve.protocol.plan.schema import model_folder
 from ringserve.protocol.weights import Share, Shares
 from ringserve.system import clock
-from ringserve.system.files import stamp
+from ringserve.system.files import stamp, sync_folder
 from ringserve.weights.choices import Stored, to_prune
 from ringserve.weights.messages import Setup
 
@@ -144,6 +145,24 @@ class Depot:
                     with (folder / name).open("ab") as file:
                         if file.tell() != length:
                             file.truncate(length)
+
+    def sync(self, inventory: Inventory) -> None:
+        """Make this node's copy outlast a loss of power, or raise `OSError`."""
+        model = self.folder(inventory).parent
+        for path in model.rglob("*"):
+            descriptor = os.open(path, os.O_RDONLY)
+            try:
+                os.fsync(descriptor)
+            except OSError:
+                # The kernel reports a failed write once, and goes on giving the unwritten bytes.
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+                self.forget_verdicts()
+                raise
+            finally:
+                os.close(descriptor)
+        for folder in model, *model.parents[:4]:  # `prepare` may have made any of these.
+            if os.access(folder, os.R_OK | os.W_OK):
+                sync_folder(folder)
 
     def trim(self, inventory: Inventory) -> None:
         """Undo what would make a reader refuse this node's copy, though every piece is right."""

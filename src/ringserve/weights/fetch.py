@@ -99,6 +99,7 @@ class Fetch:
                 search = None
                 try:
                     if not (search := await self._round()):
+                        await asyncio.to_thread(self._depot.sync, self._inventory)
                         return tell(Report(self._order, folder=str(self._folder), fetched=True))
                     self._error = f"{refusal}; {self.choices.why(search)}"
                 except OSError as error:

@@ -259,6 +259,9 @@ class CallParser:
         if character in _SPACE and not self._held[-2:].strip(_SPACE):
             return
         if self._held.endswith(self._opener):
+            if self._closer:  # The last marker's frame was never closed, so it was a mention.
+                self._unbraced = None
+            self._close_unbraced()
             if self._after_tag and not self._doubt:
                 self._doubt = _Doubt([self._held[:-1]], self.calls, self._malformed)
             self._is_marked, self._unclosed = True, [self._closer] if self._closer else []

@@ -130,11 +130,16 @@ def _read_manifest(path: Path, written: Plan) -> Manifest:
 
 
 def _check_fresh(
-    path: Path, given: Manifest, model: str, base: Path, ask_others: Callable[[Look], View] | None
+    path: Path,
+    given: Manifest,
+    written: Plan,
+    base: Path,
+    ask_others: Callable[[Look], View] | None,
 ) -> None:
     if not (inventory := given.pin.inventory):
         return
-    look = here = Look(model, inventory, given.traits)
+    model, patience_s = written.model, written.reload.place_s
+    look = here = Look(model, inventory, given.traits, patience_s)
     where = ""
     if not (is_url(model) or inventory.hub):
         look = here = replace(look, model=given.folder)
@@ -195,7 +200,7 @@ def read_plan(
         model = _read_manifest(manifest_path, written)
         plan = _completed(document, written, model)
         ask_others = partial(elsewhere, plan, model.pin) if elsewhere else None
-        _check_fresh(manifest_path, model, written.model, path.absolute().parent, ask_others)
+        _check_fresh(manifest_path, model, written, path.absolute().parent, ask_others)
         return plan, model.pin
 
 
