@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from ringserve.loader import intent as intents
 from ringserve.loader import models
 from ringserve.loader.intent import Intent, Target
+from ringserve.loader.live import LiveLoad
 from ringserve.loader.state import State
 from ringserve.protocol.control import RingState
 from ringserve.protocol.plan.diff import same_weights
@@ -73,28 +74,43 @@ def after_outcome(state: State, before: Intent, after: Intent) -> Intent:
     return after
 
 
+def _has_served(load: LiveLoad) -> bool:
+    return any(ring.served for ring in load.rings.values())
+
+
 def after_unload(state: State, generation: int) -> dict[int, Intent]:
     """The intents that change, so that no earlier load of those weights starts again unnamed.
 
-    A load that never served was only a try, so its unload says nothing of earlier ones.
+    A load that never served was only a try, so its unload just lets earlier unloads take effect.
     """
     load = state.load(generation)
     if load is None:
         return {}
     changed = {}
-    has_served = any(ring.served for ring in load.rings.values())
+    named = {each.generation for each in state.events if each.action == "unload"}
+    unloaded = (
+        number
+        for number, each in (state.recent | state.live).items()
+        if number in (generation, *named) and _has_served(each)
+    )
+    rejected = max((n for n in unloaded if _are_alike(state, n, generation)), default=0)
     heirs = {load.lineage, *map(models.known(state).get, _names(state, load.lineage))}
     for lineage, before in state.intents.items():
         intent = intents.unload(before, generation)
-        ways_back = (intent.previous, intent.good.generation if intent.good else 0)
-        later = (each.generation for each in intent.wanted() if each.generation > generation)
+        if not _has_served(load) and generation == before.rollback == before.previous:
+            intent = replace(intent, previous=before.if_cancelled)
+        good = intent.good.generation if intent.good else 0
+        later = (each.generation for each in intent.wanted() if each.generation > rejected)
         is_named_since = any(_are_alike(state, number, generation) for number in later)
-        for earlier in ways_back if has_served and lineage in heirs and not is_named_since else ():
+        for earlier in (intent.previous, intent.if_cancelled, good) if lineage in heirs else ():
             serves = earlier in state.live and state.live[earlier].within(RingState.SERVING)
             stays = serves or any(target.generation == earlier for target in intent.wanted())
-            if earlier < generation and not stays and _are_alike(state, earlier, generation):
+            # A later load of the same weights may still fail, and then needs them back.
+            stays = stays or (earlier == good and is_named_since)
+            if earlier < rejected and not stays and _are_alike(state, earlier, generation):
                 intent = intents.unload(intent, earlier)
-        if intent != before:
+        # An unload whose effect is put off must be in the history.
+        if intent != before or (is_named_since and rejected and rejected not in named):
             changed[lineage] = intent
     return changed
 

@@ -1,0 +1,49 @@
+"""Cancelling a load neither revives unloaded weights nor erases the default of `rollback`."""
+
+import pytest
+
+from ringserve.protocol import operator as op
+from tests.loader.scenes import EAST, PAIR, begin, loaded, serving
+from tests.loader.world import plan
+
+
+def cancel(world, generation):
+    assert world.states()[generation] == "placing"
+    world.ask(op.Unload(generation))
+    world["h1"].slow_starts.clear()
+
+
+def test_weights_that_were_unloaded_beside_a_later_load_of_them_stay_unloaded():
+    world = loaded("a", PAIR)
+    world.load(plan("a", PAIR), force=True)
+    world["h1"].slow_starts.add("a")
+    world.save(plan("a", PAIR), force=True)
+    world.ask(op.Unload(2))
+    cancel(world, 3)
+    assert "no earlier load" in world.ask(op.Rollback(2**40)).message
+
+
+def test_cancelling_a_swap_restores_no_weights_that_were_unloaded_beside_it():
+    world = loaded("a")
+    world.load(plan("a", EAST), share=0.5, force=True)
+    world["h2"].slow_starts.add("a")
+    begin(world, plan("a", PAIR, strategy="swap"))
+    world.run(5)
+    world.ask(op.Unload(2))
+    cancel(world, 3)
+    world.run(10)
+    assert not serving(world)
+
+
+@pytest.mark.parametrize("was_unloaded", [False, True])
+def test_a_cancelled_rollback_can_be_made_again_unless_it_named_unloaded_weights(was_unloaded):
+    world = loaded("ab", PAIR)
+    if was_unloaded:
+        world.ask(op.Unload(1))
+    world["h1"].slow_starts.add("a")
+    cancel(world, world.ask(op.Rollback(2**40, generation=int(was_unloaded))).generation)
+    again = world.ask(op.Rollback(2**41))
+    assert isinstance(again, op.Failure if was_unloaded else op.Saved)
+    world.run(10)
+    serving = [load.model for load in world.status().loads if load.state == "serving"]
+    assert serving == ["b" if was_unloaded else "a"]
