@@ -7,7 +7,7 @@ import httpx
 import pytest
 from msgspec.structs import replace
 
-from ringserve.gateway.api.ids import parse_completion_id
+from ringserve.gateway.api.ids import key_nonce, parse_completion_id
 from ringserve.proof.local import wait_for
 from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle
@@ -27,6 +27,27 @@ def test_a_key_that_was_never_answered_is_free_after_a_reload(cluster, start):
     assert refused.status == 503
     tries = (run.ask(refused.body, key="k") for _ in range(60))
     assert next(each for each in tries if each.status != 503).generation == 2
+
+
+def test_a_key_that_was_bound_and_never_answered_is_free_after_a_reload(cluster, start):
+    def withdrawn():
+        with closing(sqlite3.connect(cluster.node("loader").state_dir / "keys.sqlite")) as store:
+            sql = "SELECT 1 FROM keys WHERE generation = 1 AND askers = x'90' AND request = ?"
+            return store.execute(sql, (key_nonce("default", "k"),)).fetchall()
+
+    run = start(cluster.plan(EAST, stand_in=BRISK, limits={"queue_s": 3}))
+    wait_for(lambda: run.ask(completion(), key="answered").generation, "keys to be bound")
+    folder = cluster.node("gw1").state_dir / "keys"
+    aside = folder.rename(folder.with_name("aside"))
+    folder.touch()  # The gateway can log no key, and so answers under none.
+    assert run.ask(completion(), key="k").error == "store_unavailable"
+    wait_for(withdrawn, "the gateway to withdraw its question")
+    folder.unlink()
+    aside.rename(folder)
+    cluster.load(cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK))
+    settle(cluster)
+    assert run.ask(completion(), key="k").generation == 2
+    assert run.ask(completion(), key="answered").status == 410
 
 
 def lose_the_store(cluster, run, how, tables=TABLES):

@@ -4,7 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.protocol.control import Bind, Bound
-from ringserve.protocol.keys import after_question
+from ringserve.protocol.fence import Tombstones
+from ringserve.protocol.keys import after_question, after_return, answer_to
 from tests.gateway.rig import DRAINING, END, LIMITS, SERVING, WAITING, Rig, begun, load, look_up
 
 
@@ -87,18 +88,23 @@ def test_with_no_store_a_key_is_never_bound_and_its_request_is_refused_in_time()
     assert len(rig.sent[Bind]) > 1 and all(bind.only_looks for bind in rig.sent[Bind])
 
 
-def test_a_key_that_was_bound_only_after_its_refusal_stays_with_that_load():
-    """The store cannot tell it from a key under which a gateway answered, and then died."""
+@pytest.mark.parametrize("but", [None, "another asked", "a log came back", "its load lives"])
+def test_a_key_that_was_bound_only_after_its_refusal_is_free_after_a_reload(but):
     rig = Rig(load(1, a=SERVING))
     first = rig.ask("Hi", key="k")
-    rig.give(rig.opens[0], 0, finish=END)
-    rig.wait(LIMITS.queue_s + 1)
-    assert first.code == "store_unavailable"
-    rig.assign(load(2, a=SERVING), retired=[1])
     rig.keys_are_free = False
-    again = rig.ask("Hi", key="k")
+    rig.give(rig.opens[0], 0, finish=END)
+    rig.wait(LIMITS.queue_s + 2)
+    assert first.code == "store_unavailable"
     held = None
-    for bind in list(rig.sent[Bind]):
+    for bind in rig.sent[Bind]:
         held = after_question(held, bind, 0)
-        rig.call("from_loader", replace(held, question=bind.question))
-    assert again.code == "generation_retired" and len(rig.opens) == 1
+    if but == "another asked":
+        held = after_question(held, replace(rig.sent[Bind][0], question=5), 0)
+    elif but == "a log came back":
+        held = after_return(held, replace(held, askers=None))
+    rig.assign(load(2, a=SERVING), retired=[1])
+    again = rig.ask("Hi", key="k")
+    lookup, retired = rig.sent[Bind][-1], Tombstones(() if but == "its load lives" else ((1, 1),))
+    rig.call("from_loader", answer_to(lookup, after_question(held, lookup, 0, retired)))
+    assert (again.code, len(rig.opens)) == (("generation_retired", 1) if but else (None, 2))

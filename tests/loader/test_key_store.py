@@ -276,7 +276,8 @@ def test_a_store_of_an_earlier_format_opens_whole_even_under_a_wrong_clock(
 def test_a_store_of_format_3_opens_whole(location):
     with opened(location) as keys:
         old = keys.bind([Bind(0, KEY, b"old", 3, 77, born=5)], AT)
-    change(location, "ALTER TABLE keys DROP COLUMN cached", "UPDATE keys_format SET version = 3")
+    change(location, *(f"ALTER TABLE keys DROP COLUMN {each}" for each in ("cached", "askers")))
+    change(location, "UPDATE keys_format SET version = 3")
     for cached in 16, 32:
         with opened(location) as keys:
             *again, new = keys.bind([Bind(0, k, b"", 4, cached=cached) for k in (KEY, b"new")], AT)

@@ -18,7 +18,7 @@ from ringserve.loader.key_store import Keys
 from ringserve.loader.keys import KeyService
 from ringserve.protocol.control import SILENT_S, Bind, Bound, KeyPage, SendKeys
 from ringserve.protocol.handshake import LinkError
-from ringserve.protocol.keys import PAGE, RETENTION_S, ForKeyLog
+from ringserve.protocol.keys import NONE_RETIRED, PAGE, RETENTION_S, ForKeyLog
 from ringserve.protocol.marks import Mark, Marked
 from ringserve.protocol.signing import Signer
 from ringserve.system import clock
@@ -48,6 +48,7 @@ class Core:
         self.counts = []
         self.state = SimpleNamespace(recoveries=(), gateways={"g1", "g2"}, sources={})
         self.state.halted, self.state.highest_generation, self.state.agents = "", 0, set()
+        self.state.tombstones = NONE_RETIRED
         self.signer = Signer(Ed25519PrivateKey.generate())
 
     def unix_time(self, now):

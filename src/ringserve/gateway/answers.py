@@ -247,7 +247,7 @@ class Answers:
                 self._place(now, request, refusal)
 
     def bound(self, now: float, message: Bound) -> None:
-        request = self.questions.end(message.question)
+        request = self.questions.answered(message.question)
         if request is None:
             return
         request.looking = None

@@ -1,5 +1,6 @@
 """A gateway's unanswered questions to the store of idempotency keys."""
 
+import math
 from random import Random
 
 from ringserve.gateway.births import Births
@@ -8,6 +9,8 @@ from ringserve.gateway.requests import Request
 from ringserve.protocol.control import Bind
 
 ASK_AGAIN_S = 1.0
+MAX_WITHDRAWALS = 1000
+"""Past this, a key that was bound too late stays with its load."""
 
 
 class Questions:
@@ -18,6 +21,8 @@ class Questions:
         self._random = random
         self._out = out
         self._asking: dict[int, Request] = {}
+        self._withdrawals: dict[int, Bind] = {}
+        self._withdrawn_at = -math.inf
 
     def begin(self, now: float, request: Request) -> None:
         request.question = self._random.randrange(1, 1 << 63)
@@ -25,13 +30,23 @@ class Questions:
         self._asking[request.question] = request
         self._ask(request)
 
-    def end(self, question: int) -> Request | None:
+    def answered(self, question: int) -> Request | None:
         """Stop asking, and return the request that asked, if any still did."""
+        self._withdrawals.pop(question, None)
         if request := self._asking.pop(question, None):
             request.question = 0
         return request
 
+    def end(self, question: int) -> None:
+        """Take no answer to it. The store may yet bind the key, so it must hear of that."""
+        if (request := self.answered(question)) and len(self._withdrawals) < MAX_WITHDRAWALS:
+            withdrawal = Bind(-question, request.nonce, b"", 0, only_looks=True, withdraws=True)
+            self._withdrawals[-question] = withdrawal
+
     def ask_again(self, now: float, older_than_s: float = ASK_AGAIN_S) -> None:
+        if now - self._withdrawn_at >= older_than_s and self._withdrawals:
+            self._withdrawn_at = now
+            self._out += map(ToLoader, self._withdrawals.values())
         for request in self._asking.values():
             if now - request.asked_at >= older_than_s:
                 self._ask(request)

@@ -9,17 +9,21 @@ could put in a mark.
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
+from typing import Any
 
-from msgspec import Struct
+from msgspec import Struct, msgpack
 from msgspec.structs import replace
 
 from ringserve.protocol.control import Bind, Bound
+from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.keys import (
+    NONE_RETIRED,
     PAGE,
     RETENTION_S,
     SureClock,
     after_question,
     after_return,
+    answer_to,
     is_certain,
 )
 from ringserve.system import clock
@@ -29,20 +33,21 @@ FORMAT = 4
 TABLES = (
     "CREATE TABLE keys (request BYTEA PRIMARY KEY, input_hash BYTEA NOT NULL,"
     " generation BIGINT NOT NULL, bound_at DOUBLE PRECISION NOT NULL, load_id BIGINT NOT NULL,"
-    " born BIGINT NOT NULL, cached BIGINT)",
+    " born BIGINT NOT NULL, cached BIGINT, askers BYTEA)",
     "CREATE INDEX keys_by_age ON keys (bound_at)",
     "CREATE TABLE keys_clock (sure DOUBLE PRECISION NOT NULL, commits BIGINT NOT NULL,"
     " recovered_at DOUBLE PRECISION NOT NULL, recovered_until DOUBLE PRECISION NOT NULL)",
     "CREATE TABLE keys_returned (gateway TEXT PRIMARY KEY)",
     "CREATE TABLE keys_format (version BIGINT NOT NULL)",
 )
-COLUMNS = "input_hash, generation, request, bound_at, load_id, born, cached"
+COLUMNS = "input_hash, generation, request, bound_at, load_id, born, cached, askers"
 """In the order of the fields of `Bound`."""
 AWAIT_LOGS = "UPDATE keys_clock SET recovered_at = ?, recovered_until = ?"
 HALF_RESTORED = (
     "PostgreSQL: a dump is being restored, or its restore left the table `keys` without its "
     "primary key; see the runbook on `keys_down`"
 )
+_decode_askers = msgpack.Decoder(tuple[int, ...] | None).decode
 
 
 class Returns(Struct, frozen=True):
@@ -124,10 +129,16 @@ class Keys:
         self.returns = replace(self.returns, gateways=self.returns.gateways | {gateway})
 
     def bind(
-        self, binds: Sequence[Bind], unix_time: float, *, lacks_logs: bool = False
+        self,
+        binds: Sequence[Bind],
+        unix_time: float,
+        *,
+        lacks_logs: bool = False,
+        retired: Tombstones = NONE_RETIRED,
     ) -> list[Bound | None]:
         """Answer each question, in one commit. None: a log that has yet to come may have it."""
         answers: list[Bound | None] = []
+        retired = NONE_RETIRED if lacks_logs else retired  # The store may have lost an asker.
         with self._commit(unix_time):
             if (weakness := self._database.weakness()) in LOSES_COMMITS:
                 raise StoreError(f"PostgreSQL: {weakness}")
@@ -140,8 +151,8 @@ class Keys:
                 if lacks_logs and not is_certain(key, self.returns.recovered_at):
                     answers.append(None)
                 else:
-                    key = held[bind.request] = after_question(key, bind, unix_time)
-                    answers.append(replace(key, question=bind.question))
+                    key = held[bind.request] = after_question(key, bind, unix_time, retired)
+                    answers.append(answer_to(bind, key))
             self._write(before, held)
         return answers
 
@@ -181,16 +192,17 @@ class Keys:
 
     def _read(self, requests: Iterable[bytes]) -> dict[bytes, Bound]:
         rows = self._database.among(f"SELECT {COLUMNS} FROM keys WHERE request", requests)
-        return {key.request: key for key in (Bound(0, *row) for row in rows)}
+        return {key.request: key for key in map(_key, rows)}
 
     def _write(self, before: dict[bytes, Bound], after: dict[bytes, Bound]) -> None:
         self._database.insert(
             f"keys ({COLUMNS})",
-            "bytea int8 bytea float8 int8 int8 int8",
+            "bytea int8 bytea float8 int8 int8 int8 bytea",
             [_row(key) for request, key in after.items() if key is not before.get(request)],
             "(request) DO UPDATE SET input_hash = excluded.input_hash,"
             " generation = excluded.generation, bound_at = excluded.bound_at,"
-            " load_id = excluded.load_id, born = excluded.born, cached = excluded.cached",
+            " load_id = excluded.load_id, born = excluded.born, cached = excluded.cached,"
+            " askers = excluded.askers",
         )
 
     def _prepare(self, unix_time: float) -> None:
@@ -227,8 +239,14 @@ class Keys:
         self._database.close()
 
 
-def _row(key: Bound) -> tuple[bytes, int, bytes, float, int, int, int | None]:
-    return key.input_hash, key.generation, key.request, key.at, key.load_id, key.born, key.cached
+def _row(key: Bound) -> tuple[object, ...]:
+    load = key.generation, key.request, key.at, key.load_id
+    return key.input_hash, *load, key.born, key.cached, msgpack.encode(key.askers)
+
+
+def _key(row: Sequence[Any]) -> Bound:
+    askers = row[-1] and _decode_askers(row[-1])
+    return replace(Bound(0, *row[:-1]), askers=askers)
 
 
 def _is_storable(key: Bound) -> bool:

@@ -205,9 +205,10 @@ class KeyService:
         batch = [self._waiting.popleft() for _ in range(min(PAGE, len(self._waiting)))]
         binds = [bind for _, bind, _ in batch]
         lacks_logs = bool(self.awaited() or self._awaited_hosts())
+        retired = self._core.state.tombstones
         try:
             answers = await self._call(
-                worker, partial(self._keys.bind, binds, lacks_logs=lacks_logs)
+                worker, partial(self._keys.bind, binds, lacks_logs=lacks_logs, retired=retired)
             )
         except (StoreError, FileGoneError):
             self._waiting.extendleft(reversed(batch))

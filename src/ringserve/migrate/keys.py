@@ -30,6 +30,7 @@ def upgrade_store(database: Database, version: int, unix_time: float) -> None:
     if version < 3:
         _to_format_3(database, version, unix_time)
     database.execute("ALTER TABLE keys ADD COLUMN cached BIGINT")
+    database.execute("ALTER TABLE keys ADD COLUMN askers BYTEA")
     database.execute("DELETE FROM keys_format")
     database.execute("INSERT INTO keys_format VALUES (4)")
 

@@ -364,6 +364,8 @@ class Bind(Struct, frozen=True, tag=True):
     """The birth of the request to bind the key to. In a lookup, the earliest that would do."""
     cached: Annotated[int, Meta(ge=0, lt=2**31)] | None = None
     """The request's count of cached tokens."""
+    withdraws: bool = False
+    """The gateway will take no answer to the question `-question`. Answered like a free key."""
 
 
 class Bound(Struct, frozen=True, tag=True):
@@ -383,6 +385,9 @@ class Bound(Struct, frozen=True, tag=True):
     """The count of cached tokens that every answer states. None in a key from before 0.9.0."""
     signature: bytes = b""
     """The loader's, in a copy."""
+    askers: tuple[int, ...] | None = None
+    """In the store, the questions that were given this binding and have not been withdrawn. None
+    if there may be others."""
 
 
 class SendKeys(Struct, frozen=True, tag=True):

@@ -3,6 +3,8 @@
 - A key's first lookup fixes the birth of its request. So every try has one request id, and a key
   that is used again after it has expired names a new request.
 - A key's first binding to a load wins, and settles its request's count of cached tokens.
+- A gateway withdraws a question if its request ends before the answer comes. A binding that only
+  such questions were given ends with its load. If a lost store brings it back, it can only refuse.
 - A store cannot tell a key that it has lost from a new one. So each gateway logs a `Bound` before
   the first token leaves, and sends its whole log after a recovery. Until every gateway that the
   operator named has done so, the store answers only for keys that it knows. A log that was begun
@@ -15,13 +17,17 @@
 import math
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ringserve.protocol.control import Bind, Bound, KeyPage
+from ringserve.protocol.fence import Tombstones
 
 RETENTION_S = 24 * 3600
 """A key is kept for at least this long. After that, it may name a new request."""
 PAGE = 1000
 """The most keys in one `KeyPage`."""
+MAX_ASKERS = 32
+NONE_RETIRED = Tombstones()
 
 
 class ForKeyLog(Struct, frozen=True, tag=True):
@@ -38,26 +44,44 @@ def birth_at(unix_time: float) -> int:
     return math.ceil(unix_time * 1000)
 
 
-def after_question(held: Bound | None, bind: Bind, unix_time: float) -> Bound:
+def after_question(
+    held: Bound | None, bind: Bind, unix_time: float, retired: Tombstones = NONE_RETIRED
+) -> Bound:
     """What the store is to hold for a key, given what it held before this question."""
+    if held and bind.withdraws:
+        askers = held.askers and tuple(each for each in held.askers if each != -bind.question)
+        return replace(held, askers=askers)
+    # Safeguard: a key is free again only if nobody has answered under it, or still could
+    if held and held.askers == () and retired.covers_generation(held.generation):
+        held = None
     # Safeguard: a key's first binding wins
     if held and held.generation:
-        return held
+        if held.askers is None or bind.question in held.askers:
+            return held
+        askers = (*held.askers, bind.question) if len(held.askers) < MAX_ASKERS else None
+        return replace(held, askers=askers)
     if not bind.only_looks:
         load = bind.generation, bind.request, unix_time, bind.load_id
-        return Bound(0, bind.input_hash, *load, bind.born, bind.cached)
+        return Bound(0, bind.input_hash, *load, bind.born, bind.cached, askers=(bind.question,))
     # Safeguard: a key's first lookup fixes its birth
     if held and held.born >= bind.born:
         return held
     return Bound(0, b"", 0, bind.request, unix_time, born=max(birth_at(unix_time), bind.born))
 
 
+def answer_to(bind: Bind, held: Bound) -> Bound:
+    if bind.withdraws:
+        return Bound(bind.question, b"", 0)
+    return replace(held, question=bind.question, askers=None)
+
+
 def after_return(held: Bound | None, logged: Bound) -> Bound:
     """What the store is to hold for a key that a gateway has logged.
 
-    A key has two bindings only if the first had expired, so the later one holds.
+    A key has two bindings only if the first had expired or ended, so the later one holds.
     """
-    return held if held and held.generation and held.at >= logged.at else logged
+    later = held if held and held.generation and held.at >= logged.at else logged
+    return later if later.askers is None else replace(later, askers=None)
 
 
 def ends_whole_log(page: KeyPage, recovered_in: int) -> bool:

@@ -22,7 +22,7 @@ from ringserve.protocol.keys import PAGE, RETENTION_S
 from ringserve.system.files import write_durably
 
 ENTRY = struct.Struct("<16sQ16sdQQi64s")
-"""The fields of `Bound`, less its question. No cached count is -1."""
+"""The fields of `Bound`, less its question and askers. No cached count is -1."""
 SUFFIX = ".v4"
 SUFFIXES = (".v1", ".v2", ".v3", SUFFIX)
 HOLE = ".hole"
@@ -138,7 +138,7 @@ def _hour_of(keys: tuple[Bound, ...]) -> int:
 
 
 def _packed(key: Bound) -> bytes:
-    return ENTRY.pack(*astuple(replace(key, cached=-1) if key.cached is None else key)[1:])
+    return ENTRY.pack(*astuple(replace(key, cached=-1) if key.cached is None else key)[1:-1])
 
 
 def _unpacked(*fields: Any) -> Bound:

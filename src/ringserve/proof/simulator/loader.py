@@ -29,8 +29,16 @@ from ringserve.protocol.control import (
     Load,
     SendKeys,
 )
+from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.keys import after_question, after_return, ends_whole_log, is_certain
+from ringserve.protocol.keys import (
+    NONE_RETIRED,
+    after_question,
+    after_return,
+    answer_to,
+    ends_whole_log,
+    is_certain,
+)
 from ringserve.protocol.marks import next_term
 from ringserve.protocol.signing import Signer
 
@@ -89,16 +97,20 @@ class Store(Process):
             state.apply(_ENTRY.decode(entry))
         return state
 
-    def bind(self, bind: Bind, recovered_at: float, awaited: set[str]) -> Bound | None:
+    def bind(
+        self, bind: Bind, recovered_at: float, awaited: set[str], retired: Tombstones
+    ) -> Bound | None:
         journal = self.journal
         journal.key_commits += 1
         held = journal.keys.get(bind.request)
         if self.lacks_logs(recovered_at, awaited) and not is_certain(held, recovered_at):
             self.world.reached["key waits for a log"] += 1
             return None
-        held = journal.keys[bind.request] = after_question(held, bind, EPOCH_S + self.world.now)
+        retired = NONE_RETIRED if self.lacks_logs(recovered_at, awaited) else retired
+        held = after_question(held, bind, EPOCH_S + self.world.now, retired)
+        journal.keys[bind.request] = held
         self.world.reached["key bound elsewhere"] += held.generation not in (0, bind.generation)
-        return msgspec.structs.replace(held, question=bind.question)
+        return answer_to(bind, held)
 
     def lacks_logs(self, recovered_at: float, gateways: set[str]) -> bool:
         return any((recovered_at, name) not in self.journal.logs_sent for name in gateways)
@@ -245,7 +257,8 @@ class Loader(Process):
         recovered_at = state.recoveries[-1].at if state.recoveries else 0
         awaited = named_gateways(state.recoveries) & state.gateways.keys()
         if leader.sure:
-            self._use_keys(leader, end, partial(self._store.bind, bind, recovered_at, awaited))
+            facts = recovered_at, awaited, state.tombstones
+            self._use_keys(leader, end, partial(self._store.bind, bind, *facts))
 
     def _use_keys(
         self, leader: core.Loader, end: End, commit: Callable[[], Bound | SendKeys | None]
