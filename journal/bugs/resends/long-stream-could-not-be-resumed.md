@@ -8,8 +8,8 @@ the ledger had its details.
 **Cause.** An excess of details moved the horizon to ten minutes ago. A running request held back only their deletion.
 
 **Fix.** Gateways report their oldest running request, and an excess moves the horizon past none that was heard of in
-the last 200 s. Resends do not count, or one client could defeat `--keep` for a week. So a stream that runs on for
-minutes after a resume may still get 410 at a second one.
+the last 200 s. At first resends did not count, lest one client defeat `--keep` for a week, and so a second resume got
+410. They now count for a day after the request's birth, which is as long as one client can hold details back.
 
 **Test.** `test_an_excess_of_details_moves_no_horizon_past_a_stream_that_may_be_resumed`.
 
