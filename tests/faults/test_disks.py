@@ -310,9 +310,10 @@ def test_a_resend_adds_no_rows_after_the_ledger_forgot_the_first_attempt(cluster
     cluster.recover()
     settle(cluster)
     accept_the_loss(cluster)
+    assert run.ask(first.body, key=first.completion).tokens == first.tokens
+    assert (report := run.assert_exact_usage()).complete
     # Its prompt is cached now, so it runs only the last few rows again.
-    assert run.ask(first.body, key=first.completion).tokens[1] > 100
-    assert run.assert_exact_usage().complete
+    assert 0 < report.stages[0].repeated_rows < 100
     run.judge()
 
 
