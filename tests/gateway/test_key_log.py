@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 import shutil
 import struct
 from pathlib import Path
@@ -69,6 +70,15 @@ def test_a_log_that_is_deleted_in_use_is_not_whole_for_a_day(log, add, tmp_path,
     for number in 3, 4:
         add(number, OFF_S, OFF_S)
     assert log.begun_in() <= TERM
+
+
+def test_a_key_and_its_file_s_name_are_synced(log, tmp_path, monkeypatch):
+    synced = {}
+    monkeypatch.setattr(os, "fsync", lambda file: synced.update({(s := os.fstat(file)).st_ino: s}))
+    log.add(key(1))
+    (path,) = tmp_path.glob("keys/*.v*")
+    assert synced[path.stat().st_ino].st_size == key_log.ENTRY.size
+    assert path.parent.stat().st_ino in synced
 
 
 def test_a_log_of_format_3_is_read(log, tmp_path):

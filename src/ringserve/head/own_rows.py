@@ -39,17 +39,18 @@ class OwnRows:
 
     def settle(self, session: Session) -> None:
         """Note what a session has saved, once its prompt's last row is back."""
-        own = sum(end - start for start, end in self._prompts[_prompt_of(session)][1])
+        spans = self._prompts[_prompt_of(session)][1]
+        own, found_end = sum(end - start for start, end in spans), spans[-1][0]
         # Safeguard: a request's own rows are not cached
-        session.saved = max(0, min(session.cached, len(session.tokens) - own))
+        session.saved = max(0, len(session.tokens) - own)
         if session.saved and session.opened_at - session.request.age_s <= self._since:
-            session.unsure = self._unsure(session)
+            session.unsure = self._unsure(session, found_end)
 
-    def _unsure(self, session: Session) -> int:
-        found, writers = session.blocks[: session.cached // BLOCK_ROWS], self._cache.writers
-        is_from_host_tier = writers[found[-1]] == session.serial
+    def _unsure(self, session: Session, found_end: int) -> int:
+        found, writers = session.blocks[: found_end // BLOCK_ROWS], self._cache.writers
+        is_from_host_tier = any(writers[block] == session.serial for block in found[-1:])
         if self._since or is_from_host_tier:
-            return session.cached
+            return found_end
         return BLOCK_ROWS * bisect_left(found, True, key=lambda block: writers[block] > 0)
 
 

@@ -156,7 +156,7 @@ class Session:
         self.cached = 0
         """Rows that it found in the prefix cache, before its first token."""
         self.saved = 0
-        """How many of those its request is not known to have run itself. See `OwnRows`."""
+        """Rows of its prompt that its request is not known to have run. See `OwnRows`."""
         self.unsure = 0
         """Below this position, its request may have run more of them."""
         self.reached = 0

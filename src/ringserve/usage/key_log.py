@@ -1,6 +1,6 @@
 """A node's copy of the idempotency keys that it has answered under or been sent, a file an hour.
 
-Every call blocks. Keys are not synced: the copy is there for the loss of another machine's disk.
+Every call blocks. Keys are synced, since the power cut that costs the store its disk may be ours.
 The log also says in which term it was begun, so that one on a new disk does not pass for the whole.
 Nor does one that has an empty file `HOUR.hole`, which says that some keys found no room or were
 deleted.
@@ -8,6 +8,7 @@ deleted.
 
 import logging
 import math
+import os
 import struct
 import time
 from collections.abc import Callable, Iterator
@@ -19,7 +20,7 @@ from msgspec.structs import astuple, replace
 
 from ringserve.protocol.control import Bound
 from ringserve.protocol.keys import PAGE, RETENTION_S
-from ringserve.system.files import write_durably
+from ringserve.system.files import sync_folder, write_durably
 
 ENTRY = struct.Struct("<16sQ16sdQQi64s")
 """The fields of `Bound`, less its question and askers. No cached count is -1."""
@@ -51,6 +52,7 @@ class KeyLog:
             draft.mkdir(mode=0o700, exist_ok=True)
             write_durably(draft / BEGUN, repr(term).encode())
             draft.rename(self._folder)
+            sync_folder(self._folder.parent)
         self._needed.update(self._folder.glob(BEGUN))
 
     def begun_in(self) -> float:
@@ -71,6 +73,7 @@ class KeyLog:
             self._needed.add(self._folder / f"{self._hour}{SUFFIX}")
         else:
             (self._folder / f"{_hour_of(keys)}{HOLE}").touch()
+            sync_folder(self._folder)
 
     def try_add(self, *keys: Bound) -> bool:
         """Return whether the disk took them."""
@@ -91,7 +94,11 @@ class KeyLog:
             with open(self._folder / f"{self._hour}{SUFFIX}", "ab") as file:
                 if torn := file.tell() % ENTRY.size:
                     file.truncate(file.tell() - torn)
+                if not file.tell():
+                    sync_folder(self._folder)
                 file.write(b"".join(entries))
+                file.flush()
+                os.fsync(file.fileno())
         except OSError as error:
             if not self._failing:
                 log.warning("this node keeps no copy of new idempotency keys: %s", error)
