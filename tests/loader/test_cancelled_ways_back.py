@@ -3,6 +3,7 @@
 import pytest
 
 from ringserve.protocol import operator as op
+from tests.known.marks import known
 from tests.loader.scenes import EAST, PAIR, begin, loaded, serving
 from tests.loader.world import plan
 
@@ -35,7 +36,9 @@ def test_cancelling_a_swap_restores_no_weights_that_were_unloaded_beside_it():
     assert not serving(world)
 
 
-@pytest.mark.parametrize("was_unloaded", [False, True])
+@pytest.mark.parametrize(
+    "was_unloaded", [pytest.param(False, marks=known("the unload clears the default")), True]
+)
 def test_a_cancelled_rollback_can_be_made_again_unless_it_named_unloaded_weights(was_unloaded):
     world = loaded("ab", PAIR)
     if was_unloaded:

@@ -1,17 +1,15 @@
-# Cancelling a rollback erased the way back
+# Cancelling a rollback erases the way back
 
 Found by an independent tester, a model: `core`, `cancelled-rollback-loses-the-way-back.py`.
 
-**How it showed.** After `rollback --no-wait` and an `unload` of that generation before it served, `rollback` found no
-earlier load.
+**How it showed.** After `rollback --no-wait`, and an `unload` of that generation before it served, `rollback` found no
+earlier load. Naming the generation works.
 
-**Cause.** A rollback points the default at itself, and the unload cleared that.
+**Cause.** A rollback points the default at itself, and the unload clears that.
 
-**Fix.** The intent keeps the default that the rollback took, in an optional field, and returns to it.
+**Open: a fix was tried and undone.** The intent kept the default that the rollback had taken, and returned to it. The
+script passed, but 3 of 120 fresh seeds of the simulator failed. The two that were read broke its rule that an unloaded
+rollback's weights never start again unnamed. An operator who unloads a rollback may well mean to reject them, and a
+refusal is the safer reading.
 
-**What else was weighed or tried.** The tester suggested returning to whatever the rollback had loaded. That would make
-unloaded weights the default, if the operator had named them.
-
-**Tests.** `test_a_cancelled_rollback_can_be_made_again_unless_it_named_unloaded_weights`.
-
-**Cost.** One more field in the journal.
+**Test.** `test_a_cancelled_rollback_can_be_made_again_unless_it_named_unloaded_weights`, expected to fail.

@@ -53,8 +53,6 @@ class Intent(Struct, frozen=True):
     """While an amendment changes the rings of a canary that serves: where its failure leads."""
     renewed_canary: int = 0
     """The new number of a canary that served before an upgrade. The loader keeps trying it."""
-    if_cancelled: int = 0
-    """The default that `rollback` took. It is the default again if that is unloaded unused."""
 
     @property
     def pending(self) -> bool:
@@ -138,8 +136,8 @@ def restored(intent: Intent, earlier: Target, generation: int, *, old_hosts: boo
     return _within_room(replace(target, plan=plan, written=written), intent.want)
 
 
-def roll_back(intent: Intent, target: Target, default: int = 0) -> Intent:
-    number, intent = target.generation, replace(intent, if_cancelled=default)
+def roll_back(intent: Intent, target: Target) -> Intent:
+    number = target.generation
     # Safeguard: a rollback overwrites the way back
     return replace(load(intent, target), good=target, previous=number, rollback=number)
 
@@ -158,7 +156,6 @@ def unload(intent: Intent, generation: int) -> Intent:
         canary=kept(intent.canary),
         canary_before=kept(intent.canary_before),
         previous=0 if intent.previous == generation else intent.previous,
-        if_cancelled=0 if intent.if_cancelled == generation else intent.if_cancelled,
         rollback=intent.floor if intent.rollback == generation else intent.rollback,
     )
 

@@ -258,8 +258,7 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
         review, replace(request, reason=reason), lineage, target, request.load_id, pin,
         rolls_back=origin.generation, notes=notes,
     )  # fmt: skip
-    default = 0 if request.generation else earlier.generation
-    _supersede(review, lineage, intents.roll_back(intent, target, default), number)
+    _supersede(review, lineage, intents.roll_back(intent, target), number)
     _keep_drains(review, lineage, target.plan.name)
     return replace(saved_as, warnings=placements.stranded_answers(review, lineage, target.plan))
 

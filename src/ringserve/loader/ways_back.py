@@ -97,12 +97,10 @@ def after_unload(state: State, generation: int) -> dict[int, Intent]:
     heirs = {load.lineage, *map(models.known(state).get, _names(state, load.lineage))}
     for lineage, before in state.intents.items():
         intent = intents.unload(before, generation)
-        if not _has_served(load) and generation == before.rollback == before.previous:
-            intent = replace(intent, previous=before.if_cancelled)
         good = intent.good.generation if intent.good else 0
         later = (each.generation for each in intent.wanted() if each.generation > rejected)
         is_named_since = any(_are_alike(state, number, generation) for number in later)
-        for earlier in (intent.previous, intent.if_cancelled, good) if lineage in heirs else ():
+        for earlier in (intent.previous, good) if lineage in heirs else ():
             serves = earlier in state.live and state.live[earlier].within(RingState.SERVING)
             stays = serves or any(target.generation == earlier for target in intent.wanted())
             # A later load of the same weights may still fail, and then needs them back.
