@@ -148,6 +148,11 @@ def test_shards_of_different_ages_are_loaded_only_by_a_manifest(tmp_path, plan):
     assert "only partly uploaded" in made.stderr
     (given := tmp_path / "m.json").write_text(made.stdout)
     assert read_plan(plan(folder), given)[1] == manifest.decode(made.stdout).pin
+    shutil.copy(given, folder / MANIFEST)
+    assert read_plan(plan(folder))[1] == manifest.decode(made.stdout).pin
+    shutil.copy(new / "model-1.safetensors", folder)
+    with pytest.raises(PlanError, match="only partly uploaded"):
+        read_plan(plan(folder))
 
 
 @ETAGS
@@ -245,6 +250,17 @@ def test_damage_in_the_hubs_cache_is_mended_or_named(tmp_path, hub, plan, monkey
         offline.setattr(constants, "HF_HUB_OFFLINE", True)
         read_plan(plan("team/tuned"))
     assert read_plan(plan("team/tuned"))[1] == pin
+
+
+def test_offline_a_manifest_is_compared_with_the_last_fetch(tmp_path, hub, plan, monkeypatch):
+    path = plan("team/tuned")
+    for seed in 1, 2:
+        hub.folder = release(tmp_path / f"v{seed}", seed)
+        (tmp_path / f"{seed}.json").write_text(make_manifest(path).encode())
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
+    read_plan(path, tmp_path / "2.json", lambda *_: pytest.fail("the nodes were asked"))
+    with pytest.raises(PlanError, match="team/tuned has changed since"):
+        read_plan(path, tmp_path / "1.json")
 
 
 def test_a_manifest_of_an_earlier_commit_is_refused(tmp_path, hub, plan):

@@ -22,3 +22,5 @@ every source with no manifest would, but it would refuse every plain folder too.
 **A bug that this caused.** Equal mirrors with hashes for ETags, synced an hour apart, were refused (a model's
 `equal-mirrors-are-refused.py`). Mirrors are now looked for whatever the ETag, and their times count for nothing:
 `test_equal_mirrors_of_different_ages_are_no_half_upload`.
+`recover` and `up` take no `--manifest`, so they could not load such a folder (`patched-shard-cannot-be-recovered.py`). A manifest
+in the folder now vouches for its shards.

@@ -58,12 +58,17 @@ def commit_url(text: str, commit: str) -> str:
 
 
 def has_moved(text: str, url: str) -> bool:
-    """Whether the hub says that the name now means another commit."""
+    """Whether the name now means another commit."""
     os.environ.setdefault("HF_HUB_DISABLE_TELEMETRY", "1")
     name, _, revision = text.partition("@")
+    if re.fullmatch("[0-9a-f]{40}", revision):
+        return commit_url(text, revision) != url
     try:
-        from huggingface_hub import model_info
+        from huggingface_hub import constants, hf_hub_download, model_info
 
+        if constants.HF_HUB_OFFLINE:  # The name means the revision that was last fetched here.
+            config = Path(hf_hub_download(name, "config.json", revision=revision or None))
+            return commit_url(text, config.parent.name) != url
         found = model_info(name, revision=revision or None, timeout=PROBE_S)
         return commit_url(text, str(found.sha)) != url
     except Exception as error:

@@ -2,7 +2,7 @@
 
 import logging
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -17,6 +17,7 @@ from ringserve.backends.folder import CONFIG
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.freshness import Look, View, compare, take_traits, version_at_source, view
 from ringserve.backends.interface import ModelError, Pin
+from ringserve.backends.inventory import Inventory
 from ringserve.backends.pieces import MANIFEST, take_inventory, unchanging
 from ringserve.backends.registry import (
     backend_for,
@@ -89,16 +90,25 @@ def _pin_folder(folder: Path, written: Plan, base: Path, with_traits: bool) -> M
             inventory = replace(inventory, hub=hub.commit_url(model, folder.name))
         traits = take_traits(folder, inventory) if with_traits else {}
         files = {name: version_at_source(folder, inventory, name) for name, _ in inventory.files}
-    if not inventory.hub and (doubt := uneven(files)):  # A commit is whole.
+    if (doubt := uneven(files)) and not _is_vouched_for(folder, inventory):
         if not with_traits:
             raise PlanError(
                 f"{doubt}; let the upload end, or if these shards belong together, give them one "
-                "time or load by a manifest from `ringserve plan manifest`"
+                f"time or put the output of `ringserve plan manifest` beside them as {MANIFEST}"
             )
         log.warning("%s; this manifest says that the shards belong together", doubt)
     where = model if is_url(model) else str(folder)
     pin = replace(pin, inventory=inventory)
     return Manifest(model=model, folder=where, settings=settings, pin=pin, traits=traits)
+
+
+def _is_vouched_for(folder: Path, inventory: Inventory) -> bool:
+    """Whether a commit, or a manifest in the folder, says that these files belong together."""
+    with suppress(PlanError):
+        listed = manifest.decode(read_file(folder / MANIFEST)).pin.inventory
+        if listed and listed.digest() == inventory.digest():
+            return True
+    return bool(inventory.hub)
 
 
 def _published_manifest(written: Plan) -> Manifest | None:
