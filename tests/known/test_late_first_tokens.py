@@ -8,8 +8,6 @@ from ringserve.rows import PROBE_ROWS
 from tests.head.closed_loops import slow_ring
 from tests.known.marks import given, known
 from tests.schedule.model_ring import ModelRing, Shape, offer
-from tests.schedule.test_long_contexts import LONG
-from tests.schedule.test_schedule import crowd
 
 
 @known("each lift of an overload lets in prompts that are then late")
@@ -29,7 +27,10 @@ def test_a_first_token_or_a_refusal_comes_within_20_s_while_streams_fill_every_r
     ring.run(0.5)
     requests = offer(ring, 5, 30, 400, 100)
     long_ones = offer(ring, 0.4, 30, 8000, 10)
-    crowd(ring, 300)
+    for _ in range(2500):
+        ring.ask(50, 300, generated=5)
+    ring.run(15)
+    given(ring.plan.crowded)
     ring.ask(1000, 10, generated=5)
     ring.run(35)
     assert all(min(r.first, r.refused) - r.arrived < 20 for r in requests + long_ones)
@@ -47,7 +48,8 @@ def test_no_prompt_waits_much_longer_than_queue_s_in_a_passing_overload():
 
 @known("a long prompt's attention is at first taken for a cost of every row")
 def test_a_long_prompt_changes_no_stage_s_learnt_cost_by_5_percent():
-    ring = ModelRing(Shape(**LONG))
+    times = {"read_ns": 0.95, "attend_ns": 0.04, "wire_us": 13.7}
+    ring = ModelRing(Shape(**times, limits=Limits(context_tokens=131_072), check_order=False))
     offer(ring, 10, 22, 400, 30)
     ring.run(3)
     ring.ask(128_000, 20)
