@@ -88,6 +88,17 @@ def test_among_starved_hosts_one_that_stops_has_10_s(silent_s, hosts):
     assert in_force(world)[1] == hosts
 
 
+def test_short_stops_of_starved_hosts_do_not_even_begin_a_move():
+    world = loaded()
+    starve(world, HOSTS)
+    written = list(world.disk)
+    for _ in range(6):
+        lose(world, "h1", 2.5)
+        world["h1"].up = True
+        world.run(2)
+    assert world.disk == written
+
+
 def test_a_host_that_is_starved_alone_goes():
     world = loaded()
     starve(world, "h3")

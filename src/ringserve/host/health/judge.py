@@ -51,6 +51,8 @@ SLOW_EXCESS_S = 0.008
 CALM_S = 15.0
 """After a move, a replay or a cold cache strains every host, so none is called slow.
 A host that was starved has as long to catch up."""
+STARVED_STOP_S = 9.0
+"""Among starved hosts, rows may stop for this long before a standby is even asked to load."""
 REPEAT_S = 60.0
 """Trouble at a new head this soon after trouble at the last one has the same cause."""
 KEEP_STOPPING = "rows keep stopping there"
@@ -140,6 +142,7 @@ class Judge:
         stages = zip(evidence.ring.stage_hosts, evidence.stages, strict=False)
         self._stalls.observe_stages({(at, s.index): s.stalled_s for at, s in stages if s}, now)
         if is_starved := self._is_starved(evidence):
+            stops = [each for each in stops if self._outlasts_a_wait(each, evidence)]
             self._stalls.forget()
             self._forget_slowness()
         elif now >= self._sampled_at + SAMPLE_S:
@@ -150,7 +153,9 @@ class Judge:
             if all(set(each.hosts).isdisjoint(other.hosts) for each in found):
                 found.append(other)
         stops_again = self._stops_again(evidence, found)
-        self.shaken = is_starved or stops_again or self._lacks_witnesses(evidence, found)
+        self.shaken = stops_again or self._lacks_witnesses(evidence, found)
+        if is_starved:  # The other suspects have had their time already.
+            self.shaken = any(each.hosts[0] in evidence.hung_up for each in found)
         return [self._unless_repeated(each, evidence.ring.head) for each in found]
 
     def lately_lost_s(self, host: str) -> float:
@@ -162,6 +167,11 @@ class Judge:
         lately = {host for host, at in self._starved_at.items() if self._now < at + CALM_S}
         hosts = evidence.ring.hosts
         return len(lately) > 1 and 2 * len(lately.intersection(hosts)) > len(hosts)
+
+    def _outlasts_a_wait(self, stop: Suspicion, evidence: Evidence) -> bool:
+        """Moves that begin at every wait for a processor would leave no standby for a real loss."""
+        lasted_s = self._lasted("starved", stop.hosts)
+        return lasted_s >= STARVED_STOP_S or stop.hosts[0] in evidence.hung_up
 
     def _earlier_heads(self, times: dict[str, float], head: str) -> list[str]:
         return [host for host, at in times.items() if host != head and self._now < at + REPEAT_S]
