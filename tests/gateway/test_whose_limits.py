@@ -137,6 +137,10 @@ def test_a_gateway_that_stays_for_resends_lets_the_drain_end(why):
         rig.assign(*loads, rollback=2)
     else:
         rig.report(1, "a", healthy=why != "it is broken", running=why != "it is empty")
+    if why == "it is broken":
+        rig.wait(loads[0].load.plan.limits.stall_s - 1)
+        assert not rig.status.drained, "other gateways' streams still wait for it"
+        rig.wait(2)
     assert rig.status.drained == (ring_id(1, "a"),)
 
 

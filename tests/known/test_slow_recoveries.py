@@ -34,7 +34,6 @@ def test_the_loaders_one_address_is_dialled_again_soon_after_the_leader_hangs(tm
         assert uvloop.run(is_dialled_again())
 
 
-@known("the broken ring keeps its cache for `hung_s`")
 def test_a_load_that_goes_round_a_hung_host_does_not_wait_for_the_broken_ring_s_room(cluster):
     """`hung_s` is long, so that it never runs out within the test on a busy machine."""
     tables = {"stand_in": {"batch_ms": 1.2, "device_gb": 73}, "limits": {"hung_s": HANG_S}}

@@ -225,15 +225,15 @@ def test_a_loader_that_is_cut_off_ends_no_drain_for_want_of_news(unheard, second
     assert world.states()[1] == "draining"
 
 
-@pytest.mark.parametrize(("how", "waits"), [("reset", True), ("restart", True), ("end", False)])
+@pytest.mark.parametrize(("how", "waits"), [("reset", True), ("crash", True), ("end", False)])
 def test_a_drain_gives_up_a_host_that_nothing_will_use_only_if_its_agent_has_ended(how, waits):
     world = Answering("h1 h2 h3")
     world.load(plan("a", PAIR))
     world["g1"].busy = world["h1"].busy = True
     world.save(plan("b", {"east": "h1 h3"}, strategy="swap"))
     world.run(5)
-    if how == "restart":
-        last_word = AgentStatus(world.now, 0, (), (), restarting=True)
+    if how == "end":
+        last_word = AgentStatus(world.now, 0, (), (), stopping=True)
         world.core.node_said(world.now, world["h2"].link, last_word)
     world.hang_up("h2", reset=how == "reset")
     world["h2"].up = False

@@ -5,6 +5,7 @@ from itertools import count
 import pytest
 
 from ringserve.protocol import operator as op
+from ringserve.protocol.control import AgentStatus
 from tests.loader.scenes import (
     FOUR_STAGES,
     TWO,
@@ -326,6 +327,8 @@ def test_a_host_that_is_lost_during_a_reload_moves_in_both_generations(world, st
 def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
     world = with_standbys("")
     world["g1"].busy = True
+    last_word = AgentStatus(world.now, 0, (), (), stopping=True)
+    world.core.node_said(world.now, world["h2"].link, last_word)
     world.hang_up("h2")
     lose(world, "h2")
     began = world.now

@@ -47,15 +47,36 @@ def test_of_two_standbys_that_fetch_the_first_to_finish_takes_over(world, first)
     assert in_force(world)[1] == f"h1 {first} {first} h3"
 
 
-@pytest.mark.xfail(strict=True, reason="a host is not suspected while its stage is starting")
 def test_a_host_that_must_fetch_again_gets_a_standby(world):
     empty_disks(world, "h2")
     world.run(60)
     assert "h2" not in in_force(world)[1]
 
 
-@pytest.mark.xfail(strict=True, reason="a standby is given up only after three failed starts")
 def test_a_standby_whose_stages_never_start_gives_way_to_the_next(world):
     world["h7"].slow_starts.add("a")
     lose(world, "h2", 60)
     assert in_force(world)[1] == "h1 h8 h8 h3"
+
+
+def test_standbys_that_are_all_slow_to_start_do_not_take_turns(world):
+    for host in "h7", "h8":
+        world[host].slow_starts.add("a")
+    lose(world, "h2", 30)
+    for _ in range(20):
+        world.run(5)
+        assert "from h2 to h8" in world.problems()["ring_moving"]
+
+
+def test_a_host_that_must_fetch_again_is_waited_for_if_the_standbys_fetch_too(world):
+    empty_disks(world, "h2", "h7", "h8")
+    world.run(60)
+    assert world["g1"].recovering and "ring_moving" not in world.problems()
+
+
+@pytest.mark.parametrize(("slow", "moves"), [("h2", True), ("h1 h2 h3", False)])
+def test_a_host_that_alone_must_read_its_weights_again_gets_a_standby(world, slow, moves):
+    for host in slow.split():
+        world[host].slow_starts.add("a")
+    world.run(30)
+    assert ("h2" not in in_force(world)[1]) == moves

@@ -25,6 +25,7 @@ from ringserve.gateway.balance import Home
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
+from ringserve.protocol.sessions import RETURN_S
 
 DRAIN_S = 270.0
 """With the time to place a ring, a reload then takes at most 5 minutes."""
@@ -104,12 +105,12 @@ class Drains:
         It stays until those have ended, since no other generation can answer a resend.
         """
         is_replaced = self._is_replaced(ring, successor_up=successor_up)
+        in_time = now + ring.generation.limits.queue_s < self._cut_at(ring)
+        is_needed = is_replaced or (ring.report.resumable and not ring.healthy)
+        if is_needed and in_time and _lingers(now, ring) and _has_streams(now, ring):
+            return True
         if not _is_serving_out(ring):
             return is_replaced and is_unknown(now, ring)
-        in_use = ring.report.running + ring.report.waiting > 0
-        in_time = now + ring.generation.limits.queue_s < self._cut_at(ring)
-        if is_replaced and in_use and in_time and _lingers(now, ring):
-            return True
         has_time = now < ring.ends_by and ring.report.tokens_left > _tokens_until_start(ring)
         return has_time and not successor_up and self.is_open(ring)
 
@@ -185,6 +186,26 @@ def _is_serving_out(ring: RingView) -> bool:
     """Whether it drains, and could still take a request."""
     is_barred = ring.resting or ring.generation.rolled_back
     return ring.state == RingState.DRAINING and ring.usable and not is_barred
+
+
+def _has_streams(now: float, ring: RingView) -> bool:
+    """Whether any gateway's answers run on this draining ring, or may be waiting to return to it.
+
+    A head that has broken or moved knows nothing of those that wait, so its count is no proof.
+    """
+    generation, report = ring.generation, ring.report
+    if ring.resting or ring.outgoing or generation.rolled_back:
+        return False
+    breaks = (at for placement, at in generation.broken.items() if placement.ring == ring.id.ring)
+    broken_at = max(ring.broken_at, *breaks, -math.inf)
+    may_wait = now < broken_at + generation.limits.stall_s or generation.is_coming(now)
+    may_wait &= report.gateways != 1  # A lone gateway knows of all that wait.
+    for each in generation.rings:
+        if each.id.ring == ring.id.ring and each.report.running + each.report.waiting:
+            return each.healthy or may_wait
+    if not may_wait or broken_at < ring.draining_since:
+        return False
+    return not ring.healthy or min(now - generation.recovering_at, report.drained_s) < RETURN_S
 
 
 def is_unknown(now: float, ring: RingView) -> bool:

@@ -198,8 +198,8 @@ class Loader:
             del self.fleet.nodes[node.role][node.hello.name]
             if node.role == "agent" and self._silent_s(node) <= SILENT_S:
                 self.fleet.hung_up_at[node.name] = now
-                if node.restarting:
-                    self.fleet.restarting.add(node.name)
+                if node.stopping:
+                    self.fleet.stopped.add(node.name)
             if node.role == "gateway" and node.requests:
                 self._review.left_busy[node.name] = now
             if node.role == "gateway" and now - node.heard_at > SILENT_S:
@@ -385,7 +385,7 @@ class Loader:
             self._close(now, earlier.link)
         if node.role == "agent":
             self.fleet.hung_up_at.pop(node.name, None)
-            self.fleet.restarting.discard(node.name)
+            self.fleet.stopped.discard(node.name)
         if node.role == "gateway":
             self.fleet.fell_silent.pop(node.name, None)
         node.joined = True

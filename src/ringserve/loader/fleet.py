@@ -6,6 +6,7 @@ from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
 
+from ringserve.host.keeper.holdings import ORPHAN_S
 from ringserve.loader.live import LiveRing
 from ringserve.loader.records import NodeRole
 from ringserve.protocol.api_keys import KeysFile
@@ -81,7 +82,7 @@ class Node:
     stages: dict[tuple[RingId, int], StageStatus] = field(default_factory=dict)
     reports: dict[RingId, RingReport] = field(default_factory=dict)
     problem: str = ""
-    restarting: bool = False
+    stopping: bool = False
     starved: bool = False
     neighbours: dict[str, Neighbour] = field(default_factory=dict)
     staged: dict[int, Staged] = field(default_factory=dict)
@@ -160,7 +161,7 @@ class Node:
             self.stages = {(stage.ring, stage.index): stage for stage in status.stages}
             self.reports = {report.ring: report for report in status.rings}
             self.problem = status.problem
-            self.restarting |= status.restarting
+            self.stopping |= status.stopping
             self.starved = status.starved
             self.neighbours = {each.host: each for each in status.neighbours}
             self.staged = {each.generation: each for each in status.staged}
@@ -210,8 +211,8 @@ class Fleet:
         self.closed: set[str] = set()
         """Hosts that have closed a link, and not reset it, since they last spoke. A firewall only
         resets. So does a process that ends with data unread, but hardly on all its links."""
-        self.restarting: set[str] = set()
-        """Hosts whose last agent said that another would follow."""
+        self.stopped: set[str] = set()
+        """Hosts whose last agent said that it was ending its stages. A crash says nothing."""
         self.fell_silent: dict[str, Node] = {}
         """Gateways that fell silent without closing their link, as they were last heard."""
         self.times_given_up: Counter[str] = Counter()
@@ -228,9 +229,10 @@ class Fleet:
     def silent(self, hosts: Iterable[str]) -> list[str]:
         return [host for host in hosts if host not in self.agents]
 
-    def ended(self) -> set[str]:
-        """The hosts whose agent is known to have ended, with no word of a successor."""
-        return (self.hung_up_at.keys() & self.closed) - self.restarting
+    def ended(self, now: float) -> set[str]:
+        """The hosts whose agent and stages are known to have ended."""
+        orphaned = {host for host, at in self.hung_up_at.items() if now - at >= ORPHAN_S}
+        return self.stopped | (orphaned & self.closed)
 
     def report(self, ring: LiveRing) -> RingReport | None:
         head = self.agents.get(ring.ring.head)

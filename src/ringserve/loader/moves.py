@@ -17,21 +17,24 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
+from ringserve.host.health.judge import Suspicion
 from ringserve.host.health.links import Link, links
 from ringserve.loader import drains, fetching, preflight, records, recovered, suspects
 from ringserve.loader.fleet import Fleet, StandbyFailure
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.review import Review, cannot_start, listed, placement_s
 from ringserve.loader.standbys import Standbys, name_standbys
-from ringserve.protocol.control import BY_LOADER, RingState
+from ringserve.protocol.control import BY_LOADER, RingState, StageStatus
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.health import Neighbour
+from ringserve.protocol.health import RESTART_S, Neighbour
 from ringserve.protocol.operator import Event
 
 SHAKEN_S = 10.0
 """The least time that a suspect has to come back, if the ring's other hosts had trouble too."""
 UNLINKED_S = 10.0
 """A standby whose links have not come up after this long gives way to the next."""
+START_S = 15.0
+"""A stage that has its weights at hand should start within this long."""
 TARGET_LOST_S = 5.0
 """A broken ring waits this long for a silent host that it is moving to. A standby may be ready."""
 LOADED = ("ready", "suspended")
@@ -115,6 +118,7 @@ def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standby
     suspects.take_sides(review, live, ring, standbys.idle(ring))
     if standby := standbys.first(ring):
         suspects.narrow(review, live, ring, standby)
+    _suspect_slow_returns(review, ring, standbys)
     lost_s = patience_s(review, live, ring)
     missed = missed_hosts(review, ring)
     found = review.suspicions.get(ring.id, ())
@@ -124,7 +128,7 @@ def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standby
         if host not in reasons and not _takes_back(review, ring, host, lost_s):
             reasons = reasons | {host: "it came back too late"}
     overdue = [review.waited("suspected", ring.id, host) >= lost_s for host in reasons]
-    obstacle = _standby_obstacle(review, live, ring)
+    obstacle = _standby_obstacle(review, live, ring, standbys)
     chosen = standbys.choose(ring, [host for host in ring.hosts if host in reasons])
     if chosen == ring.substitutions():
         # Safeguard: a short pause costs no move
@@ -141,6 +145,33 @@ def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standby
     else:
         why = "no standby is left" if reasons else "the host is no longer suspected"
         review.journal.write(records.MoveCalledOff(live.generation, ring.id.ring, why))
+
+
+def _is_starting(stage: StageStatus) -> bool:
+    return stage.state == "starting" and not stage.awaits_room
+
+
+def _suspect_slow_returns(review: Review, ring: LiveRing, standbys: Standbys) -> None:
+    """A host may be back before it is missed, but without its weights, which a standby holds."""
+    if ring.state < RingState.SERVING or ring.id not in review.suspicions:
+        return
+    missed = list(missed_hosts(review, ring))
+    stages = list(zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True))
+    slow = []
+    for host in sorted({at for at, s in stages if s and _is_starting(s)}.difference(missed)):
+        waited_s = review.waited("starting", ring.id, host)
+        # After a power cut some host is the last to load, and no stage has a cost yet.
+        others = [s and s.state in LOADED and s.row_s for at, s in stages if at != host]
+        if standbys.fetches(host, {ring.id.generation}):
+            is_slow = waited_s >= RESTART_S
+        else:
+            is_slow = waited_s >= START_S and bool(others) and all(others)
+        if is_slow:
+            slow.append(host)
+    chosen = standbys.choose(ring, missed + slow) if slow else {}
+    if chosen and (chosen == ring.substitutions() or all(map(standbys.is_staged, chosen.values()))):
+        reason = "it must load its weights again"
+        review.suspicions[ring.id] += (Suspicion((host,), reason, stops=True) for host in slow)
 
 
 def _takes_back(review: Review, ring: LiveRing, host: str, lost_s: float) -> bool:
@@ -165,7 +196,7 @@ def _new_links(fleet: Fleet, ring: LiveRing) -> Iterator[tuple[Link, str, str, N
                 yield link, host, other, fleet.agents[host].neighbours.get(other)
 
 
-def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing) -> str:
+def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> str:
     """What the standbys of a move still lack. One that has failed is noted as unfit."""
     fleet = review.fleet
     failures = {}
@@ -173,6 +204,11 @@ def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing) -> str:
         if stage and cannot_start(stage):
             error = f"stage {stage.index} failed: {stage.error}"
             failures[host] = StandbyFailure(review.now, error)
+        elif stage and _is_starting(stage) and not standbys.fetches(host, {live.generation}):
+            waited_s = review.waited("starting", ring.next_id, host)
+            start_s = START_S if standbys.is_staged(host) else live.load.plan.reload.place_s
+            if waited_s >= start_s + 2 * live.load.pin.load_s and standbys.has_next(ring, host):
+                failures[host] = StandbyFailure(review.now, f"stage {stage.index} does not start")
     new = set(ring.substitutions().values())
     unlinked = ""
     for link, host, other, word in _new_links(fleet, ring):
@@ -283,7 +319,8 @@ def _has_drained(review: Review, outgoing: LiveRing) -> bool:
     if not report or not (report.healthy or paused):
         return review.waited("broken", outgoing.id) >= BROKEN_S
     # Until the head has heard, a silent gateway may have begun an answer since the report.
-    empty = report.running + report.waiting == 0 and drains.handed_over(review, outgoing)
+    in_use = report.running or report.waiting or report.resumable
+    empty = not in_use and drains.handed_over(review, outgoing)
     head_is_done = empty and not review.routed(outgoing.sequence)
     return head_is_done or drains.is_overdue(review, outgoing)
 

@@ -37,7 +37,7 @@ def end_drains(review: Review) -> None:
 def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
     """Whether the ring has lost a host that no standby replaces, and no newer ring waits for.
 
-    A host that is only silent, hung, cut off, reset or restarting may return with its caches, so it
+    A host that is only silent, hung, cut off, reset or crashed may return with its caches, so it
     is waited for.
     """
     missed = set() if ring.move else moves.missed_hosts(review, ring).keys()
@@ -51,7 +51,7 @@ def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
     stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
     failing = {host for host, stage in stages if stage and cannot_start(stage)}
     # Safeguard: nor does silence
-    given_up &= failing | review.fleet.ended()
+    given_up &= failing | review.fleet.ended(review.now)
     return any(review.waited("missed", ring.id, host) >= RESTART_S for host in given_up)
 
 

@@ -185,29 +185,32 @@ class Review:
         return max(self.journal.unix_time - ring.moved_at, self.waited("drain", ring.id))
 
     def idle(self, ring: LiveRing, sequence: int) -> bool:
-        """Whether a ring that lost its traffic at entry `sequence` has no request left."""
+        """Whether a ring that lost its traffic at entry `sequence` owes no answer or resume."""
         gateways = self.fleet.gateways
         if ring.outgoing:
             return False
         if not all(node.has(sequence) and ring.id in node.drained for node in gateways.values()):
             return False
-        if all(name in gateways for name in self.state.gateways):
+        report = self.fleet.report(ring)
+        # Gateways keep a ring for its held streams. If the last has left, another may yet come.
+        holds = not gateways and report and report.resumable
+        if not holds and all(name in gateways for name in self.state.gateways):
             return True
         if self._may_lack_tokens(ring):
             return False
         # A silent gateway may still be streaming, and only the head can tell.
-        report = self.fleet.report(ring)
         # A head that is recovering has no sessions, although its streams wait at the gateways.
         settled = bool(report and report.healthy) and self.waited("settled", ring.id) >= RETURN_S
         if not (settled and report and self.fleet.agents[ring.ring.head].has(sequence)):
             return False
         # The report is old, so it counts only if no request can have begun since.
-        return report.closed and report.running + report.waiting == 0
+        return report.closed and not (report.running or report.waiting or report.resumable)
 
     def _may_lack_tokens(self, ring: LiveRing) -> bool:
         """A head may have finished an answer into the link of a gateway that is cut off.
 
-        That gateway waits for `stall_s`. No ring is kept for it while others would wait too.
+        That gateway waits for `stall_s`. While others would wait too, a ring is kept only on the
+        head's word that it holds such a stream.
         """
         stall_s = self.state.live[ring.id.generation].load.plan.limits.stall_s
         others = self.state.answering(ring.lineage)

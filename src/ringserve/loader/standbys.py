@@ -9,6 +9,8 @@
 - A standby must have room for the ring: see `room`.
 """
 
+from itertools import dropwhile
+
 from msgspec.structs import replace
 
 from ringserve.loader import intent as intents
@@ -156,12 +158,28 @@ class Standbys:
                 return {}
             # All of the host's rings must come to the same choice.
             needed = {r.id.generation for r in rings if old in r.hosts and r.state.has_stages}
-            ready = [host for host in usable if host in in_use or not self._fetches(host, needed)]
+            ready = [host for host in usable if host in in_use or not self.fetches(host, needed)]
             chosen[old] = (ready or usable)[0]
             stands_in_for[chosen[old]] = old
         return chosen
 
-    def _fetches(self, host: str, generations: set[int]) -> bool:
+    def has_next(self, ring: LiveRing, standby: str) -> bool:
+        """Only later ones count, or standbys that are all slow would take turns for ever."""
+        later = dropwhile(lambda host: host != standby, self.of(ring))
+        old = next(old for old, new in ring.substitutions().items() if new == standby)
+        taken = {
+            new for each in self._review.state.rings() for new in each.substitutions().values()
+        }
+        free = self._checks.idle.intersection(later) - taken
+        return any(
+            self._can_take(ring, old, host) and self.is_staged(host) for host in sorted(free)
+        )
+
+    def is_staged(self, host: str) -> bool:
+        staged = self._review.fleet.agents[host].staged.get(self._live.generation)
+        return staged is not None and staged.ready == staged.total
+
+    def fetches(self, host: str, generations: set[int]) -> bool:
         agent = self._review.fleet.agents[host]
         return not all(map(agent.has_fetched, generations & agent.fetching.keys()))
 

@@ -254,8 +254,8 @@ class AgentStatus(Struct, frozen=True, tag=True):
     neighbours: tuple[Neighbour, ...] = ()
     """What it hears of each host with which it has a link."""
     devices: tuple[DeviceStatus, ...] = ()
-    restarting: bool = False
-    """The agent is about to exit, and leaves its stages to the next one."""
+    stopping: bool = False
+    """The agent is about to exit, and leaves no stage to a next one."""
     fetching: tuple[Fetching, ...] = ()
     starved: bool = False
     """The host is short of processor time."""

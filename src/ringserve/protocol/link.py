@@ -9,6 +9,9 @@
   another path, and otherwise once TCP has had time to try again. Or a new address, a path that
   drops large packets, or an old kernel's long pause after a cut would last until TCP gives up.
 - A link that streams depend on outlasts a pause of the other process, but not a silent machine.
+- A relay acknowledges what it fails to pass on, so TCP sees no stall. Both ends of such a link
+  therefore write beats. If those stop either way, and yet the other process can finish a fresh
+  handshake, it is not paused, and the dialler gives the link up.
 - A gateway's dial counts only once a full-size probe has passed each way, as a prompt must.
 """
 
@@ -67,6 +70,10 @@ CONNECT_S = 3.0
 """A dial that has no connection by then fails, and its name is looked up afresh by the next."""
 CHECK_S = 2.0
 """How often a node looks whether its credentials have changed."""
+QUIET_S = 2.5
+"""A beat is written at each of those looks, so after this long one is overdue."""
+UNHEARD_CHECKS = 3
+"""After the dialler's own pause, the listener's word that it hears nothing is briefly stale."""
 STALL_POLL_S = 0.25
 PROBE_S = 2.0
 """A dial's full-size probe has this long to come back."""
@@ -78,6 +85,9 @@ OUTLAST_PAUSES: tuple[Purpose, ...] = "sessions", "ring", "rows"
 MAY_BE_HELD: tuple[Purpose, ...] = "control", "usage"
 MOVED = LENGTH.pack(0)
 IS_PATCH = 1 << 31
+BEAT, DEAF_BEAT = LENGTH.pack(0xFFFF_FFFF), LENGTH.pack(0xFFFF_FFFE)
+"""No message is so long. The second says that the other end's beat is overdue."""
+_MARKERS = MOVED, BEAT, DEAF_BEAT
 _SILENT = "it took the connection, and then said nothing"
 _SMALL_ONLY = "small packets pass, but a full-size probe does not"
 _NO_LIMIT = nullcontext()
@@ -95,6 +105,7 @@ class Link:
         self._writer = writer
         self._unread = deque([(reader, writer)])
         self._redial: Callable[[], Awaitable[Link]] | None = None
+        self._answers: Callable[[], Awaitable[bool]] | None = None
         self._renewal: asyncio.Task[None] | None = None
         self._renewing = asyncio.Lock()
         self._carried = 0
@@ -103,6 +114,8 @@ class Link:
         self.dialled = ""
         """The address, at the end that dialled it."""
         self._path_check: asyncio.Task[None] | None = None
+        self._unheard_checks = 0
+        """For how many the other end has been saying that nothing reaches it."""
 
     @property
     def socket(self) -> socket.socket:
@@ -162,8 +175,11 @@ class Link:
     ) -> T:
         try:
             async with _NO_LIMIT if within_s is None else asyncio.timeout(within_s):
-                while (prefix := await self._unread[0][0].readexactly(LENGTH.size)) == MOVED:
-                    await self._read_on()
+                while (prefix := await self._unread[0][0].readexactly(LENGTH.size)) in _MARKERS:
+                    if prefix == MOVED:
+                        await self._read_on()
+                    else:
+                        self._unheard_checks = 0 if prefix == BEAT else self._unheard_checks or 1
                 is_patch, size = divmod(LENGTH.unpack(prefix)[0], IS_PATCH)
                 if size > max_bytes:
                     raise LinkError(f"a message of {size} bytes is over the limit of {max_bytes}")
@@ -236,15 +252,20 @@ class Link:
             if self.is_stalled() and tcp.hosts_of(fresh) != tcp.hosts_of(self.socket):
                 log.info("%s now answers by another path", self.dialled)
                 self.abort()
-            elif await self._stays_stalled():
+            elif await _lasts(self.is_stalled, tcp.RETRANSMIT_S):
                 log.info("%s answers, but the link to it stays stalled", self.dialled)
                 self.abort()
 
-    async def _stays_stalled(self) -> bool:
-        until = clock.now() + tcp.RETRANSMIT_S + STALL_POLL_S
-        while (stalled := self.is_stalled()) and clock.now() < until:
-            await asyncio.sleep(STALL_POLL_S)
-        return stalled
+    def _lacks_beats(self) -> bool:
+        return self.silent_s > QUIET_S or self._unheard_checks > UNHEARD_CHECKS
+
+    async def _check_relay(self, answers: Callable[[], Awaitable[bool]]) -> None:
+        if await answers():
+            # Word that this end is heard again comes only with the next beat.
+            wait_s = tcp.RETRANSMIT_S + (QUIET_S if self._unheard_checks else 0)
+            if await _lasts(self._lacks_beats, wait_s):
+                log.info("%s answers, but the link to it carries nothing", self.dialled)
+                self.abort()
 
     async def _probe(self, address: str) -> None:
         self.send(Pulse(0))
@@ -257,9 +278,14 @@ class Link:
     def _check(self, standing: Standing) -> None:
         if self.peer.purpose in OUTLAST_PAUSES:
             self._set_patience(for_pause=not self.is_stalled())
+            self._unheard_checks += bool(self._unheard_checks)
+            if not self.unsent_bytes:
+                self._write(DEAF_BEAT if self.silent_s > QUIET_S else BEAT)
         checking = self._path_check and not self._path_check.done()
         if self.dialled and not checking and self.is_stalled():
             self._path_check = asyncio.create_task(self._check_path())
+        elif self._answers and not checking and self._lacks_beats():
+            self._path_check = asyncio.create_task(self._check_relay(self._answers))
         if self._renewal and not self._renewal.done():
             return
         if self._trust.is_lost(standing):
@@ -275,6 +301,13 @@ class Link:
                 new = await redial()
                 self._carried = 0
                 self._move(new)
+
+
+async def _lasts(holds: Callable[[], bool], for_s: float) -> bool:
+    until = clock.now() + for_s + STALL_POLL_S
+    while (held := holds()) and clock.now() < until:
+        await asyncio.sleep(STALL_POLL_S)
+    return held
 
 
 def _is_for_now(greeting: object) -> TypeGuard[Rejected]:
@@ -311,8 +344,19 @@ async def dial(identity: Identity, address: str, purpose: Purpose, name: str = "
         raise UnreachableError(address, f"it is {link.peer.role} {link.peer.name}, not {name}")
     link.dialled = address
     link._redial = partial(_connect, identity, address, replace(hello, renews=True))
+    if purpose in OUTLAST_PAUSES:
+        link._answers = partial(_answers, identity, address, purpose)
     _watch(identity, link)
     return link
+
+
+async def _answers(identity: Identity, address: str, purpose: Purpose) -> bool:
+    """Whether a process runs there. It is asked to renew no link, so all it does is refuse."""
+    try:
+        (await _connect(identity, address, replace(identity.hello(purpose), renews=True))).abort()
+    except RingserveError as error:
+        return isinstance(error, RejectedError)
+    return True
 
 
 def cause_of(error: Exception) -> str:

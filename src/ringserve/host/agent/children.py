@@ -11,6 +11,7 @@ from contextlib import ExitStack, suppress
 from typing import NamedTuple
 
 import msgspec
+import psutil
 
 from ringserve.host.keeper.messages import Born, Ended, Fork, Hold, Parcel, ToAgent, receive, send
 from ringserve.host.keeper.process import Keeper
@@ -23,6 +24,8 @@ from ringserve.system.linux import Descriptor, kill_pidfd, memory_file
 KILL_S = 1.0
 REPLACE_S = 1.0
 """The least time between two starts of a keeper."""
+ROUSE_S = 2.0
+"""A helper that is found stopped twice, this far apart, is told to continue."""
 _MESSAGE = msgspec.msgpack.Decoder(StageMessage)
 _NEWS = msgspec.msgpack.Decoder(ToAgent)
 _READ_BYTES = 1 << 16
@@ -98,11 +101,16 @@ class Child:
             with suppress(ProcessLookupError):
                 kill_pidfd(self._pidfd.number)
 
-    def kill_if_deaf(self) -> None:
-        """Kill it unless it has taken its job."""
+    @property
+    def is_deaf(self) -> bool:
+        """Whether it has been given a job, and has not taken it."""
         with suppress(OSError), socket.socket(fileno=os.dup(self._jobs.number)) as jobs:
-            if backlog_bytes(jobs):
-                self.kill()
+            return bool(backlog_bytes(jobs))
+        return False
+
+    def kill_if_deaf(self) -> None:
+        if self.is_deaf:
+            self.kill()
 
     def born(self, pid: int, pidfd: Descriptor) -> None:
         self.pid = pid
@@ -248,6 +256,7 @@ class Children:
     async def run(self) -> None:
         """Keep a keeper running."""
         loop = asyncio.get_running_loop()
+        self._rouse(set())
         while not self._closed:
             self._channel.setblocking(False)
             loop.add_reader(self._channel.fileno(), self._hear)
@@ -259,6 +268,23 @@ class Children:
             if not self._closed:
                 log.warning("the keeper has died; starting another")
                 self._channel = self._keeper.replace()
+
+    def _rouse(self, before: set[int]) -> None:
+        """Nothing times the keeper, or a child that has yet to take its job, as steps are timed.
+
+        Killing a keeper would fail the starts that it was asked for. A host that wakes from a pause
+        may wake its agent first, so one look is not enough.
+        """
+        deaf = (pid for pid, child in self._living.items() if child.is_deaf)
+        stopped = set()
+        for pid in filter(None, (self._keeper.pid, *deaf)):
+            with suppress(psutil.Error, OSError):
+                if (process := psutil.Process(pid)).status() == psutil.STATUS_STOPPED:
+                    stopped.add(pid)
+                    if pid in before:
+                        log.warning("helper process %d was stopped; continuing it", pid)
+                        process.resume()
+        asyncio.get_running_loop().call_later(ROUSE_S, self._rouse, stopped)
 
     def _flush(self) -> None:
         if not self._connected or not (self._unasked or self._unsent):

@@ -93,7 +93,6 @@ async def run(
     async with asyncio.TaskGroup() as tasks:
         helpers = children, reporter, keys, courier
         shell = Shell(identity, address, core, state, tasks, *helpers, inherited)
-        asyncio.get_running_loop().add_signal_handler(signal.SIGUSR1, shell.restart)
         inherited.clear()  # Or this list would keep the memory.
         tasks.create_task(shell.go_on_alone())
         ticking = tasks.create_task(shell.tick())
@@ -175,7 +174,6 @@ class Shell:
         memo = self._keeping.memo
         self._memos = Memos(memo_file.contents(memo), partial(memo_file.overwrite, memo))
         self._memos.take_over(core.known, clock.now(), reporter.begin_unjournaled)
-        self._restarting = False
         self._starvation = Starvation()
         self._gateways: dict[int, Link] = {}
         self._gateway_numbers = itertools.count()
@@ -204,19 +202,15 @@ class Shell:
         """Leave no process, and then mark the stages' usage as whole."""
         self.stages.stopping = True
         self._keeping.close()
+        self._send_status()  # No drain need wait for this host.
         await self._children.kill_all()
         await self._reporter.flush()
+        await asyncio.sleep(LAST_WORD_S)
 
     def name_taken(self) -> None:
         self._core.name_taken(clock.now())
         self._drain()
         self._memos.note(None)
-
-    def restart(self) -> None:
-        """Exit once the loader has been told, so that it lets a drain wait for the next agent."""
-        asyncio.get_running_loop().call_later(LAST_WORD_S, os._exit, 0)
-        self._restarting = True
-        self._send_status()
 
     async def start_weights_helper(self, descriptors: list[int]) -> Callable[[], None]:
         """The courier learns of its end from those descriptors."""
@@ -239,7 +233,7 @@ class Shell:
     def _with_memory(self, status: AgentStatus) -> AgentStatus:
         shelf = self._keeping.shelf
         host_bytes = status.host_bytes + self._staged_bytes()
-        status = replace(status, restarting=self._restarting, fetching=self._courier.stock.status)
+        status = replace(status, stopping=self.stages.stopping, fetching=self._courier.stock.status)
         starved = self._starvation.observe(*processor.ran_and_waited_s(), clock.now())
         return replace(status, staged=shelf.status, host_bytes=host_bytes, starved=starved)
 

@@ -15,7 +15,7 @@ from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import send_signal, title
 from ringserve.proof.relay import Relay
-from tests.known.marks import given, known
+from tests.known.marks import known
 
 PACE = {"batch_ms": 20}
 STILL_S = 15
@@ -39,21 +39,22 @@ def begun_stream(cluster):
                 if '"choices"' in line:
                     token.set()
 
-    def next_token():
+    def next_token(still_s):
         token.clear()
-        return token.wait(STILL_S)
+        return token.wait(still_s)
 
     wait_for(lambda: answers(cluster), "the ring to answer")
     with httpx.stream("POST", url, json=body, timeout=HANG_S) as response:
         threading.Thread(target=read, daemon=True).start()
-        given(token.wait(HANG_S))
-        yield lambda: all(next_token() for _ in range(100))
+        assert token.wait(HANG_S)
+        yield lambda still_s=STILL_S: all(next_token(still_s) for _ in range(100))
 
 
 class Tunnel(Relay):
     """Its open connections can stop for good, while new ones work."""
 
     stuck = frozenset()
+    directions = "in out"
 
     def stick(self):
         self.stuck = frozenset(self._sockets)
@@ -61,30 +62,33 @@ class Tunnel(Relay):
     def _pump(self, source, sink, direction):
         with suppress(OSError):
             while data := source.recv(1 << 16):
-                if source not in self.stuck:
+                if source not in self.stuck or direction not in self.directions:
                     sink.sendall(data)
         if source not in self.stuck:
             with suppress(OSError):
                 sink.shutdown(socket.SHUT_RDWR)
 
 
-@known("silence on a link whose packets are acknowledged is taken for a paused host")
-@pytest.mark.parametrize("hosts", ["h1 h2", "h2 h2"], ids=["from a host", "from a gateway"])
-def test_a_link_that_stalls_in_a_relay_is_dialled_again(cluster, hosts):
+@pytest.mark.parametrize(
+    ("hosts", "directions"),
+    [("h1 h2", "in out"), ("h2 h2", "in out"), ("h1 h2", "in")],
+    ids=["from a host", "from a gateway", "one way"],
+)
+def test_a_link_that_stalls_in_a_relay_is_dialled_again(cluster, hosts, directions):
     cluster.up(cluster.plan(ring("east", hosts, 2), stand_in=PACE))
     node = cluster.node("h2")
     tunnel = node.relay = Tunnel(node.address)
+    tunnel.directions = directions
     node.argv += ["--advertise", tunnel.address]
     cluster.restart(node)
     wait_for(lambda: tunnel.address in str(cluster.json("status")["nodes"]), "the new address")
     wait_for(lambda: tunnel._sockets, "a link through the relay")
     with begun_stream(cluster) as goes_on:
         tunnel.stick()
-        given(tunnel.stuck)
-        assert goes_on()
+        assert tunnel.stuck
+        assert goes_on(STILL_S if "out" in directions else 3 * STILL_S)
 
 
-@known("nothing times the answers of a parked process or of the keeper")
 @pytest.mark.parametrize("helper", ["parked", "keeper"])
 def test_a_stopped_helper_process_holds_no_reload_up(cluster, helper):
     east = ring("east", "h1", 2)
@@ -112,11 +116,11 @@ def on_its_own_disk(folder):
 @contextmanager
 def frozen_disk(node):
     folder = f"/proc/{node.process.pid}/root{node.state_dir}"
-    given(os.stat(folder).st_dev != node.state_dir.stat().st_dev)
+    assert os.stat(folder).st_dev != node.state_dir.stat().st_dev
     argv = ["nsenter", "-m", "-t", str(node.process.pid), "sh", "-c", FROZEN, node.state_dir]
     pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
     with subprocess.Popen(argv, start_new_session=True, **pipes) as freezer:
-        given(freezer.stdout.readline())
+        assert freezer.stdout.readline()
         yield
 
 

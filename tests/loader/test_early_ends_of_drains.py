@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.host.keeper.holdings import ORPHAN_S
+from ringserve.protocol.control import Leave
 from ringserve.protocol.sessions import HOLD_S, RingReport
 from tests.gateway.rig import DRAINING, END, IDLE, SERVING, Rig, load
-from tests.known.marks import given, known
 from tests.loader.scenes import PAIR, Answering
 from tests.loader.world import plan
 
@@ -15,9 +16,13 @@ OTHERS_STREAMS = {"running": 2, "tokens_left": 3000, "resumable": True}
 class Holding(Answering):
     """The heads of generation 1 hold a stream that its client may resume."""
 
+    holder = 1
+
     def _stages_and_reports(self, node):
         stages, reports = super()._stages_and_reports(node)
-        return stages, tuple(replace(r, resumable=r.ring.generation == 1) for r in reports)
+        return stages, tuple(
+            replace(r, resumable=r.ring.generation == self.holder) for r in reports
+        )
 
 
 def draining(world):
@@ -25,7 +30,7 @@ def draining(world):
     world["g1"].busy = world["h1"].busy = True
     world.save(plan("b", {"east": "h1 h3"}))
     world.run(5)
-    given(world.states() == {1: "draining", 2: "serving"})
+    assert world.states() == {1: "draining", 2: "serving"}
     return world
 
 
@@ -34,21 +39,42 @@ def crash(world, name):
     world[name].up = False
 
 
-@known("a link that closes with no last word is taken for a final stop")
 def test_a_drain_waits_for_a_crashed_agent_while_its_stages_keep_their_caches():
     world = draining(Answering("h1 h2 h3"))
     crash(world, "h2")
-    world.run(20)
+    world.run(ORPHAN_S - 5)
     assert world.states()[1] == "draining"
+    world.run(10)
+    assert world.states()[1] != "draining"
 
 
-@known("only gateways read whether a head holds streams")
 def test_a_drain_keeps_the_finished_streams_of_its_only_gateway_for_their_resumes():
     world = draining(Holding("h1 h2 h3"))
     crash(world, "g1")
     world["h1"].busy = False
     world.run(HOLD_S - 5)
     assert world.states()[1] == "draining"
+
+
+def test_a_drain_keeps_the_streams_that_its_only_gateway_left_when_it_stopped():
+    world = draining(Holding("h1 h2 h3"))
+    world.core.node_said(world.now, world["g1"].link, Leave())
+    crash(world, "g1")
+    world["h1"].busy = False
+    world.run(HOLD_S - 5)
+    assert world.states()[1] == "draining"
+
+
+def test_a_swap_waits_for_a_silent_gateway_just_while_the_head_holds_its_streams():
+    world = Holding("h1 h2", "g1 g2")
+    world.load(plan("a", PAIR))
+    world["g2"].up = False
+    world.save(plan("b", PAIR, strategy="swap"))
+    world.run(HOLD_S - 5)
+    assert world.states()[1] == "draining"
+    world.holder = None
+    world.run(10)
+    assert world.states()[1] == "retired"
 
 
 def idle_gateway_in_a_drain():
@@ -59,11 +85,10 @@ def idle_gateway_in_a_drain():
     rig.report(1, "a", **OTHERS_STREAMS)
     rig.assign(load(1, a=DRAINING), load(2, b=SERVING))
     rig.wait(11)
-    given(not rig.status.drained)
+    assert not rig.status.drained
     return rig, str(first.heading.id)
 
 
-@known("a gateway with no session on a ring gives it up at its first moment of bad health")
 @pytest.mark.parametrize("blip", ["pause", "reset"])
 def test_a_draining_ring_takes_resends_again_after_a_blip(blip):
     rig, key = idle_gateway_in_a_drain()
@@ -79,7 +104,6 @@ def test_a_draining_ring_takes_resends_again_after_a_blip(blip):
     assert [each.ring.generation for each in rig.opens] == [1]
 
 
-@known("other gateways' sessions on the outgoing placement are not counted")
 def test_a_draining_ring_takes_resends_at_every_gateway_after_a_live_move():
     rig, key = idle_gateway_in_a_drain()
     before = load(1, a=DRAINING)

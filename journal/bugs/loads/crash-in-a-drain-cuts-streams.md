@@ -1,0 +1,13 @@
+# An agent's crash in a drain cut its streams
+
+An independent tester, which is a model, found it (`ring`: `crash-in-a-drain-cuts-streams.py`). The new plan left the host out, and the old ring was retired 8.5 s after the crash, though
+its orphans still had their caches.
+
+**Cause.** A link that closed with no word of a successor was taken for a final stop, and a crash can send no word.
+
+**Fix.** The word is turned round: an agent that stops its stages says so. Any other that closes its link has as long as its orphans live.
+
+**Tests.** `test_a_drain_waits_for_a_crashed_agent_while_its_stages_keep_their_caches`, and on real processes
+`test_another_gateway_can_still_resume_a_stream_of_the_draining_ring`.
+
+**Cost.** If the agent never returns, the drain lasts up to a minute longer, and so does a swap's outage.

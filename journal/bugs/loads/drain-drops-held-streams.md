@@ -1,0 +1,19 @@
+# A drain dropped the streams that a head held for a dead gateway
+
+An independent tester, which is a model, found it (`clients`: `drain-drops-held-streams.py`). The only gateway was killed, and a resume 8 s later got 410.
+
+**Cause.** Only gateways read the head's `resumable`. The loader asked only whether sessions still ran.
+
+**Fix.** Where no gateway can vouch for a ring, the loader keeps it while its head holds a stream whose end no gateway has confirmed. The same
+goes for the placement that a `replace` leaves, and for a swap's last ring, which did not wait for a silent gateway at all.
+
+**Tried first.** To have a swap wait `stall_s` for any silent gateway that had requests. That brought
+[an older bug](swap-waits-beside-a-dead-ring.md) back. The head's word keeps only a ring that owes that gateway something.
+
+**Tests.** `test_a_drain_keeps_the_finished_streams_of_its_only_gateway_for_their_resumes`,
+`test_a_drain_keeps_the_streams_that_its_only_gateway_left_when_it_stopped`,
+`test_a_swap_waits_for_a_silent_gateway_just_while_the_head_holds_its_streams`.
+
+**Cost.** Such a drain, or swap, takes up to 30 s longer.
+
+**Still open.** A swap's last drain refuses a resend that could prolong it, and cuts the finished streams of a gateway that is silent for over 30 s.

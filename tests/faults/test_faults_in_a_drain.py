@@ -1,0 +1,65 @@
+"""One fault in a drain loses no stream, on real processes."""
+
+import re
+from contextlib import contextmanager
+
+import httpx
+import pytest
+
+from ringserve.proof.history import now
+from ringserve.proof.local import HANG_S, wait_for
+from ringserve.proof.plans import ring
+
+ENDLESS = {"prompt": "Hello", "max_tokens": 20_000, "ignore_eos": True, "stream": True}
+
+
+@contextmanager
+def event_ids(gateway, body=ENDLESS, **headers):
+    url = f"{gateway}/v1/completions"
+    with httpx.stream("POST", url, json=body, headers=headers, timeout=HANG_S) as response:
+        assert response.is_success, response.read()
+        found = (re.match("id: (.*)", line) for line in response.iter_lines())
+        yield (each[1] for each in found if each)
+
+
+def state(cluster):
+    return cluster.json("status")["loads"][0]["state"]
+
+
+@contextmanager
+def stream_in_a_drain(cluster):
+    """Yield the id of its first event. It runs through the first of two gateways."""
+    pace = {"batch_ms": 20}
+    old = cluster.plan(ring("east", "h1 h2", 2), stand_in=pace)
+    new = cluster.plan(ring("east", "h1", 2), model=cluster.model(2, 2), stand_in=pace)
+    cluster.up(old, "--gateways", 2, "--spare-hosts", "h3")
+    with event_ids(cluster.gateways[0]) as ids:
+        first = next(ids)
+        cluster.load(new, "--no-wait")
+        wait_for(lambda: state(cluster) == "draining", "a drain")
+        yield first
+
+
+def crash(cluster):
+    cluster.kill("h2")
+    back_at = now() + 12
+    wait_for(lambda: now() > back_at, "the agent's next start")
+    cluster.restart("h2")
+
+
+def pause(cluster):
+    with cluster.paused("h2"):
+        wait_for(lambda: "ring_broken" in cluster.problems(), "the ring to break")
+
+
+def replace(cluster):
+    cluster.spawn(cluster.argv("replace", "h2", "--with", "h3"))
+    wait_for(lambda: "as placement 1" in str(cluster.json("history")), "the move")
+
+
+@pytest.mark.parametrize("event", [crash, pause, replace])
+def test_another_gateway_can_still_resume_a_stream_of_the_draining_ring(cluster, event):
+    with stream_in_a_drain(cluster) as first:
+        event(cluster)
+        with event_ids(cluster.gateways[1], **{"Last-Event-ID": first}) as ids:
+            assert all(next(ids, None) for _ in range(50))
