@@ -11,3 +11,5 @@ Found by an independent tester, a model: part `clients`, script `old-manifest-mi
 **Tests.** `test_a_manifest_is_stale_once_a_template_is_added`.
 
 **Cost.** An old manifest beside such a file that was there but unread is refused, and must be made again.
+A tester showed that with an unused `model.safetensors` beside shards (`fresh-old-manifest-is-refused.py`). The refusal stays: an old
+manifest cannot tell that from a one-file release that was synced over the shards, which would serve the old weights.

@@ -99,6 +99,10 @@ def public(model: str) -> str:
     return f"{url.scheme}://{url.netloc.rpartition('@')[2]}{url.path.rstrip('/')}"
 
 
+def has_credentials(url: str) -> bool:
+    return bool(re.search(r"@|\?.", url))
+
+
 def _split(text: str) -> SplitResult:
     with suppress(ValueError):
         url = urlsplit(text)

@@ -13,6 +13,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory
+from ringserve.backends.remote import has_credentials
 from ringserve.loader import fetching, loads, staging
 from ringserve.loader.fleet import Node
 from ringserve.loader.intent import Target
@@ -124,7 +125,8 @@ class _Chains:
             load.generation, load.plan.model, load.pin, layers, routes, others,
             self._private_url if is_host else "",
             self._absent if is_failing else None, placement_s(load.plan, load.pin),
-            grant=grant, signers=self._signers, hosts_only=bool(self._private_url) and not is_host,
+            grant=grant, signers=self._signers,
+            hosts_only=has_credentials(self._private_url) and not is_host,
         )  # fmt: skip
 
     def _route(self, chain: list[int], rank: int) -> Route:

@@ -15,7 +15,7 @@ from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Piece
 from ringserve.backends.pieces import HASHING_THREADS, has_more, read_range, stamps_in
 from ringserve.backends.registry import backend_named
-from ringserve.backends.remote import MissingError, Source
+from ringserve.backends.remote import MissingError, Source, has_credentials
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import cause_of
 from ringserve.protocol.weights import Again, Chunk, Lack, Share, Supply, Want, Whole, chunk_bytes
@@ -119,11 +119,15 @@ class Fetch:
 
     async def _judge(self, own: Path) -> str:
         """Why the operator's folder will not do. Unless it is as pinned, its reader decides."""
-        is_exact = not await self._missing(own)
-        if is_exact and not await asyncio.to_thread(has_more, own, self._inventory, self._pieces):
+        missing, inventory = await self._missing(own), self._inventory
+        if not missing and not await asyncio.to_thread(has_more, own, inventory, self._pieces):
             return ""
         if (stamps := await asyncio.to_thread(stamps_in, own)) != self._refused[0]:
             self._refused = stamps, await asyncio.to_thread(self._refusal, own)
+        # Gateways are not told a URL's credentials, so they get their files from hosts.
+        supplies = has_credentials(self.choices.share.private_url) and not inventory.copy
+        if supplies and not (self._refused[1] or set(inventory.needed(())).isdisjoint(missing)):
+            return "its folder lacks files that gateways need"
         return self._refused[1]
 
     def _note_work(self) -> None:
