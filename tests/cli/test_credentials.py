@@ -68,7 +68,8 @@ def test_a_credential_for_any_node_is_exported_only_on_request(running, tmp_path
     export = "credentials", "export", tmp_path / "new", "--role", role, "--role", "loader"
     assert "say with --name" in running.run(*export, check=False).stderr
     assert not (tmp_path / "new").exists()
-    for options, name in (["--any-name"], None), (["--name", "n"], "n"), ([], "n"):
+    nameless = ["--any-name"], None
+    for options, name in nameless, (["--name", "n"], "n"), ([], "n"), nameless:
         running.run(*export, *options)
         assert credentials._bound_name(tmp_path / f"new/credentials/{role}.pem") == name
 

@@ -92,7 +92,8 @@ def export(
     files = {TRUSTED: (source / TRUSTED).read_bytes()}
     for role in roles:
         file = f"{role}.pem"
-        bound = (name or _bound_name(folder / file)) if role in NAMED_ROLES else None
+        kept = None if any_name else _bound_name(folder / file)
+        bound = (name or kept) if role in NAMED_ROLES else None
         if role in NAMED_ROLES and not (bound or any_name):
             raise RingserveError(
                 f"say with --name which {role} this is for; with --any-name, it could be any {role}"
