@@ -6,10 +6,18 @@ from msgspec.structs import replace
 from ringserve.backends.inventory import Inventory, Piece
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster, Settings
+from ringserve.protocol.control import Bound
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.operator import Save, Unload
 from ringserve.protocol.signing import is_granted
 from tests.loader.world import PIN, World, plan
+
+OLD_KEY_COUNTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the old key may prove what a store has lost"
+)
+KEY_IS_GONE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after two rotations a witness is only one vote"
+)
 
 
 @pytest.fixture
@@ -25,6 +33,7 @@ def rotated(folder, steps=3):
     return credentials.signer(folder)
 
 
+@OLD_KEY_COUNTS
 @pytest.mark.parametrize("steps", [3, 4])
 def test_after_one_rotation_a_leaked_loader_s_key_retires_nothing(folder, steps):
     world = World(signer=(leaked := credentials.signer(folder)))
@@ -37,6 +46,7 @@ def test_after_one_rotation_a_leaked_loader_s_key_retires_nothing(folder, steps)
     assert world.states() == {1: "serving"}
 
 
+@OLD_KEY_COUNTS
 def test_after_one_rotation_a_leaked_loader_s_key_halts_nothing(folder):
     world = World(signer=(leaked := credentials.signer(folder)))
     world.load(plan("a"))
@@ -50,7 +60,7 @@ def test_after_one_rotation_a_leaked_loader_s_key_halts_nothing(folder):
     assert world.core.sure
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recovery needs the old key")
+@OLD_KEY_COUNTS
 def test_after_one_rotation_a_leaked_loader_s_key_misleads_no_recovery(folder):
     world = World(signer=(leaked := credentials.signer(folder)))
     world.load(plan("a"))
@@ -73,6 +83,41 @@ def test_an_old_store_shows_after_a_rotation_that_no_node_has_heard_of(folder):
     assert "halted" in world.problems()
     world.recover()
     assert "serving" not in world.states().values()
+
+
+@pytest.mark.parametrize("steps", [3, 4, pytest.param(6, marks=KEY_IS_GONE)])
+def test_after_a_rotation_one_witness_keeps_an_old_store_from_undoing_an_unload(folder, steps):
+    world = World("h1 h2", signer=credentials.signer(folder))
+    world.load(plan("a", {"east": "h1 h2"}))
+    copy = world.backup()
+    world.set_up(False, "h1", "h2")
+    world.ask(Unload(1))
+    world.signer = rotated(folder, steps)
+    world.put_back(copy)
+    world.run(6)
+    world.set_up(True, "h1", "h2")
+    world.run(6)
+    assert "halted" in world.problems() and not world.placed()
+
+
+def test_after_a_rotation_a_recovery_follows_a_gateway_that_joined_before_the_halt(folder):
+    world = World("h1 h2", signer=credentials.signer(folder))
+    world.load(plan("a", {"east": "h1 h2"}))
+    copy = world.backup()
+    world.load(plan("b", {"east": "h1 h2"}))
+    world.set_up(False, "h1", "h2")
+    world.signer = rotated(folder)
+    world.put_back(copy)
+    world.run(1)
+    world.set_up(True, "h1", "h2")
+    world.run(1)
+    world.recover()
+    assert world.states().get(2) == "serving"
+
+
+def test_after_a_rotation_a_host_s_copy_of_a_key_still_counts(folder):
+    copy = credentials.signer(folder).copy(Bound(0, bytes(16), bytes(16), 1))
+    assert rotated(folder).has_copied(copy)
 
 
 def test_a_node_is_granted_its_own_layers_and_only_their_hosts_get_a_url_s_password(folder):

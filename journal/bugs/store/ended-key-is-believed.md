@@ -18,3 +18,6 @@ key, and the loader has no state by which to tell.
 
 **Cost.** After an unheard rotation it takes half of the nodes, not one, to halt an old store that is not known as a
 copy.
+
+**Undone** for the loader, since it [lost confirmed changes](rotation-silences-witnesses.md). Nodes are still not given
+the key.

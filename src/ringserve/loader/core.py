@@ -358,7 +358,7 @@ class Loader:
         earlier = self.fleet.nodes[node.role].get(node.hello.name)
         if earlier is not node and self.objection(now, node.hello):
             return self._close(now, node.link)
-        signer = self._signer.for_recovery if self.state.halted else self._signer
+        signer = self._signer
         # Safeguard: only signed news is merged
         known = join.known and signer.believed(join.known)
         presented = [Mark(known.term, known.sequence)] if known else []
@@ -374,10 +374,6 @@ class Loader:
         # Safeguard: a node with unsigned news is turned away
         if join.known and self._has_unsigned_news(join.known, known):
             self.fleet.unsigned[key] = now
-            # After a rotation that no node has heard of, this is how an old store shows.
-            old = self._signer.for_recovery.believed(join.known)
-            if old and marks.lacking(self.state, place := Mark(old.term, old.sequence)):
-                self.marks.weigh(place, key)
             return self._close(now, node.link)
         if join.mark and join.mark not in presented:
             self.marks.weigh(join.mark, key)

@@ -47,12 +47,12 @@ class Signer:
     others: tuple[bytes, ...] = ()
     """The loader's other public key while a rotation is under way."""
     ended: tuple[bytes, ...] = ()
-    """That from before the last rotation. It may have leaked."""
+    """That from before the last rotation. It may have leaked, so no node is told to trust it."""
 
     @property
-    def for_recovery(self) -> "Signer":
-        """If the store was lost before that rotation, nodes have no later signature."""
-        return Signer(self.key, self.others + self.ended)
+    def _believed_keys(self) -> tuple[bytes, ...]:
+        """A node that has had no assignment since may alone know what the store has lost."""
+        return self.signers + self.ended
 
     @property
     def signers(self) -> tuple[bytes, ...]:
@@ -79,7 +79,7 @@ class Signer:
         return replace(mark, signature=self.key.sign(_mark_wording(mark)))
 
     def has_signed(self, mark: Mark) -> bool:
-        return _signed(self.signers, mark.signature, _mark_wording(mark))
+        return _signed(self._believed_keys, mark.signature, _mark_wording(mark))
 
     def grant(self, role: str, name: str, inventory: str, layers: frozenset[int]) -> Grant:
         unsigned = Grant(inventory, layers)
@@ -89,16 +89,16 @@ class Signer:
         return replace(key, signature=self.key.sign(_key_wording(key)))
 
     def has_copied(self, key: Bound) -> bool:
-        return _signed(self.signers, key.signature, _key_wording(key))
+        return _signed(self._believed_keys, key.signature, _key_wording(key))
 
     def _unsealed(self, seal: Seal) -> Assignment | None:
         # Safeguard: a seal is checked
-        if _signed(self.signers, seal.signature, SEAL + seal.body):
+        if _signed(self._believed_keys, seal.signature, SEAL + seal.body):
             sealed: Assignment | bytes = _SEALED.decode(seal.body)
             if isinstance(sealed, bytes):
                 return msgspec.msgpack.decode(zlib.decompress(sealed), type=Assignment)
             return sealed
-        if _signed(self.signers, seal.signature, FORMAT_1_SEAL + seal.body):
+        if _signed(self._believed_keys, seal.signature, FORMAT_1_SEAL + seal.body):
             from ringserve.migrate.seal import unsealed
 
             return unsealed(seal.body)
@@ -106,7 +106,7 @@ class Signer:
 
     def believed(self, known: Assignment) -> Assignment | None:
         """As much of a node's memory as a loader has signed."""
-        signers = self.signers
+        signers = self._believed_keys
         sealed = self._unsealed(known.seal) if known.seal else None
         if sealed is None:
             return None
