@@ -273,6 +273,8 @@ def test_late_thinking_comes_apart_by_every_api_and_a_shown_block_stays(model):
             "Like this:\n<think>a</think>b",
             "See.\n```\nHi.\n<think>a</think>\n```",
             "Yes. <think> and </think> are tags.",
+            "有两个。<think>\uff1a开始</think>结束。",
+            "有两个。<think>和</think>。",
             "Yes. <think></think> is empty.",
             "Yes. <think>...</think> is a block.",
             "So. " * 70 + "<think>a</think>",

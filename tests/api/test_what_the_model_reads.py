@@ -179,7 +179,15 @@ def test_results_that_a_message_parts_are_shown_in_the_order_of_calls(tmp_path, 
 
 
 @pytest.mark.parametrize(
-    "said", ["Hm, use </think>.", "Hm.\n```\n</think>\n```", "Hm.\n</think> closes it."]
+    "said",
+    [
+        "Hm, use </think>.",
+        "````\n</think>\n````",
+        "~~~\n</think>\n~~~",
+        "好。</think>是标签。",
+        "Hm.\n```\n</think>\n```",
+        "Hm.\n</think> closes it.",
+    ],
 )
 def test_a_past_answer_that_shows_a_closing_tag_loses_nothing(tmp_path, said):
     template = THINKS.replace("m.content", "m.content.split('</think>')[-1]")

@@ -13,3 +13,6 @@ mid-sentence is the same text as a mention, and keeping too much loses nothing.
 **Tests.** `test_past_thinking_with_no_opening_tag_is_the_template_s_to_drop` and `test_a_past_answer_that_shows_a_closing_tag_loses_nothing`.
 
 **Cost.** A past answer that shows the bare tag on a line of its own, outside code, loses what precedes it, as in `transformers`.
+
+**A bug that this caused.** Fences of four backticks or of tildes were not seen as code (a model's `fenced-tag-drops-past-text.py`).
+Fences are now paired, and a new text must follow the tag, as for [late thinking](thinking-after-text.md).

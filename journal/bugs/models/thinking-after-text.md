@@ -22,3 +22,6 @@ and on real processes `test_a_draft_in_late_or_continued_thinking_is_not_made`. 
 expected to fail.
 
 **Cost.** Late thinking is not streamed. A bare example block right after an answer's first sentences is taken for thinking.
+
+**A bug that this caused.** A Chinese sentence that named both tags lost the words between them (a model's
+`chinese-mention-loses-text.py`). Listing what marks a mention was the wrong way round. Now a new line, a capital, a digit or a call must follow the tag.

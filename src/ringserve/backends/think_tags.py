@@ -16,7 +16,7 @@ IN_A_SENTENCE = " .,;:!?)\u2026"
 _STOPS = ".!?\u3002\uff01\uff1f"
 _PREAMBLE = re.compile(rf'[^`"{{}}\[\]<>=|#]*[{_STOPS}][{SPACE}]*')
 """Whole sentences, with no sign of code, a quotation or a call."""
-_THOUGHT = re.compile(rf"[^{IN_A_SENTENCE}](?!/)")
+_FENCE = re.compile(r"`+|~{3,}")
 _AFTER_A_WORD = re.compile(r"\w ")
 
 
@@ -29,7 +29,21 @@ def opens_thinking(answer: str, opener: str) -> bool:
     before, tag, after = answer.partition(opener)
     if not (tag and before.strip(SPACE)):
         return bool(tag)
-    return is_preamble(before) and bool(_THOUGHT.match(after))
+    return is_preamble(before) and _begins_anew(after)
+
+
+def _begins_anew(after: str) -> bool:
+    """Whether a new text follows a tag. In a script with no capitals, only a new line shows it."""
+    if after.startswith(("<", "[", "{")):  # As a call does, but not a closing tag.
+        return after[1:2] != "/"
+    return after.startswith(("\r", "\n")) or after[:1].isupper() or after[:1].isdigit()
+
+
+def _ends_in_code(text: str) -> bool:
+    opened = ""
+    for fence in _FENCE.findall(text):
+        opened = "" if fence == opened else opened or fence
+    return bool(opened)
 
 
 def is_a_word(before: str, after: str) -> bool:
@@ -40,5 +54,6 @@ def is_a_word(before: str, after: str) -> bool:
 def ends_a_thought(answer: str, opener: str, closer: str) -> bool:
     """Whether its first closing tag ends thinking that the answer's prompt had opened."""
     before, tag, after = answer.partition(closer)
-    is_quoted = before.count("`") % 2 or after.startswith(tuple(IN_A_SENTENCE))
-    return bool(tag) and before.endswith((*_STOPS, "\n")) and not (opener in before or is_quoted)
+    if not (tag and before.endswith((*_STOPS, "\n"))) or opener in before:
+        return False
+    return (not after or _begins_anew(after)) and not _ends_in_code(before)
