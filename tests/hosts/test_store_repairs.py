@@ -44,11 +44,12 @@ def commit(store, number):
     return wait_for(numbers, "a commit")
 
 
-def test_a_store_that_was_stopped_comes_back_without_its_last_primary(store):
-    def stop(node):
-        node.process.terminate()
-        wait_for(lambda: not alive(node.process), f"{node.name} to stop")
+def stop(node):
+    node.process.terminate()
+    wait_for(lambda: not alive(node.process), f"{node.name} to stop")
 
+
+def test_a_store_that_was_stopped_comes_back_without_its_last_primary(store):
     primary, behind, ahead = servers(store)
     stop(behind)
     commit(store, 1)

@@ -8,6 +8,7 @@ from typing import NoReturn
 from ringserve.loader.replicated import patroni, roles
 from ringserve.loader.replicated.asking import ANSWER_S, Asker, NoAnswerError
 from ringserve.loader.replicated.folders import PATRONI_PORT
+from ringserve.loader.replicated.log import tell
 
 VISITS = "SELECT xact_commit + xact_rollback FROM pg_stat_database WHERE datname = 'ringserve'"
 """Even a connection counts, and a loader that has no primary keeps dialling every server."""
@@ -43,7 +44,7 @@ def hand_over_if_unreachable(asker: Asker, folder: Path, host: str) -> NoReturn:
                 looks = so_far + 1
             if looks == patroni.SILENT_LOOKS:
                 looks = 0
-                patroni.tell(f"this server cannot be reached, so it hands over to {heir}")
+                tell(f"this server cannot be reached, so it hands over to {heir}")
                 asker.ask(host, PATRONI_PORT, "/failover", {"candidate": heir})
 
 

@@ -1,30 +1,81 @@
-"""Whether a member's disk still takes writes. Patroni never tests that, since it only reads."""
+"""What each member finds on its own disk, and tells the others through etcd.
+
+Patroni only reads, so it never learns that a disk takes no writes. And it reports a data folder
+that it cannot read as it does an empty one.
+"""
 
 import os
+import queue
 import shutil
 import tempfile
 import threading
 import time
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
+from enum import IntEnum
 from pathlib import Path
+from typing import NoReturn
+
+from msgspec import Struct, json
+
+from ringserve.loader.replicated import etcd
+from ringserve.loader.replicated.asking import Asker, NoAnswerError
 
 PROBE_S = 1.0
+REPORT_LASTS_S = 8
 LEAST_FREE_BYTES = 16 << 20
 """PostgreSQL needs this much for the next file of its log."""
+KEYS = "/disks/"
 
 
-def probe(folder: Path) -> threading.Event:
-    """The event is set after each write that succeeds. A stalled disk blocks only one thread."""
+class Health(IntEnum):
+    FAILED = 0
+    NEARLY_FULL = 1
+    SOUND = 2
+
+
+class Report(Struct, frozen=True):
+    """The defaults stand for a member that says nothing."""
+
+    health: Health = Health.FAILED
+    is_empty: bool = False
+
+
+def reports(asker: Asker, hosts: Sequence[str]) -> Mapping[str, Report]:
+    said = etcd.read(asker, hosts, KEYS).items()
+    return defaultdict(Report, {host: json.decode(text, type=Report) for host, text in said})
+
+
+def look(state_dir: Path) -> Report:
+    """Raises if the folder cannot be written or read."""
+    with tempfile.TemporaryFile(dir=state_dir, buffering=0) as file:
+        file.write(os.urandom(4096))
+        os.fsync(file.fileno())
+    has_room = shutil.disk_usage(state_dir).free >= LEAST_FREE_BYTES
+    is_empty = "data" not in os.listdir(state_dir) or not os.listdir(state_dir / "data")
+    return Report(Health.SOUND if has_room else Health.NEARLY_FULL, is_empty)
+
+
+def probe(asker: Asker, host: str, hosts: Sequence[str], state_dir: Path) -> threading.Event:
+    """The event is set whenever the disk is found sound. A stalled disk blocks only one thread."""
     written = threading.Event()
+    found = queue.Queue[Report](1)
 
-    def keep_writing() -> None:
+    def keep_looking() -> NoReturn:
         while True:
-            with suppress(OSError), tempfile.TemporaryFile(dir=folder, buffering=0) as file:
-                file.write(os.urandom(4096))
-                os.fsync(file.fileno())
-                if shutil.disk_usage(folder).free >= LEAST_FREE_BYTES:
+            with suppress(OSError, queue.Full):
+                if (report := look(state_dir)).health == Health.SOUND:
                     written.set()
+                found.put_nowait(report)
             time.sleep(PROBE_S)
 
-    threading.Thread(target=keep_writing, daemon=True).start()
+    def keep_telling() -> NoReturn:
+        while True:
+            text = json.encode(found.get()).decode()
+            with suppress(NoAnswerError):
+                etcd.put(asker, hosts, KEYS + host, text, REPORT_LASTS_S)
+
+    for job in keep_looking, keep_telling:
+        threading.Thread(target=job, daemon=True).start()
     return written

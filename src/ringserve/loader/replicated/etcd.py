@@ -1,14 +1,15 @@
-"""How an etcd member comes back.
+"""The keys in etcd, and how an etcd member comes back.
 
 A member whose disk is old or empty has forgotten its votes, and etcd cannot repair that. So
 whenever the other two work without it, a member that starts leaves the group and joins as a new
 one, which copies their few kilobytes. It relies on its own disk only when they need it.
 """
 
+import base64
 import shutil
 import sys
 import time
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,27 @@ from ringserve.loader.replicated.folders import PORTS
 RETRY_S = 0.5
 OTHERS_START_S = 15
 """How long a member that cannot run on its own disk waits for the other two."""
+
+
+def encoded(text: str) -> str:
+    return base64.b64encode(text.encode()).decode()
+
+
+def _decoded(text: str) -> str:
+    return base64.b64decode(text).decode()
+
+
+def read(asker: Asker, hosts: Sequence[str], under: str) -> dict[str, str]:
+    """The keys that begin so, by the rest of their names."""
+    request = {"key": encoded(under), "range_end": encoded(f"{under}~")}
+    pairs = asker.ask_any(hosts, PORTS["etcd"], "/v3/kv/range", request).get("kvs", [])
+    return {_decoded(p["key"]).removeprefix(under): _decoded(p.get("value", "")) for p in pairs}
+
+
+def put(asker: Asker, hosts: Sequence[str], key: str, value: str, lasts_s: int) -> None:
+    lease = asker.ask_any(hosts, PORTS["etcd"], "/v3/lease/grant", {"TTL": lasts_s})["ID"]
+    pair = {"key": encoded(key), "value": encoded(value), "lease": lease}
+    asker.ask_any(hosts, PORTS["etcd"], "/v3/kv/put", pair)
 
 
 def other_hosts(settings: Mapping[str, str]) -> list[str]:

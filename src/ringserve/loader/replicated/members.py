@@ -30,6 +30,7 @@ from ringserve.loader.replicated import (
     roles,
 )
 from ringserve.loader.replicated.asking import Asker, NoAnswerError
+from ringserve.loader.replicated.log import tell
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder
 from ringserve.system.linux import adopt_orphans
@@ -100,12 +101,13 @@ def run_postgres(folder: Path, state_dir: Path) -> int:
     }
     _forget_a_zombie(state_dir / "data" / "postmaster.pid")
     argv = [sys.executable, "-P", "-m", "patroni", str(_patroni_settings(folder, state_dir, hosts))]
-    written, stopped, has_left = disk.probe(state_dir), threading.Event(), threading.Event()
+    written = disk.probe(asker, host, hosts, state_dir)
+    stopped, has_left = threading.Event(), threading.Event()
 
     def end_if_it_fails(program: Program) -> None:
         kill_server = partial(_kill_all_but, program)
         if patroni.watch(asker, host, kill_server, written) == "hangs":
-            patroni.tell("Patroni does not answer, so this member ends")
+            tell("Patroni does not answer, so this member ends")
             os.kill(program.pid, signal.SIGKILL)
             return
         has_left.set()
@@ -114,7 +116,7 @@ def run_postgres(folder: Path, state_dir: Path) -> int:
         with suppress(NoAnswerError):  # Or the lock runs out by itself.
             old_primary.give_up_lock(asker, host, hosts[1:])
         os.kill(program.pid, signal.SIGKILL)
-        patroni.tell("this disk is stalled or full, so another server must lead")
+        tell("this disk is stalled or full, so another server must lead")
 
     renewal.follow_in_postgres(folder, host)
     for job in (

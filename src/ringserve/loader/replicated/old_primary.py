@@ -6,15 +6,15 @@ give up what it lacks. A primary notes in etcd each second where its log ends. S
 falls short of that gives up its lock, and starts Patroni only once another server leads.
 """
 
-import base64
 import json
 import subprocess
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 
+from ringserve.loader.replicated import etcd
 from ringserve.loader.replicated.asking import Asker, NoAnswerError
 from ringserve.loader.replicated.folders import PORTS
 
@@ -41,35 +41,33 @@ def wait_if_old(asker: Asker, host: str, hosts: Sequence[str], programs: Path, d
 
 def give_up_lock(asker: Asker, host: str, hosts: Sequence[str]) -> None:
     """Only while this host's Patroni does not run."""
-    lock = {"key": _encoded(f"{KEYS}leader")}
-    is_own = lock | {"target": "VALUE", "value": _encoded(host)}
+    lock = {"key": etcd.encoded(f"{KEYS}leader")}
+    is_own = lock | {"target": "VALUE", "value": etcd.encoded(host)}
     change = {"compare": [is_own], "success": [{"request_delete_range": lock}]}
     asker.ask_any(hosts, PORTS["etcd"], "/v3/kv/txn", change)
 
 
 def read_keys(asker: Asker, hosts: Sequence[str]) -> dict[str, str]:
     """Patroni's, by their last names."""
-    request = {"key": _encoded(KEYS), "range_end": _encoded(f"{KEYS}~")}
-    pairs = asker.ask_any(hosts, PORTS["etcd"], "/v3/kv/range", request).get("kvs", [])
-    return {_decoded(p["key"]).removeprefix(KEYS): _decoded(p.get("value", "")) for p in pairs}
+    return etcd.read(asker, hosts, KEYS)
 
 
-def _decoded(text: str) -> str:
-    return base64.b64decode(text).decode()
+def noted_place(keys: Mapping[str, str]) -> tuple[int, int]:
+    """The timeline and the end of the log, as the last primary noted them."""
+    timeline = max((line[0] for line in json.loads(keys.get("history") or "[]")), default=0) + 1
+    return timeline, json.loads(keys.get("status") or "{}").get("optime", 0)
 
 
-def _encoded(text: str) -> str:
-    return base64.b64encode(text.encode()).decode()
+def position(text: str) -> int:
+    high, low = text.split("/")
+    return int(high, 16) << 32 | int(low, 16)
 
 
 def _place_as_primary(asker: Asker, host: str, hosts: Sequence[str]) -> tuple[int, int] | None:
-    """The timeline and the end of the log, if this host was the last primary."""
-    values = read_keys(asker, hosts)
-    holder, sync, status, history = map(values.get, ("leader", "sync", "status", "history"))
-    if not status or host != (holder or json.loads(sync or "{}").get("leader")):
-        return None
-    timeline = max((line[0] for line in json.loads(history or "[]")), default=0) + 1
-    return timeline, json.loads(status).get("optime", 0)
+    """None unless this host was the last primary."""
+    keys = read_keys(asker, hosts)
+    last = keys.get("leader") or json.loads(keys.get("sync") or "{}").get("leader")
+    return noted_place(keys) if keys.get("status") and host == last else None
 
 
 def _log_reaches(programs: Path, data: Path, timeline: int, end: int) -> bool:
@@ -78,9 +76,8 @@ def _log_reaches(programs: Path, data: Path, timeline: int, end: int) -> bool:
     )
     facts = dict(line.split(":", 1) for line in control.stdout.splitlines() if ":" in line)
 
-    def place(timeline: str, position: str) -> tuple[int, int]:
-        high, low = facts.get(position, "0/0").split("/")
-        return int(facts.get(timeline, 0)), int(high, 16) << 32 | int(low, 16)
+    def place(timeline: str, location: str) -> tuple[int, int]:
+        return int(facts.get(timeline, 0)), position(facts.get(location, "0/0"))
 
     # The second is ahead on a server that has made no checkpoint since its promotion.
     own_timeline, start = max(

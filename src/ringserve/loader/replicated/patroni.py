@@ -5,14 +5,14 @@
   Patroni which was waiting for a hung server. If it still hangs, the member ends.
 - A replica never catches up if it has been away for longer than the primary keeps its log, or was
   killed while it copied the primary. So it is told to copy the primary afresh.
-- A primary whose disk is stalled or full keeps its lock. So it leaves until its disk works.
+- A primary whose disk is stalled or full keeps its lock. So it leaves until its disk works, if
+  the other two have better disks.
 - Only a server that was in step with the last primary is promoted, and after an orderly stop none
   was. If that primary comes back empty, the more advanced of the other two is told to take over.
 
 Looks are counted, and not seconds, so a pause of the whole machine is no reason for any.
 """
 
-import sys
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -20,9 +20,10 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any, Literal, NoReturn
 
-from ringserve.loader.replicated import promotion
+from ringserve.loader.replicated import disk, promotion
 from ringserve.loader.replicated.asking import ANSWER_S, Asker, NoAnswerError
 from ringserve.loader.replicated.folders import PATRONI_PORT
+from ringserve.loader.replicated.log import tell
 
 SILENT_LOOKS = 6
 """That is 12 s. The primary's lock lasts for 20."""
@@ -55,6 +56,17 @@ def can_hand_over(cluster: dict[str, Any], host: str) -> bool:
     return leads and sum(state in ("running", "streaming") for state in others) == 2
 
 
+def _others_do_better(asker: Asker, cluster: dict[str, Any], host: str) -> bool:
+    """Each is asked itself, since a member that has just left is listed for a while yet."""
+    if not can_hand_over(cluster, host):
+        return False
+    others = [member["name"] for member in cluster["members"] if member["name"] != host]
+    for other in others:
+        asker.ask(other, PATRONI_PORT, "/health")
+    disks = disk.reports(asker, others)
+    return all(disks[other].health > disks[host].health for other in others)
+
+
 def watch(
     asker: Asker, host: str, kill_server: Callable[[], None], written: threading.Event
 ) -> Literal["hangs", "disk"]:
@@ -79,7 +91,7 @@ def watch(
         silent = 0
         with suppress(NoAnswerError):
             cluster = asker.ask(host, PATRONI_PORT, "/cluster")
-            if unwritten >= SILENT_LOOKS and can_hand_over(cluster, host):
+            if unwritten >= SILENT_LOOKS and _others_do_better(asker, cluster, host):
                 return "disk"
             place = stuck_at(cluster, host)
             stuck = [*(each for each in stuck if each == place), place] if place else []
@@ -98,8 +110,8 @@ def _every_log(
     One that is only late may have the last copy of a commit, since another's disk may be old.
     """
     replicas = {each: promotion.look_at(folder, each) for each in hosts}
-    unseen = (asker.ask(each, PATRONI_PORT, "/patroni") for each in hosts if not replicas[each])
-    return replicas if all(each.get("role") == "uninitialized" for each in unseen) else {}
+    disks = disk.reports(asker, hosts)
+    return replicas if all(replicas[each] or disks[each].is_empty for each in hosts) else {}
 
 
 def lead_if_nobody_does(asker: Asker, folder: Path, host: str, hosts: Sequence[str]) -> NoReturn:
@@ -119,8 +131,3 @@ def lead_if_nobody_does(asker: Asker, folder: Path, host: str, hosts: Sequence[s
             tell("no server leads, and this one has every commit, so it takes over")
             with suppress(NoAnswerError):
                 asker.ask(host, PATRONI_PORT, "/failover", {"candidate": host})
-
-
-def tell(news: str) -> None:
-    with suppress(OSError):  # The log may be on the disk that is full.
-        print(news, file=sys.stderr, flush=True)

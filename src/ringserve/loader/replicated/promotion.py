@@ -3,20 +3,26 @@
 Patroni compares the replicas before one takes the lock. But an old primary that wakes just then
 can still have commits confirmed by the other replica. So Patroni runs this module once it has the
 lock, and promotes only when a second server has turned away from all others and is not ahead.
+
+A server that has restarted may have an old disk, and so lack commits that it once confirmed. Its
+word counts only if the new primary's log reaches the place that the last one noted in etcd.
+Otherwise the store waits for the third member, unless that says that its folder is empty.
 """
 
 import json
 import os
 import sys
 import threading
+import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from ringserve.loader.replicated import old_primary, roles
+from ringserve.loader.replicated import disk, old_primary, roles
 from ringserve.loader.replicated.asking import Asker, NoAnswerError
 from ringserve.loader.replicated.folders import PATRONI_PORT
+from ringserve.loader.replicated.log import tell
 
 RETRY_S = 0.1
 PATIENCE_S = 10.0
@@ -24,7 +30,9 @@ PATIENCE_S = 10.0
 WITHOUT_SERVER = ("stopped", "start failed", "creating replica")
 SOURCES = (
     "SELECT current_setting('primary_conninfo'),"
-    " (SELECT COALESCE(sender_host, '') FROM pg_stat_wal_receiver) WHERE pg_is_in_recovery()"
+    " (SELECT COALESCE(sender_host, '') FROM pg_stat_wal_receiver),"
+    " pg_last_wal_replay_lsn() <= pg_last_wal_receive_lsn()"
+    " AND pg_last_xact_replay_timestamp() > pg_postmaster_start_time() WHERE pg_is_in_recovery()"
 )
 
 
@@ -33,6 +41,8 @@ class Replica(NamedTuple):
     """Its timeline, and the end of its log."""
     sources: frozenset[str]
     """The hosts from which it may get more."""
+    has_caught_up: bool = False
+    """Whether it has been sent a commit that was made after its own start."""
 
 
 def look_at(folder: Path, host: str) -> Replica | None:
@@ -48,8 +58,8 @@ def look_at(folder: Path, host: str) -> Replica | None:
             # Second, so that it covers all that came from earlier sources.
             with psycopg.connect(login, autocommit=True, user="replicator", replication=1) as log:
                 [(_, timeline, end, _)] = log.execute("IDENTIFY_SYSTEM").fetchall()
-            place = int(timeline), *(int(half, 16) for half in end.split("/"))
-            return Replica(place, frozenset(map(str, sources)))
+            place = int(timeline), old_primary.position(end)
+            return Replica(place, frozenset(map(str, sources)), bool(row[2]))
     return None
 
 
@@ -59,39 +69,55 @@ def most_advanced(replicas: Mapping[str, Replica | None]) -> str | None:
     return max(places)[1] if len(places) > 1 else None
 
 
-def is_seconded(asker: Asker, folder: Path, host: str, others: Sequence[str]) -> bool:
+def is_seconded(
+    asker: Asker, folder: Path, host: str, others: Sequence[str], keys: Mapping[str, str]
+) -> bool:
     """Wait for a second server. False if one is ahead, so that Patroni gives the lock up."""
     seconded = threading.Event()
     ahead: dict[str, bool] = {}
+    followers: set[str] = set()
+    noted, sync = old_primary.noted_place(keys), json.loads(keys["sync"])
 
     def follow(other: str) -> None:
         while not seconded.wait(RETRY_S):
             if (theirs := look_at(folder, other)) and (own := look_at(folder, host)):
                 ahead[other] = theirs.place > own.place
                 if theirs.sources <= {host} and not ahead[other]:
-                    seconded.set()
+                    followers.add(other)
+                    if own.place >= noted or (own.has_caught_up and theirs.has_caught_up):
+                        seconded.set()
+
+    def needs_no_second() -> bool:
+        """It alone confirmed commits, and its partner may not start until there is a primary."""
+        members = asker.ask(host, PATRONI_PORT, "/cluster")["members"]
+        is_awaited = any(m["state"] in WITHOUT_SERVER for m in members if m["name"] != host)
+        own = look_at(folder, host)
+        has_all = own is not None and own.place >= noted and sync.get("sync_standby") == host
+        return has_all and is_awaited and not ahead
 
     for other in others:  # Each by itself, since one of them is most likely silent.
         threading.Thread(target=follow, args=(other,), daemon=True).start()
     while not seconded.wait(PATIENCE_S):
         if any(ahead.values()):
             return False
-        # A member whose server cannot start until there is a primary confirms nothing meanwhile.
         with suppress(NoAnswerError):
-            members = asker.ask(host, PATRONI_PORT, "/cluster")["members"]
-            states = {member["state"] for member in members if member["name"] != host}
-            if not ahead and not states.isdisjoint(WITHOUT_SERVER):
+            disks = disk.reports(asker, [host, *others])
+            unseen = [each for each in others if each not in followers and not disks[each].is_empty]
+            if not unseen or needs_no_second():
                 return True
+            tell(f"waiting for {' or '.join(unseen)}, which may have commits that this one lacks")
     return True
 
 
 def may_promote(folder: Path, host: str, others: Sequence[str]) -> bool:
     asker = Asker(folder)
-    with suppress(NoAnswerError):
-        sync = old_primary.read_keys(asker, [host, *others]).get("sync")
-        if json.loads(sync or "{}").get("leader", host) == host:
-            return True  # It was the last primary, so it has none to shut out.
-    return is_seconded(asker, folder, host, others)
+    while True:
+        with suppress(NoAnswerError):
+            keys = old_primary.read_keys(asker, [host, *others])
+            if json.loads(keys.get("sync") or "{}").get("leader", host) == host:
+                return True  # It was the last primary, so it has none to shut out.
+            return is_seconded(asker, folder, host, others, keys)
+        time.sleep(RETRY_S)
 
 
 if __name__ == "__main__":
