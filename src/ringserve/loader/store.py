@@ -119,7 +119,7 @@ def _naming_damage(sequence: int) -> Iterator[None]:
 
 class Store:
     def __init__(self, location: str | Path, cluster_id: str) -> None:
-        self._database = Database(location, "journal")
+        self._database = Database(location, "journal", is_urgent=True)
         self._cluster_id = cluster_id
         self._reserve = location / "journal.reserve" if isinstance(location, Path) else None
         self._inner_bytes = 0

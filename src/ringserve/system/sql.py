@@ -2,8 +2,8 @@
 
 Write `?` for parameters, and use the types BIGINT, DOUBLE PRECISION, TEXT and BYTEA. Every call
 blocks, so keep a `Database` on one thread, off the event loop. A commit that has returned survives
-a power loss, and where there are replicas, two servers have it. After a `StoreError` the next
-transaction connects afresh, and the failed one may or may not have been committed.
+a power loss, and where there are replicas, two servers have it (but see `is_urgent`). After a
+`StoreError` the next transaction connects afresh, and the failed one may have been committed.
 """
 
 import fcntl
@@ -33,6 +33,8 @@ LOCK_MS = 3000
 DEAD_SERVER_MS = 5000
 COPY_S = 10.0
 """How long a commit waits for a replica that is connected, but behind."""
+URGENT_COPY_S = 1.0
+"""The same for one that then goes on without it. A standby loader is more patient."""
 MAX_NAME = 50
 """PostgreSQL keeps 63 bytes of an application's name, and the store's own must fit."""
 VALUES_AT_ONCE = 500
@@ -70,6 +72,7 @@ REPLAYS = (
     " (SELECT 1 FROM pg_replication_slots WHERE active_pid = pid AND slot_type = 'logical')"
 )
 COPIES = f"SELECT flush_lsn >= ?::pg_lsn FROM pg_stat_replication WHERE {REPLAYS}"
+ASYNCHRONOUS = "SELECT 1 WHERE trim(current_setting('synchronous_standby_names')) = ''"
 STREAMS = (
     f"SELECT sync_state IN ('sync', 'quorum'), {REPLAYS} FROM pg_stat_replication"
     " WHERE sync_state IS NOT NULL OR application_name != 'pg_basebackup'"
@@ -104,8 +107,17 @@ def _log_of(path: Path) -> Path:
 
 
 class Database:
-    def __init__(self, location: str | Path, name: str, idle_ms: int = STALLED_MS) -> None:
-        """`location` is a PostgreSQL URL, or the folder for the SQLite file `name`.sqlite."""
+    def __init__(
+        self, location: str | Path, name: str, idle_ms: int = STALLED_MS, *, is_urgent: bool = False
+    ) -> None:
+        """`location` is a PostgreSQL URL, or the folder for the SQLite file `name`.sqlite.
+
+        A lone server with no synchronous replica commits while its replicas are away. With
+        `is_urgent`, one that hangs or lags counts as away, since an unload must not wait for it.
+        """
+        self._is_urgent = is_urgent
+        self._uncopied = ""
+        """Where the log ended when a commit last gave up on the replicas."""
         self._name = name
         self._idle_ms = idle_ms
         self._url = location if isinstance(location, str) else None
@@ -330,12 +342,21 @@ class Database:
     def _await_copy(self) -> None:
         """The server's own wait is no proof: it rests on a setting that a failover may empty."""
         [(end,)] = self.execute("SELECT pg_current_wal_flush_lsn()::text")
+        is_optional = self._is_urgent and not self.fails_over and self.execute(ASYNCHRONOUS)
+        if not is_optional:
+            if not self._is_copied(end, COPY_S):
+                raise StoreError(f"PostgreSQL: {ONE_COPY}")
+        elif not self._uncopied or self._is_copied(self._uncopied, 0):
+            self._uncopied = "" if self._is_copied(end, URGENT_COPY_S) else end
+
+    def _is_copied(self, end: str, within_s: float) -> bool:
         began = clock.now()
         while (True,) not in (copies := self.execute(COPIES, (end,))):
             waited_s = clock.now() - began
-            if not copies or waited_s > COPY_S:
-                raise StoreError(f"PostgreSQL: {ONE_COPY}")
+            if not copies or waited_s > within_s:
+                return False
             time.sleep(waited_s / 10)
+        return True
 
     def _why_locked(self, error: BaseException) -> str:
         if getattr(error, "sqlstate", None) == "55P03":
