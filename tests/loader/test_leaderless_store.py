@@ -1,12 +1,15 @@
 """When a replica of the shipped store takes over from a primary that stopped in good order."""
 
-from contextlib import suppress
+from contextlib import closing, suppress
 from types import SimpleNamespace
 
 import pytest
 from msgspec import json
 
 from ringserve.loader.replicated import disk, patroni, promotion
+from ringserve.proof.local import wait_for
+from tests.loader.stores import set_on
+from tests.postgres import Postgres
 
 
 @pytest.mark.parametrize(
@@ -36,3 +39,23 @@ def test_a_last_primary_is_awaited_unless_it_says_that_it_is_empty(
     with pytest.raises(StopIteration):
         patroni.lead_if_nobody_does(SimpleNamespace(ask=ask), None, "b", ["a", "b", "last"])
     assert ("/failover" in asked) == takes_over
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("follows", [False, True])
+def test_a_server_shows_no_log_until_it_has_replayed_all_of_its_own(follows):
+    with closing(Postgres()) as primary, closing(Postgres(replica_of=primary)) as replica:
+        set_on(replica, "recovery_min_apply_delay", "1h")  # For a slow disk.
+        primary.execute("CREATE TABLE late ()")
+        [(end,)] = primary.execute("SELECT pg_current_wal_flush_lsn() - '0/0'")
+        stored = f"SELECT 1 WHERE pg_last_wal_receive_lsn() - '0/0' >= {end}"
+        wait_for(lambda: replica.execute(stored), "the replica to have it")
+        primary.crash()
+        if not follows:
+            set_on(replica, "primary_conninfo", "")
+        replica.crash()
+        replica.start()
+        assert not replica.execute(promotion.SOURCES)
+        set_on(replica, "recovery_min_apply_delay", "0")
+        [(*_, has_caught_up)] = wait_for(lambda: replica.execute(promotion.SOURCES), "the replay")
+        assert replica.execute("SELECT * FROM late") == [] and not has_caught_up

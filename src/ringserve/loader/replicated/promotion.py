@@ -33,7 +33,10 @@ SOURCES = (
     " (SELECT COALESCE(sender_host, '') FROM pg_stat_wal_receiver),"
     " pg_last_wal_replay_lsn() <= pg_last_wal_receive_lsn()"
     " AND pg_last_xact_replay_timestamp() > pg_postmaster_start_time() WHERE pg_is_in_recovery()"
+    " AND (pg_last_wal_receive_lsn() IS NOT NULL OR EXISTS (SELECT 1 FROM pg_stat_activity"
+    " WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'))"
 )
+"""No row until it asks or waits for more. Before that it does not know where its own log ends."""
 
 
 class Replica(NamedTuple):
@@ -46,7 +49,7 @@ class Replica(NamedTuple):
 
 
 def look_at(folder: Path, host: str) -> Replica | None:
-    """None if that server does not answer, or is a primary."""
+    """None if that server does not answer, is a primary, or is still replaying its disk."""
     import psycopg
 
     login = roles.login(host, folder)
