@@ -15,7 +15,7 @@ from ringserve.cli import changes, loader, options
 from ringserve.cli.client import QUIET_S, Client, whoami
 from ringserve.cli.terminal import listed, say, show_result, when
 from ringserve.loader import store
-from ringserve.loader.recovery import KEPT_NOTHING, NOT_HALTED
+from ringserve.loader.recovery import KEPT_NOTHING, NOT_HALTED, condition
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.operator import (
@@ -23,6 +23,7 @@ from ringserve.protocol.operator import (
     Done,
     GetHistory,
     GetOffer,
+    GetStatus,
     History,
     HostsChecked,
     Offer,
@@ -30,6 +31,7 @@ from ringserve.protocol.operator import (
     Recover,
     Saved,
     Settled,
+    Status,
     Wait,
 )
 from ringserve.protocol.plan.file import private_url, read_plan
@@ -109,12 +111,23 @@ def _repeat(client: Client, args: argparse.Namespace, given: tuple[Plan, Pin] | 
     history = client.call(GetHistory(), History)
     recent = takewhile(lambda event: event.at > time.time() - REPEAT_S, reversed(history.events))
     last = next((event for event in recent if event.action == "recover"), None)
-    if not last or (given and last.detail != KEPT_NOTHING):
+    if not last or (given and not last.detail.startswith(KEPT_NOTHING)):
         raise RingserveError(NOT_HALTED)
     since = takewhile(lambda event: event is not last, reversed(history.events))
     if args.if_generation and any(event.action == "unload" for event in since):
         raise RingserveError(NOT_HALTED)  # The condition was about the time before the recovery.
     live = [row.generation for row in history.loads if row.state != "retired"]
+    is_repeated = last.detail.endswith(condition(args.if_generation))
+    if not is_repeated and args.if_generation != max(live, default=0):
+        raise RingserveError(f"{NOT_HALTED}; the last recovery did not have this --if-generation")
+    nodes = client.call(GetStatus(), Status).nodes
+    for role, names in ("gateway", args.gateways), ("agent", args.agents):
+        known = {node.name for node in nodes if node.role == role}
+        absent = {node.name for node in nodes if node.role == role and not node.connected}
+        if names is not None and not absent <= set(names) <= known:
+            raise RingserveError(
+                f"{NOT_HALTED}, and --{role}s changes nothing; start or `forget` each {role}"
+            )
     _finish(client, args, given, live)
 
 

@@ -71,13 +71,10 @@ def note_strangers(journal: Journal, fleet: Fleet) -> None:
 
 
 def drop_doubts(journal: Journal, *, start_empty: bool) -> None:
-    """Clear the default of `rollback`, and call off moves: lost commits may have ended either."""
+    """Clear the default of `rollback`, since lost commits may have rejected those weights."""
     for lineage, intent in list(journal.state.intents.items()):
         kept = Intent(floor=intent.floor) if start_empty else replace(intent, previous=0)
         # Safeguard: a recovery starts no weights that it did not show
         if kept.good and not kept.want and kept.good.generation not in journal.state.live:
             kept = intents.unload(kept, kept.good.generation)
         journal.intend(lineage, kept)
-    for ring in [ring for ring in journal.state.rings() if ring.move]:
-        why = "the store was recovered"
-        journal.write(records.MoveCalledOff(ring.id.generation, ring.id.ring, why))

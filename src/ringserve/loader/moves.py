@@ -259,12 +259,16 @@ def _follow_operator(
     if obstacle and not error and min(review.waited(*purpose), stalled_s) >= limit_s:
         error = f"gave up after {limit_s:g} s (place_s, and twice the load time): {obstacle}"
     if error:
-        review.journal.write(records.MoveCalledOff(live.generation, ring.id.ring, error))
-        _note(review, ring, move, "move failed", f"{described_move(ring, move)}: {error}")
+        fail(review, ring, move, error)
     elif obstacle:
         review.move_progress[ring.id] = obstacle
     else:
         _finish(review, live, ring, move, gently=not missed_hosts(review, ring))
+
+
+def fail(review: Review, ring: LiveRing, move: records.MoveBegan, why: str) -> None:
+    review.journal.write(records.MoveCalledOff(ring.id.generation, ring.id.ring, why))
+    _note(review, ring, move, "move failed", f"{described_move(ring, move)}: {why}")
 
 
 def _holds_up_a_standby(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> str:

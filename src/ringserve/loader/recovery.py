@@ -8,7 +8,7 @@ from itertools import takewhile
 
 from msgspec.structs import replace
 
-from ringserve.loader import adoption, generations, loads, marks, models, records, standbys
+from ringserve.loader import adoption, generations, loads, marks, models, moves, records, standbys
 from ringserve.loader.fleet import Node
 from ringserve.loader.live import LiveRing
 from ringserve.loader.records import NodeRole
@@ -222,6 +222,7 @@ def recover(
         for name in sorted(set(newest[1].gateways) - set(offered.gateways)):
             journal.write(records.NodeLeft("gateway", name, former=True))  # For the adopted rings.
     adoption.drop_doubts(journal, start_empty=request.start_empty)
+    _end_moves_to_absent_hosts(review)
     if is_stale:  # The operator may since have replaced these hosts, to switch them off.
         for host in list(state.given_up):
             standbys.dismiss(review, host)
@@ -233,7 +234,20 @@ def recover(
             journal.write(records.NodeJoined("agent", name, address, source=UNKNOWN_SOURCE))
     source = f"gateway {offered.source}" if offered.source else "the journal"
     what = f"kept {listed('generation', list(map(str, kept)))} from {source}" if kept else ""
-    generations.note(review, request, "recover", None, what or KEPT_NOTHING)
+    detail = (what or KEPT_NOTHING) + condition(request.if_generation)
+    generations.note(review, request, "recover", None, detail)
+
+
+def condition(if_generation: int | None) -> str:
+    """How a recovery's entry in the history ends, by which a repeat of it is known."""
+    return "" if if_generation is None else f", with --if-generation {if_generation}"
+
+
+def _end_moves_to_absent_hosts(review: Review) -> None:
+    """A lost commit has most likely given those up. Other moves go on: see `renumber_moves`."""
+    for ring in list(review.state.rings()):
+        if ring.move and (absent := review.fleet.silent(ring.substitutions().values())):
+            moves.fail(review, ring, ring.move, f"no contact with {listed('host', absent)}")
 
 
 def _addresses(state: State, known: list[Assignment]) -> dict[str, str]:
