@@ -3,8 +3,6 @@
 import shutil
 import subprocess
 
-import pytest
-
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 
@@ -70,7 +68,6 @@ def test_a_repeated_recovery_does_not_undo_an_unload_against_its_condition(clust
     assert refusal.returncode == 1 and "halted" in refusal.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a repeat compares no options")
 def test_a_recovery_with_other_options_is_not_taken_for_a_repeat(cluster):
     halt(cluster)
     cluster.recover("--yes")
@@ -78,7 +75,14 @@ def test_a_recovery_with_other_options_is_not_taken_for_a_repeat(cluster):
         assert cluster.run("recover", "--yes", *options, check=False).returncode == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chmod moves the lock's change time")
+def test_a_recovery_with_the_same_options_is_taken_for_a_repeat(cluster):
+    halt(cluster)
+    options = "--yes", "--if-generation", "1", "--gateways", "gw1", "--agents", "h1"
+    cluster.recover(*options)
+    cluster.run("load", cluster.plan(EAST, model=cluster.model(2)))
+    assert cluster.json("recover", *options)["recovered"]
+
+
 def test_a_chmod_does_not_make_the_store_a_copy(cluster):
     """A copy's numbers jump, and it waits for every node, even a dead host that has a standby."""
     cluster.up(cluster.plan(EAST))

@@ -22,6 +22,7 @@ from ringserve.loader.election import Lead
 from ringserve.loader.records import Entry, Record
 from ringserve.loader.state import State
 from ringserve.protocol.marks import next_term
+from ringserve.system import sql_seal
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder
 from ringserve.system.sql import Database, StoreError
@@ -197,10 +198,12 @@ class Store:
 
     def _find_origin(self) -> None:
         database = self._database
-        here = database.whereabouts("leader")
         if not database.has_table("whereabouts"):
             database.execute("CREATE TABLE whereabouts (place TEXT, start TEXT)")
-            database.execute("INSERT INTO whereabouts VALUES (?, ?)", here)
+            self._note_whereabouts()
+        if database.lock_path and sql_seal.counted(database.lock_path) > self._beat:
+            database.execute("DELETE FROM whereabouts")  # The next commit lowers that count.
+        here = database.whereabouts("leader")
         noted = dict(database.execute("SELECT place, start FROM whereabouts"))
         if here[0] not in noted:
             self.origin = "copied"
@@ -209,11 +212,15 @@ class Store:
 
     def trust(self) -> None:
         """The nodes have shown their marks, and the precautions for `origin` are journaled."""
+        with self._room(), self._database.transaction():
+            self._note_whereabouts()
+
+    def _note_whereabouts(self) -> None:
         database = self._database
-        with self._room(), database.transaction():
-            here = database.whereabouts("leader")
-            database.execute("DELETE FROM whereabouts")
-            database.execute("INSERT INTO whereabouts VALUES (?, ?)", here)
+        if database.lock_path:
+            sql_seal.seal(database.lock_path, self._beat)
+        database.execute("DELETE FROM whereabouts")
+        database.execute("INSERT INTO whereabouts VALUES (?, ?)", database.whereabouts("leader"))
 
     def _old_rows(self) -> list[tuple[int, bytes]]:
         """The entries in an earlier format that have yet to be read."""
@@ -307,6 +314,8 @@ class Store:
             if snapshot:
                 database.execute("DELETE FROM snapshots WHERE sequence < ?", (rows[-1][0],))
         self._beat += beats
+        if rows and database.lock_path:
+            sql_seal.count(database.lock_path, self._beat)
         return weakness
 
     def disk_problem(self) -> str:

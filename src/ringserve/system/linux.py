@@ -22,6 +22,7 @@ _SYS_PIDFD_OPEN = 434
 _SYS_SCHED_SETATTR = {"x86_64": 314, "ppc64le": 355, "s390x": 345}.get(os.uname().machine, 274)
 _SHORT_SLICE_NS = 300_000
 _MFD_CLOEXEC = 1
+_FALLOC_FL_KEEP_SIZE = 1
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -111,6 +112,11 @@ class Descriptor:
 
 def memory_file(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
+
+
+def reserve_beyond_end(descriptor: int) -> None:
+    """Give an empty file one block, and leave it empty."""
+    _checked(_libc.fallocate(descriptor, _FALLOC_FL_KEEP_SIZE, ctypes.c_long(0), ctypes.c_long(1)))
 
 
 def advise(view: memoryview, advice: int) -> None:

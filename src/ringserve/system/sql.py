@@ -18,7 +18,7 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
-from ringserve.system import clock, store_url
+from ringserve.system import clock, sql_seal, store_url
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import sync_folder
 
@@ -122,6 +122,7 @@ class Database:
         self._idle_ms = idle_ms
         self._url = location if isinstance(location, str) else None
         self.path = location / f"{name}.sqlite" if isinstance(location, Path) else None
+        self.lock_path = self.path.with_suffix(".lock") if self.path else None
         self._servers = 1
         self.waiting_since: float | None = None
         """When the statement under way began. Any thread may read it."""
@@ -256,8 +257,8 @@ class Database:
 
     def whereabouts(self, table: str) -> tuple[str, str]:
         """Inside `transaction`: what no copy of the folder or dump keeps, and no restart."""
-        if self.path:
-            return str(self.path.with_suffix(".lock").stat().st_ctime_ns), BOOT_ID.read_text()
+        if self.lock_path:
+            return sql_seal.identity(self.lock_path), BOOT_ID.read_text()
         [(identity, start)] = self.execute(
             "SELECT oid || ' ' || to_regclass(?)::oid,"
             " extract(epoch FROM pg_postmaster_start_time())::text"
