@@ -1,37 +1,9 @@
 """A hung process is left behind within seconds, once something else can do its work."""
 
-import asyncio
-
-import uvloop
-
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
-from ringserve.protocol import credentials
-from ringserve.protocol.cluster import Cluster, Settings
-from ringserve.protocol.control import SILENT_S
-from ringserve.protocol.handshake import Identity
 from tests.known.marks import given, known
-from tests.net.loaders import Loader, stay
-
-
-@known("a silent link is kept, so that a loader's pause brings no storm of handshakes")
-def test_the_loaders_one_address_is_dialled_again_soon_after_the_leader_hangs(tmp_path):
-    leader = Loader("leader")
-    credentials.issue(tmp_path)
-    Settings("c", (leader.address,)).write(tmp_path)
-    cluster, leader.leads = Cluster(tmp_path), True
-
-    async def is_dialled_again():
-        running = asyncio.create_task(leader.run(cluster))
-        heard = stay(Identity(cluster, "agent", "h1"))
-        await asyncio.wait_for(leader.links.get(), HANG_S)
-        again, _ = await asyncio.wait([asyncio.create_task(leader.links.get())], timeout=SILENT_S)
-        given(not (running.done() or heard.task.done()))
-        return bool(again)
-
-    with leader.listener:
-        assert uvloop.run(is_dialled_again())
 
 
 def test_a_load_that_goes_round_a_hung_host_does_not_wait_for_the_broken_ring_s_room(cluster):

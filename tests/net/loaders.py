@@ -17,7 +17,7 @@ class Loader:
         self.leads, self.hold = False, None
         self.callers, self.links = asyncio.Queue(), asyncio.Queue()
 
-    async def run(self, cluster):
+    async def run(self, cluster, is_sole=False):
         async def hold(hello):
             self.callers.put_nowait(hello)
             return self.hold and await self.hold(hello)
@@ -26,7 +26,7 @@ class Loader:
             self.links.put_nowait(made)
             await asyncio.Future()
 
-        identity = Identity(cluster, "loader", self.name)
+        identity = Identity(cluster, "loader", self.name, is_sole=is_sole)
         await link.serve(identity, self.listener, keep, objection=self.objection, hold=hold)
 
     def objection(self, _):

@@ -75,6 +75,30 @@ def test_the_address_of_a_link_that_stays_silent_is_dialled_again_in_the_end(sto
     story(tell)
 
 
+@pytest.mark.parametrize("is_sole", [False, True])
+def test_the_loaders_one_address_is_dialled_again_soon_after_the_leader_hangs(
+    tmp_path, monkeypatch, is_sole
+):
+    """Unless no other loader can be behind it."""
+    monkeypatch.setattr(redial, "KEEP_SILENT_S", 2 * HANG_S)
+    leader = Loader("leader")
+    credentials.issue(tmp_path)
+    Settings("c", (leader.address,)).write(tmp_path)
+    cluster, leader.leads = Cluster(tmp_path), True
+
+    async def is_dialled_again():
+        running = asyncio.create_task(leader.run(cluster, is_sole))
+        heard = stay(Identity(cluster, "agent", "h1"))
+        await asyncio.wait_for(leader.links.get(), HANG_S)
+        second = asyncio.create_task(leader.links.get())
+        again, _ = await asyncio.wait([second], timeout=1 if is_sole else HANG_S)
+        assert not (running.done() or heard.task.done())
+        return bool(again)
+
+    with leader.listener:
+        assert uvloop.run(is_dialled_again()) != is_sole
+
+
 def test_a_standby_that_takes_the_lead_has_the_nodes_that_dialled_it_before(story):
     async def tell(node, _, standby):
         room = waiting_room.WaitingRoom()

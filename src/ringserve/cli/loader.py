@@ -57,10 +57,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    identity = Identity(Cluster(args.cluster), "loader", args.name)
-    identity.cluster.tls("loader", server=True)  # Without its credential it must not take the lead.
+    cluster = Cluster(args.cluster)
+    cluster.tls("loader", server=True)  # Without its credential it must not take the lead.
     state_dir = options.state_dir(args, "loader")
     store = location(args)
+    identity = Identity(cluster, "loader", args.name, is_sole=isinstance(store, Path))
     sys.setswitchinterval(0.001)  # The store's and the handshakes' threads need the GIL briefly.
     gc.freeze()
     gc.set_threshold(100_000)  # Each full collection visits every link and every status.

@@ -83,6 +83,8 @@ class Hello(msgspec.Struct, frozen=True, tag=True):
     """A secret number, by which the dialler can later move the link to a new connection."""
     renews: bool = False
     """This is such a connection."""
+    is_sole: bool = False
+    """A loader whose store no other can share, so that its address will lead to no successor."""
 
     @property
     def probes(self) -> bool:
@@ -107,6 +109,7 @@ class Identity:
     role: Role
     name: str
     incarnation: int = field(default_factory=lambda: secrets.randbits(63))
+    is_sole: bool = False
 
     def hello(self, purpose: Purpose) -> Hello:
         return Hello(
@@ -117,6 +120,7 @@ class Identity:
             self.name,
             self.incarnation,
             purpose,
+            is_sole=self.is_sole,
         )
 
     def check(self, peer: Hello | Rejected, certificate: Any, *, dialled: Purpose | None) -> Hello:

@@ -2,7 +2,8 @@
 
 - The pause between tries grows, and is random, so nodes that lost a loader together spread out.
 - A node keeps a link that has gone silent while it dials the other loaders. So a loader that was
-  only paused, busy or waiting for its store finds all its links as they were.
+  only paused, busy or waiting for its store finds all its links as they were. A cluster's only
+  address is dialled too, if other loaders may be behind it.
 - A handshake costs each end 3 ms. So a node's other links go where its link for control has gone.
 """
 
@@ -120,7 +121,9 @@ async def stay_with_loader(
         while not (found or link.has_ended):
             await asyncio.sleep(silent_s - link.silent_s + STALL_POLL_S / 5)
             if link.silent_s >= silent_s:
-                found.extend(await _sit_out(link, silent_s, dialling(link.dialled)))
+                is_shared = len(identity.cluster.settings.loaders) == 1 and not link.peer.is_sole
+                but_for = "" if is_shared and purpose == "control" else link.dialled
+                found.extend(await _sit_out(link, silent_s, dialling(but_for)))
         link.abort()
 
     async def watching(link: Link) -> None:
