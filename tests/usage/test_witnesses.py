@@ -5,8 +5,6 @@ import sqlite3
 import time
 from contextlib import closing, suppress
 
-import pytest
-
 from ringserve.proof.local import wait_for
 from tests.usage.bills import RING, ask
 
@@ -34,7 +32,6 @@ def test_no_period_is_final_until_half_of_the_nodes_have_stored_its_mark(cluster
     assert all(json.loads(path.read_text())["ledger"] >= commits for path in marks[:2])
 
 
-@pytest.mark.xfail(strict=True, reason="each repeat waits for the nodes to store the newest mark")
 def test_a_final_period_is_reported_again_though_no_node_can_store_a_mark(cluster):
     cluster.up(cluster.plan(RING))
     ask(cluster, 3)

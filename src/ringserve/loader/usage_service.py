@@ -31,7 +31,7 @@ from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database, StoreError
 from ringserve.system.sql_worker import SharedWorker
-from ringserve.usage import gaps, tables
+from ringserve.usage import final, gaps, tables
 from ringserve.usage.booking import Arrival
 from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.search import UNSURE, Collected, Search
@@ -479,16 +479,21 @@ class LedgerService:
         return answer
 
     async def _await_witnesses(self, mark: tuple[int, int], export: wire.Export) -> None:
+        is_repeat = await self._call(partial(final.is_witnessed, self._db, export))
         asked: set[_Node] = set()
 
         def is_stored(word: Word) -> bool:
             for node in set(self._nodes.values()) - asked:
                 node.link.send(wire.Witness(*mark, export))
                 asked.add(node)
-            return len({node.name for node in asked if node.witnessed >= mark}) >= word.witnesses
+            stored = {node.name for node in asked if node.witnessed >= mark}
+            return is_repeat or len(stored) >= word.witnesses
 
         if not await self._wait_for(is_stored):
             raise StoreError("too few nodes can note that this is final; see `ringserve status`")
+        if not is_repeat and self._loader.word.witnesses:
+            with suppress(StoreError):  # Then a repeat waits for the nodes again.
+                await self._call(partial(final.note_witnessed, self._db, export))
 
     async def _announce(self) -> int:
         """Otherwise a ledger from before a period closed could be put back with no halt."""

@@ -9,8 +9,9 @@ import msgspec
 
 from ringserve.protocol.usage import NEVER, Export, Gap, Query
 from ringserve.system.sql import Database
-from ringserve.usage.tables import update
+from ringserve.usage.tables import transaction, update
 
+_IS_EXPORT = "query = ? AND lines = ?"
 _decode = msgspec.msgpack.Decoder(list[tuple[str, str, int | float, int | float, bool]]).decode
 """A time of 0 must not come back as 0.0, which a report would show."""
 
@@ -40,7 +41,20 @@ def keep_unknown(db: Database, until: float) -> None:
 
 
 def note_export(db: Database, export: Export) -> None:
-    db.execute("INSERT INTO usage_digests VALUES (?, ?) ON CONFLICT DO NOTHING", export)
+    db.execute("INSERT INTO usage_digests VALUES (?, ?, 0) ON CONFLICT DO NOTHING", export)
+
+
+def note_witnessed(db: Database, export: Export) -> None:
+    """Enough nodes have stored its hash and its mark. This makes its own transaction."""
+    with transaction(db):
+        note_export(db, export)
+        db.execute(f"UPDATE usage_digests SET is_witnessed = 1 WHERE {_IS_EXPORT}", export)
+
+
+def is_witnessed(db: Database, export: Export) -> bool:
+    sql = f"SELECT 1 FROM usage_digests WHERE is_witnessed = 1 AND {_IS_EXPORT}"
+    with transaction(db):
+        return bool(db.execute(sql, export))
 
 
 def has_changed(db: Database, export: Export) -> bool:

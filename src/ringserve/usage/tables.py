@@ -82,7 +82,7 @@ TABLES = {
     "spared": f"""request BYTEA, generation BIGINT, details BYTEA, latest {TIME},
         PRIMARY KEY (request, generation)""",
     # And these two are `final`'s.
-    "digests": "query BIGINT, lines BIGINT, PRIMARY KEY (query, lines)",
+    "digests": "query BIGINT, lines BIGINT, is_witnessed BIGINT, PRIMARY KEY (query, lines)",
     "final": f"until {TIME}, since {TIME}, scope TEXT, gaps BYTEA, "
     "PRIMARY KEY (until, since, scope)",
     # The operator's limit, if there is one.
