@@ -78,6 +78,19 @@ def test_its_members_can_be_killed_and_restarted_and_it_resumes(cluster):
     assert answered_by(cluster) == generation
 
 
+def test_a_member_whose_program_dies_is_started_again(cluster):
+    def pids():
+        nodes = json.loads((cluster.folder / "nodes.json").read_text())["nodes"]
+        return {node["pid"] for node in nodes}
+
+    need_replicated_store()
+    cluster.up(cluster.plan(EAST), "--replicated")
+    replica = next(node for node in cluster.role("postgres") if node is not primary(cluster))
+    send_signal(replica.process.children(), signal.SIGKILL)
+    wait_for(lambda: replica.process.pid not in pids(), "the member to start again")
+    wait_for(lambda: not shortcoming(url(cluster)), "a whole store")
+
+
 def test_a_first_start_that_was_interrupted_goes_on(cluster):
     need_replicated_store()
     plan = cluster.plan(EAST)

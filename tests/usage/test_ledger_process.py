@@ -61,16 +61,25 @@ def test_a_query_just_after_a_long_pause_waits_for_a_node_that_has_yet_to_dial(s
     story(tell)
 
 
-def test_a_loader_and_its_ledger_end_together(cluster):
-    cluster.up(cluster.plan(ring("east", "h1", 2)))
-    [loader] = cluster.role("loader")
-    for victim in 0, 1:
+def test_a_ledger_is_started_again_by_its_loader_and_ends_with_it(cluster):
+    def ledger():
         wait_for(lambda: not cluster.run("usage", check=False).returncode, "a complete report")
-        [ledger] = (each for each in loader.family() if title(each) == "ringserve ledger")
-        both = loader.process, ledger
-        both[victim].kill()
-        wait_for(lambda both=both: not any(map(alive, both)), "both to end")
-        cluster.restart(loader)
+        [found] = (each for each in loader.family() if title(each) == "ringserve ledger")
+        return found
+
+    with closing(Scenario(cluster, cluster.plan(ring("east", "h1", 2)))) as run:
+        loader = cluster.node("loader")
+        for deaths in 0, 2:
+            for seed in range(deaths):
+                (victim := ledger()).kill()
+                wait_for(lambda victim=victim: not alive(victim), "the ledger to end")
+                assert run.ask(completion(seed=seed)).outcome == "complete"
+            both = loader.process, ledger()
+            loader.process.kill()
+            wait_for(lambda both=both: not any(map(alive, both)), "both to end")
+            cluster.restart(loader)
+        ledger()
+        run.assert_exact_usage(layers=2)
 
 
 def test_status_names_a_paused_ledger_which_then_books_what_it_missed(cluster):

@@ -170,11 +170,21 @@ async def _supervise(
         else:
             news = f"{node} exited with status {code}" + (f": {node.last_words()}" if code else "")
         if coming_up.done():
+            remedy = "its argv in nodes.json restarts it"
+            if replicas.has_given_up(node, code):
+                remedy = "starting it again"
+                loop.call_later(replicas.RESTART_S, start_again, node)
             with suppress(OSError):
-                say(f"{news}; its argv in nodes.json restarts it")
+                say(f"{news}; {remedy}")
         else:
             early_deaths.append(f"{news} (its log is {node.log})")
             stop.set()
+
+    def start_again(node: Node) -> None:
+        if not stop.is_set():
+            processes.start([node])
+            with suppress(OSError):
+                _write_listing(folder, nodes)
 
     def interrupted() -> None:
         stop.set()
@@ -202,12 +212,17 @@ async def _supervise(
         await coming_up
 
 
+def _write_listing(folder: Path, nodes: list[Node]) -> Listing:
+    listing = Listing([f"http://{node.address}" for node in nodes if node.role == "gateway"], nodes)
+    write_durably(folder / "nodes.json", msgspec.json.format(msgspec.json.encode(listing)))
+    return listing
+
+
 def _announce(
     args: argparse.Namespace, folder: Path, memory: Memory, nodes: list[Node], status: Status
 ) -> None:
-    urls = [f"http://{node.address}" for node in nodes if node.role == "gateway"]
-    listing = Listing(urls, nodes)
-    write_durably(folder / "nodes.json", msgspec.json.format(msgspec.json.encode(listing)))
+    listing = _write_listing(folder, nodes)
+    urls = listing.gateways
     serving = [row for row in status.loads if row.state in ("serving", "draining")]
     if not serving:
         show_result(args.json, listing, "Nothing is loaded: `ringserve load PLAN` starts a model.")

@@ -1,35 +1,39 @@
 """The ledger's own process, so that booking shares no interpreter with the loader's decisions.
 
-A loader forks it once, hands it every connection for usage, and tells it when to lead. Either of
-the two ends with the other, so to an operator they are one node.
+A loader forks it, hands it every connection for usage, and tells it when to lead. It ends with the
+loader, which starts another if it dies first. So to an operator they are one node.
 """
 
 import asyncio
 import logging
 import os
+import signal
 import socket
+import subprocess
+import sys
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NoReturn
 
 from msgspec import Struct
-from msgspec.msgpack import Decoder
+from msgspec.msgpack import Decoder, encode
 from setproctitle import setproctitle
 
 from ringserve.loader.core import Loader
 from ringserve.loader.ledger_view import Answers, LoaderView, News, Word
 from ringserve.loader.usage_service import LedgerService
 from ringserve.loader.waiting_room import WaitingRoom
+from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.node import run_node
-from ringserve.system.errors import RingserveError
 from ringserve.system.linux import die_with
 from ringserve.system.sql import PATIENT_MS, Database, FileGoneError
 
 CLOSE_S = 1.0
 """How long a loader that stops gives its ledger to close its store."""
+RESTART_S = 1.0
 SILENT_S = 10
 """A leader's ledger has news twice a second. `status` names one that has had none for this long."""
 MAX_CALLERS = 4096
@@ -46,6 +50,19 @@ class Turn(Struct, frozen=True, tag=True):
     first: Word | None = None
 
 
+class _Heir(Struct, frozen=True):
+    """What a process that was not forked must be told. A URL may hold a password."""
+
+    parent: int
+    cluster: bytes
+    name: str
+    incarnation: int
+    url: str
+    folder: bytes
+    channel: int
+    door: int
+
+
 _FROM_LOADER = Decoder(Turn | Word)
 _FROM_LEDGER = Decoder(tuple[int, News | str])
 """A turn's number, with its news or with the reason that it cannot go on."""
@@ -55,8 +72,9 @@ class LedgerProcess:
     """The loader's end. Making one forks, so do that before any thread starts."""
 
     def __init__(self, identity: Identity, location: str | Path) -> None:
-        self._channel, channel = socket.socketpair()
-        self._door, door = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        self._identity, self._location = identity, location
+        self._heir: subprocess.Popen[bytes] | None = None
+        channel, door = self._make_sockets()
         parent, self._pid = os.getpid(), os.fork()
         if not self._pid:
             self._channel.close()
@@ -69,6 +87,12 @@ class LedgerProcess:
         self._turn = Turn(0, "is waiting for its store")
         self._silent_s = 0
         self._gone: asyncio.Queue[str] = asyncio.Queue()
+
+    def _make_sockets(self) -> tuple[socket.socket, socket.socket]:
+        """Return the ledger's ends."""
+        self._channel, channel = socket.socketpair()
+        self._door, door = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        return channel, door
 
     def take(self, caller: socket.socket) -> None:
         caller.close() if self._callers.full() else self._callers.put_nowait(caller)
@@ -88,6 +112,36 @@ class LedgerProcess:
         raise FileGoneError(await self._gone.get())
 
     async def run(self) -> NoReturn:
+        while True:
+            await self._converse()
+            log.error("the ledger's process has ended, so another starts")
+            if self._answers:
+                self._answers.core.ledger_problem = "its process has ended, and is starting again"
+            await asyncio.sleep(RESTART_S)
+            self._start_heir()
+            answers, self._answers = self._answers, None
+            self.follow(answers.core if answers else None, self._turn.excuse)
+
+    def _start_heir(self) -> None:
+        """A fresh interpreter, since the loader has threads by now."""
+        self._channel.close()
+        self._door.close()
+        channel, door = self._make_sockets()
+        who, at, ends = self._identity, self._location, (channel.fileno(), door.fileno())
+        store = (at, b"") if isinstance(at, str) else ("", bytes(at))
+        told = _Heir(
+            os.getpid(), bytes(who.cluster.folder), who.name, who.incarnation, *store, *ends
+        )
+        argv = [sys.executable, "-P", "-m", __name__]
+        with channel, door:
+            self._heir = subprocess.Popen(argv, stdin=subprocess.PIPE, pass_fds=ends)
+        self._pid = self._heir.pid
+        assert self._heir.stdin
+        with suppress(BrokenPipeError), self._heir.stdin as pipe:
+            pipe.write(encode(told))
+
+    async def _converse(self) -> None:
+        """Return once the process has ended."""
         link = self._link = Link(*await asyncio.open_connection(sock=self._channel.dup()))
         link.send(self._turn)
         passing = asyncio.create_task(self._pass_callers())
@@ -103,15 +157,22 @@ class LedgerProcess:
                 else:
                     link.send(self._answers.to(news))
         except LinkError:
-            raise RingserveError("the ledger's process has ended") from None
+            os.kill(self._pid, signal.SIGKILL)  # Or it could keep its file from the next one.
         finally:
             passing.cancel()
             watching.cancel()
             self._channel.shutdown(socket.SHUT_RDWR)
+            link.abort()
+            self._link, self._silent_s = None, 0
             with suppress(TimeoutError):
                 async with asyncio.timeout(CLOSE_S):
-                    while not os.waitpid(self._pid, os.WNOHANG)[0]:
+                    while not self._has_ended():
                         await asyncio.sleep(0.005)
+
+    def _has_ended(self) -> bool:
+        if self._heir:
+            return self._heir.poll() is not None
+        return bool(os.waitpid(self._pid, os.WNOHANG)[0])
 
     async def _watch(self) -> NoReturn:
         """This counts its own sleeps, so that a pause of the loader is not the ledger's silence."""
@@ -253,3 +314,15 @@ def _main(
     finally:
         logging.shutdown()
         os._exit(1)
+
+
+def _main_of_heir() -> NoReturn:
+    told = Decoder(_Heir).decode(sys.stdin.buffer.read())
+    cluster = Cluster(Path(os.fsdecode(told.cluster)))
+    identity = Identity(cluster, "loader", told.name, told.incarnation)
+    ends = socket.socket(fileno=told.channel), _Door(fileno=told.door)
+    _main(told.parent, identity, told.url or Path(os.fsdecode(told.folder)), *ends)
+
+
+if __name__ == "__main__":
+    _main_of_heir()

@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import secrets
+import signal
 import sys
 from contextlib import closing
 from pathlib import Path
@@ -18,6 +19,7 @@ from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database, StoreError
 
 POLL_S = 0.3
+RESTART_S = 1.0
 ROLES = {"etcd": "etcd member", "postgres": "PostgreSQL server"}
 
 
@@ -43,6 +45,15 @@ def lay_out(args: argparse.Namespace, folder: Path, memory: Memory) -> list[Node
             address = f"{host}:{folders.PORTS[role]}"
             nodes.append(Node(role, f"{prefix}{number}", address, state_dir, argv))
     return nodes
+
+
+def has_given_up(node: Node, code: int) -> bool:
+    """A member ends when its program fails or hangs, and counts on being started again.
+
+    One that was itself stopped or killed stays down, like any other node.
+    """
+    stops = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
+    return node.role in ROLES and code > 0 and code - 128 not in stops
 
 
 def shortcoming(url: str) -> str:
