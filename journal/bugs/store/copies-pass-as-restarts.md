@@ -16,8 +16,8 @@ what no restart keeps (the boot's id, or the server's start). Unlike the old det
 **What cannot be fixed.** Take two histories with the same nodes in reach. In one, the loader's machine reboots while a host is dead.
 In the other, its disk goes back to a snapshot while the only host that heard of later commits is cut off. Every byte in reach is the
 same, so the loader does the same in both. The first needs a takeover without that host, so the second goes unnoticed. Confirming
-nothing until most nodes have stored it would tell them apart, but `unload` must succeed with any hosts down. Files that are
-overwritten in place look like the snapshot. For the same reason the simulator still excuses a reused number, but now only for a
+nothing until most nodes have stored it would tell them apart, but `unload` must succeed with any hosts down. SQLite files that are
+overwritten in place [now show](chmod-makes-a-copy.md). For the same reason the simulator still excuses a reused number, but now only for a
 snapshot, and a load that no node had heard of.
 
 **Tests.** `tests/loader/test_doubtful_stores.py`, where the snapshot is an expected failure, and

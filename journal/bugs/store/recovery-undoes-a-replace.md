@@ -8,5 +8,4 @@ Found in a review of the tests, by a model.
 
 **Test.** `test_a_recovery_from_a_stale_gateway_makes_no_spare_of_a_replaced_host`.
 
-**Cost.** After such a recovery, a host that was only given up is a standby again only if a plan names it. A move that had only
-begun is still called off, since a lost commit may have done that.
+**Cost.** After such a recovery, a host that was only given up is a standby again only if a plan names it.

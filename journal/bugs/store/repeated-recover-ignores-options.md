@@ -6,7 +6,8 @@ Found by an independent tester, a model: part `fixes-store`, script `repeated-re
 
 **Cause.** For an hour, any `recover` is taken for a repeat, and none of its options is compared.
 
-**Fix, in part.** One that names a generation is refused if there has been an unload since. Otherwise another number, or other
-`--gateways`, still get a report of success. That is an expected failure in `tests/cli/test_recover.py`.
+**Fix.** The recovery's entry in `history` has its `--if-generation`. A repeat must give that, or one that holds now, and is refused if
+it names a generation and there has been an unload since. `--gateways` and `--agents` must agree with the nodes that the loader knows.
 
-**Test.** `test_a_repeated_recovery_does_not_undo_an_unload_against_its_condition`.
+**Tests.** `test_a_repeated_recovery_does_not_undo_an_unload_against_its_condition` and
+`test_a_recovery_with_other_options_is_not_taken_for_a_repeat`.

@@ -15,5 +15,4 @@ no change in the logs, that one asks Patroni for a failover to itself, but only 
 disk, that could lose confirmed commits where the store used to wait. Its test is
 `test_a_last_primary_is_awaited_unless_it_says_that_it_is_empty`.
 
-**Cost.** The store waits until the last primary, or an empty replacement, has started. Patroni reports a data folder that it cannot
-read as it does an empty one.
+**Cost.** The store waits until the last primary, or an empty replacement, has started.
