@@ -59,3 +59,21 @@ def test_a_server_shows_no_log_until_it_has_replayed_all_of_its_own(follows):
         set_on(replica, "recovery_min_apply_delay", "0")
         [(*_, has_caught_up)] = wait_for(lambda: replica.execute(promotion.SOURCES), "the replay")
         assert replica.execute("SELECT * FROM late") == [] and not has_caught_up
+
+
+@pytest.mark.parametrize("keys", [{}, {"sync": '{"leader": "last", "sync_standby": "heir"}'}])
+@pytest.mark.parametrize(("host", "other"), [("heir", "last"), ("last", "heir")])
+def test_an_heir_and_its_own_copy_do_not_second_each_other(monkeypatch, keys, host, other):
+    """The third member returns once the heir has begun to wait for it."""
+    own = promotion.Replica((1, 5), frozenset())
+    logs = {"heir": own, "last": own._replace(is_new=True)}
+
+    def tell(news):
+        if f"{other} or" not in news:
+            logs["fresh"] = own._replace(place=(1, 6))
+
+    monkeypatch.setattr(promotion, "PATIENCE_S", 0.01)
+    monkeypatch.setattr(promotion, "tell", tell)
+    monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
+    monkeypatch.setattr(disk.etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
+    assert not promotion.may_promote(None, None, host, [other, "fresh"])

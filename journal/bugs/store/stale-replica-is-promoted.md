@@ -12,7 +12,8 @@ replaying its log, and one whose folder was unreadable, which Patroni calls `uni
 
 - A server shows no log until it has replayed its own.
 - A second server counts if both have caught up since they started, or the heir's log reaches the place that the last primary noted in etcd.
-- With no second, the heir must have been the only voter, and reach that place.
+- A fresh copy of the heir itself is no second. Nor is it trusted for having the last primary's name, which the first fix missed.
+- An etcd that has lost its keys does not waive the second.
 - Otherwise it waits until every member has shown its log, or has itself reported an empty folder (`replicated/disk.py`).
 
 **Tests.** `test_a_server_that_cannot_start_may_have_the_only_other_copy` and
@@ -20,7 +21,8 @@ replaying its log, and one whose folder was unreadable, which Patroni calls `uni
 
 **Rejected.** Always to require the noted place. A primary that is cut off from its replicas notes log that they never get.
 
-**A wrong guess.** The first tests took Patroni's `/primary` for a promotion. It answers 200 for whoever has the lock.
+**Wrong guesses.** That Patroni's only voter has every commit, and so needs no second. A tester showed it leaving the stale one.
+The first tests took Patroni's `/primary` for a promotion. It answers 200 for whoever has the lock.
 
 **Cost.** If the primary stays away and a restarted replica falls short of its note, the store waits for it, or for an empty replacement.
 Each member makes two writes to etcd a second.

@@ -21,13 +21,12 @@ from typing import NamedTuple
 
 from ringserve.loader.replicated import disk, old_primary, roles
 from ringserve.loader.replicated.asking import Asker, NoAnswerError
-from ringserve.loader.replicated.folders import PATRONI_PORT
 from ringserve.loader.replicated.log import tell
 
 RETRY_S = 0.1
 PATIENCE_S = 10.0
 """How long the others get to notice who has the lock."""
-WITHOUT_SERVER = ("stopped", "start failed", "creating replica")
+COPIED_FROM = "SELECT COALESCE(pg_read_file('backup_label.old', 0, 4096, true), '')"
 SOURCES = (
     "SELECT current_setting('primary_conninfo'),"
     " (SELECT COALESCE(sender_host, '') FROM pg_stat_wal_receiver),"
@@ -46,6 +45,8 @@ class Replica(NamedTuple):
     """The hosts from which it may get more."""
     has_caught_up: bool = False
     """Whether it has been sent a commit that was made after its own start."""
+    is_new: bool = False
+    """It copied a server that has not been promoted since, so it knows only what that one does."""
 
 
 def look_at(folder: Path, host: str) -> Replica | None:
@@ -56,13 +57,15 @@ def look_at(folder: Path, host: str) -> Replica | None:
     with suppress(psycopg.Error):
         with psycopg.connect(login, autocommit=True) as server:
             row = server.execute(SOURCES).fetchone()
+            [(label,)] = server.execute(COPIED_FROM).fetchall()
         if row:
             sources = {psycopg.conninfo.conninfo_to_dict(row[0]).get("host"), row[1]} - {None}
             # Second, so that it covers all that came from earlier sources.
             with psycopg.connect(login, autocommit=True, user="replicator", replication=1) as log:
                 [(_, timeline, end, _)] = log.execute("IDENTIFY_SYSTEM").fetchall()
             place = int(timeline), old_primary.position(end)
-            return Replica(place, frozenset(map(str, sources)), bool(row[2]))
+            is_new = "FROM: standby" in label and f"START TIMELINE: {timeline}\n" in label
+            return Replica(place, frozenset(map(str, sources)), bool(row[2]), is_new)
     return None
 
 
@@ -79,7 +82,7 @@ def is_seconded(
     seconded = threading.Event()
     ahead: dict[str, bool] = {}
     followers: set[str] = set()
-    noted, sync = old_primary.noted_place(keys), json.loads(keys["sync"])
+    noted = old_primary.noted_place(keys)
 
     def follow(other: str) -> None:
         while not seconded.wait(RETRY_S):
@@ -87,42 +90,38 @@ def is_seconded(
                 ahead[other] = theirs.place > own.place
                 if theirs.sources <= {host} and not ahead[other]:
                     followers.add(other)
-                    if own.place >= noted or (own.has_caught_up and theirs.has_caught_up):
+                    is_current = own.place >= noted or (own.has_caught_up and theirs.has_caught_up)
+                    if is_current and not (own.is_new or theirs.is_new):
                         seconded.set()
-
-    def needs_no_second() -> bool:
-        """It alone confirmed commits, and its partner may not start until there is a primary."""
-        members = asker.ask(host, PATRONI_PORT, "/cluster")["members"]
-        is_awaited = any(m["state"] in WITHOUT_SERVER for m in members if m["name"] != host)
-        own = look_at(folder, host)
-        has_all = own is not None and own.place >= noted and sync.get("sync_standby") == host
-        return has_all and is_awaited and not ahead
 
     for other in others:  # Each by itself, since one of them is most likely silent.
         threading.Thread(target=follow, args=(other,), daemon=True).start()
     while not seconded.wait(PATIENCE_S):
         if any(ahead.values()):
+            seconded.set()  # Only to end the threads.
             return False
         with suppress(NoAnswerError):
             disks = disk.reports(asker, [host, *others])
             unseen = [each for each in others if each not in followers and not disks[each].is_empty]
-            if not unseen or needs_no_second():
+            if not unseen:
                 return True
             tell(f"waiting for {' or '.join(unseen)}, which may have commits that this one lacks")
     return True
 
 
-def may_promote(folder: Path, host: str, others: Sequence[str]) -> bool:
-    asker = Asker(folder)
+def may_promote(asker: Asker, folder: Path, host: str, others: Sequence[str]) -> bool:
     while True:
         with suppress(NoAnswerError):
             keys = old_primary.read_keys(asker, [host, *others])
-            if json.loads(keys.get("sync") or "{}").get("leader", host) == host:
-                return True  # It was the last primary, so it has none to shut out.
-            return is_seconded(asker, folder, host, others, keys)
+            was_last = json.loads(keys.get("sync") or "{}").get("leader") == host
+            if own := look_at(folder, host):
+                # The last primary has none to shut out, unless only its name is left of it.
+                needs_second = own.is_new or not was_last
+                return not needs_second or is_seconded(asker, folder, host, others, keys)
         time.sleep(RETRY_S)
 
 
 if __name__ == "__main__":
+    settings = Path(sys.argv[1])
     # Threads may still be inside libpq, whose libraries must not be shut down under them.
-    os._exit(not may_promote(Path(sys.argv[1]), sys.argv[2], sys.argv[3:]))
+    os._exit(not may_promote(Asker(settings), settings, sys.argv[2], sys.argv[3:]))

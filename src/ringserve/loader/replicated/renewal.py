@@ -16,9 +16,10 @@ from typing import Any
 import psutil
 from cryptography import x509
 
-from ringserve.loader.replicated import patroni, roles
+from ringserve.loader.replicated import roles
 from ringserve.loader.replicated.asking import Asker, NoAnswerError
 from ringserve.loader.replicated.folders import PORTS
+from ringserve.loader.replicated.log import tell
 from ringserve.system.files import LOOK_S, Watch, keep_reading
 
 TURN = b64encode(b"/ringserve/renewing").decode()
@@ -41,7 +42,7 @@ def follow_in_etcd(folder: Path, hosts: list[str]) -> threading.Event:
             for etcd in psutil.Process().children():
                 is_outdated.set()
                 etcd.kill()  # An orderly stop would first wait seconds for Patroni's watch to end.
-        patroni.tell("etcd has taken up its new authorities")
+        tell("etcd has taken up its new authorities")
 
     _on_change([folder / "authority.crt"], replace)
     return is_outdated
@@ -96,7 +97,7 @@ def follow_in_postgres(folder: Path, host: str) -> None:
         nonlocal swept_for
         if (due := changed_at) != swept_for and _end_untrusted_sessions(folder, host, due):
             swept_for = due
-            patroni.tell("PostgreSQL has taken up its new certificates")
+            tell("PostgreSQL has taken up its new certificates")
 
     _on_change([folder / name for name in ("clients.crt", "member.crt", "member.key")], reload)
     keep_reading(sweep, SWEEP_S)
