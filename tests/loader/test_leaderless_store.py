@@ -77,3 +77,16 @@ def test_an_heir_and_its_own_copy_do_not_second_each_other(monkeypatch, keys, ho
     monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
     monkeypatch.setattr(disk.etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
     assert not promotion.may_promote(None, None, host, [other, "fresh"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the note is up to a second old")
+def test_an_old_disk_does_not_hide_a_commit_that_the_primary_had_yet_to_note(monkeypatch):
+    """The primary is late, and the replica that had the commit has gone back."""
+    keys = {"sync": '{"leader": "last"}', "status": '{"optime": 5}'}
+    ends = {"heir": 5, "old": 2, "last": 6}
+    logs = {host: promotion.Replica((1, end), frozenset()) for host, end in ends.items()}
+    late = logs.pop("last")
+    monkeypatch.setattr(promotion, "tell", lambda _: logs.update(last=late))
+    monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
+    monkeypatch.setattr(disk.etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
+    assert not promotion.may_promote(None, None, "heir", ["old", "last"])
