@@ -76,6 +76,7 @@ def test_an_heir_and_its_own_copy_do_not_second_each_other(monkeypatch, keys, ho
     monkeypatch.setattr(promotion, "tell", tell)
     monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
     monkeypatch.setattr(disk.etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
+    monkeypatch.setattr(promotion, "_is_untouched", lambda *_: False)
     assert not promotion.may_promote(None, None, host, [other, "fresh"])
 
 
@@ -89,4 +90,5 @@ def test_an_old_disk_does_not_hide_a_commit_that_the_primary_had_yet_to_note(mon
     monkeypatch.setattr(promotion, "tell", lambda _: logs.update(last=late))
     monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
     monkeypatch.setattr(disk.etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
+    monkeypatch.setattr(promotion, "_is_untouched", lambda *_: False)
     assert not promotion.may_promote(None, None, "heir", ["old", "last"])

@@ -24,6 +24,8 @@ replaying its log, and one whose folder was unreadable, which Patroni calls `uni
 **Wrong guesses.** That Patroni's only voter has every commit, and so needs no second. A tester showed it leaving the stale one.
 The first tests took Patroni's `/primary` for a promotion. It answers 200 for whoever has the lock.
 
+**What failed.** Asking every heir for its own log hung a first start that was interrupted, since the role for that did not exist yet.
+
 **Cost.** If the primary stays away and a restarted replica falls short of its note, the store waits for it, or for an empty replacement.
 Each member makes two writes to etcd a second.
 

@@ -69,6 +69,15 @@ def look_at(folder: Path, host: str) -> Replica | None:
     return None
 
 
+def _is_untouched(folder: Path, host: str) -> bool:
+    """Its first start was interrupted before any replica could log in."""
+    import psycopg
+
+    with suppress(psycopg.Error), psycopg.connect(roles.login(host, folder)) as server:
+        return not server.execute("SELECT 1 FROM pg_roles WHERE rolname = 'replicator'").fetchall()
+    return False
+
+
 def most_advanced(replicas: Mapping[str, Replica | None]) -> str | None:
     """The one that is sure to have every confirmed commit, if enough of them answer to tell."""
     places = [(replica.place, host) for host, replica in replicas.items() if replica]
@@ -110,7 +119,7 @@ def is_seconded(
 
 
 def may_promote(asker: Asker, folder: Path, host: str, others: Sequence[str]) -> bool:
-    while True:
+    while not _is_untouched(folder, host):
         with suppress(NoAnswerError):
             keys = old_primary.read_keys(asker, [host, *others])
             was_last = json.loads(keys.get("sync") or "{}").get("leader") == host
@@ -119,6 +128,7 @@ def may_promote(asker: Asker, folder: Path, host: str, others: Sequence[str]) ->
                 needs_second = own.is_new or not was_last
                 return not needs_second or is_seconded(asker, folder, host, others, keys)
         time.sleep(RETRY_S)
+    return True
 
 
 if __name__ == "__main__":
