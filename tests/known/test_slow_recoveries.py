@@ -3,7 +3,7 @@
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
-from tests.known.marks import given, known
+from tests.known.marks import given
 
 
 def test_a_load_that_goes_round_a_hung_host_does_not_wait_for_the_broken_ring_s_room(cluster):
