@@ -63,3 +63,25 @@ def test_another_gateway_can_still_resume_a_stream_of_the_draining_ring(cluster,
         event(cluster)
         with event_ids(cluster.gateways[1], **{"Last-Event-ID": first}) as ids:
             assert all(next(ids, None) for _ in range(50))
+
+
+def test_an_answer_that_ends_while_its_only_gateway_is_dead_can_be_resumed(cluster):
+    east, pace = ring("east", "h1", 2), {"batch_ms": 40}
+    cluster.up(cluster.plan(east, stand_in=pace))
+    new = cluster.plan(east, model=cluster.model(2, 2), stand_in=pace)
+    gateway, body = cluster.gateways[0], ENDLESS | {"max_tokens": 100}
+    resend = {"Idempotency-Key": "k"}
+    with event_ids(gateway, body, **resend) as ids:
+        count = len(list(ids))
+    with event_ids(gateway, ENDLESS | {"stream_options": {"include_event_ids": False}}):
+        cluster.load(new, "--no-wait")
+        wait_for(lambda: state(cluster) == "draining", "a drain")
+        with event_ids(gateway, body, **resend) as ids:
+            first = next(ids)
+            cluster.kill("gw1")
+    back_at = now() + 10
+    wait_for(lambda: now() > back_at, "the gateway's next start")
+    cluster.restart("gw1")
+    wait_for(cluster.all_joined, "the gateway")
+    with event_ids(gateway, body, **resend, **{"Last-Event-ID": first}) as ids:
+        assert len(list(ids)) == count - 1

@@ -124,12 +124,30 @@ def frozen_disk(node):
         yield
 
 
-@known("a stage records its usage in a mapped file on that disk")
-def test_a_host_s_stalled_disk_stops_no_stream(cluster, tmp_path):
+@pytest.fixture
+def can_freeze(tmp_path):
     (trial := tmp_path / "trial").mkdir()
     mount = [*on_its_own_disk(trial), "true"]
     if not shutil.which("fsfreeze") or subprocess.run(mount, check=False).returncode:
         pytest.skip("it needs to mount and freeze an ext4 file system")
+
+
+def test_a_standby_with_a_stalled_disk_gives_way_to_the_next(cluster, can_freeze):
+    cluster.up(cluster.plan(ring("east", "h1 h2", 2, "h3 h4"), stand_in=PACE))
+    node = cluster.node("h3")
+    cluster.wipe(node)
+    wait_for(lambda: "standby_unfit" in cluster.problems(), "the standby to be missed")
+    node.argv[:0] = on_its_own_disk(node.state_dir)
+    cluster.restart(node)
+    both = {"h3": [2, 2], "h4": [2, 2]}
+    wait_for(lambda: cluster.json("status")["rings"][0]["staged"] == both, "staged weights")
+    with begun_stream(cluster) as goes_on, frozen_disk(node):
+        cluster.kill("h2", whole_host=True)
+        assert goes_on(4 * STILL_S)
+
+
+@known("a stage records its usage in a mapped file on that disk")
+def test_a_host_s_stalled_disk_stops_no_stream(cluster, can_freeze):
     cluster.up(cluster.plan(ring("east", "h1 h2", 2), stand_in=PACE))
     node = cluster.node("h2")
     cluster.wipe(node)

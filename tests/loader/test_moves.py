@@ -323,13 +323,17 @@ def test_a_host_that_is_lost_during_a_reload_moves_in_both_generations(world, st
     assert in_force(world, 2) == (1, "h1 h7 h7 h3")
 
 
+def stop(world, host):
+    last_word = AgentStatus(world.now, 0, (), (), stopping=True)
+    world.core.node_said(world.now, world[host].link, last_word)
+    world.hang_up(host)
+
+
 @pytest.mark.parametrize("strategy", ["overlap", "swap"])
 def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
     world = with_standbys("")
     world["g1"].busy = True
-    last_word = AgentStatus(world.now, 0, (), (), stopping=True)
-    world.core.node_said(world.now, world["h2"].link, last_word)
-    world.hang_up("h2")
+    stop(world, "h2")
     lose(world, "h2")
     began = world.now
     settled = world.load(plan("a", {"east": "h1 h7 h7 h3"}, strategy=strategy))
@@ -344,7 +348,7 @@ def test_a_drain_waits_for_a_host_that_the_new_ring_needs_or_that_may_be_paused(
     world.save(plan("b", {"east": hosts}))
     world.run(2)
     if ended:
-        world.hang_up("h2")
+        stop(world, "h2")
     lose(world, "h2", 30)
     assert world.states() == {1: "draining", 2: "serving"}
 
