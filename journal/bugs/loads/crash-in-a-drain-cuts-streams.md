@@ -7,6 +7,9 @@ its orphans still had their caches.
 
 **Fix.** The word is turned round: an agent that stops its stages says so. Any other that closes its link has as long as its orphans live.
 
+**Wrong at first.** Every crash got that minute, so a load that was to mend an outage waited for it too
+(`test_a_load_that_mends_an_outage_does_not_wait_for_an_older_drain`). While no ring answers, a crash from before the drain is not waited for.
+
 **Tests.** `test_a_drain_waits_for_a_crashed_agent_while_its_stages_keep_their_caches`, and on real processes
 `test_another_gateway_can_still_resume_a_stream_of_the_draining_ring`.
 

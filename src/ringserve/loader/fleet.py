@@ -6,7 +6,6 @@ from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
 
-from ringserve.host.keeper.holdings import ORPHAN_S
 from ringserve.loader.live import LiveRing
 from ringserve.loader.records import NodeRole
 from ringserve.protocol.api_keys import KeysFile
@@ -229,9 +228,9 @@ class Fleet:
     def silent(self, hosts: Iterable[str]) -> list[str]:
         return [host for host in hosts if host not in self.agents]
 
-    def ended(self, now: float) -> set[str]:
-        """The hosts whose agent and stages are known to have ended."""
-        orphaned = {host for host, at in self.hung_up_at.items() if now - at >= ORPHAN_S}
+    def ended(self, crashed_by: float) -> set[str]:
+        """The hosts whose agent was stopped, or is known to have crashed by that time."""
+        orphaned = {host for host, at in self.hung_up_at.items() if at <= crashed_by}
         return self.stopped | (orphaned & self.closed)
 
     def report(self, ring: LiveRing) -> RingReport | None:

@@ -5,6 +5,7 @@ the lease that the others may still hold has run out. A gateway that is forgotte
 the fence once its memo's lease has run out.
 """
 
+from ringserve.host.keeper.holdings import ORPHAN_S
 from ringserve.loader import drains, moves, records
 from ringserve.loader.live import LiveRing
 from ringserve.loader.review import Review, cannot_start
@@ -50,8 +51,12 @@ def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
     given_up = missed - {host for other in staying for host in other.hosts}
     stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
     failing = {host for host, stage in stages if stage and cannot_start(stage)}
+    grace_s = ORPHAN_S
+    if not review.answering(ring.lineage):
+        # A load that is to mend an outage does not wait for the agent whose crash began it.
+        grace_s = min(grace_s, review.drained_s(ring))
     # Safeguard: nor does silence
-    given_up &= failing | review.fleet.ended(review.now)
+    given_up &= failing | review.fleet.ended(review.now - grace_s)
     return any(review.waited("missed", ring.id, host) >= RESTART_S for host in given_up)
 
 

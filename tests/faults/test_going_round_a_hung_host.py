@@ -1,9 +1,8 @@
-"""A hung process is left behind within seconds, once something else can do its work."""
+"""A ring that is down holds no load up that could take its place, on real processes."""
 
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
-from tests.known.marks import given
 
 
 def test_a_load_that_goes_round_a_hung_host_does_not_wait_for_the_broken_ring_s_room(cluster):
@@ -19,5 +18,4 @@ def test_a_load_that_goes_round_a_hung_host_does_not_wait_for_the_broken_ring_s_
         cluster.load(new, "--no-wait")
         until = now() + 20
         wait_for(lambda: state() != "placing" or now() > until, "generation 2")
-        given(state() != "failed")
         assert state() == "serving"
