@@ -23,7 +23,7 @@ export function resuming(gateways, silentMs = 10_000) {
           // A gateway that stops in good order closes its port, and still answers what it has taken.
           // It may have hung since, so after a while it is left for one that is healthy.
           ask(`${gateway}/live`).catch((error) => (error.cause?.code === "ECONNREFUSED" ? (closed ||= 1) : leave()));
-          if (!closed || closed++ < 4) return;
+          if (!closed || closed++ < 4 || headers.has("Ringserve-Generation")) return; // Another may refuse that.
           for (const other of gateways) if (other !== gateway) ask(`${other}/health`).then((it) => it.ok && leave(), () => {});
         }, silentMs / 2);
         const got = await fetch(gateway + new URL(url).pathname, { ...init, headers, signal })

@@ -128,4 +128,37 @@ def test_a_gateway_that_hangs_while_it_stops_is_left_for_a_healthy_one(monkeypat
         return await gateways.outlasts("http://gw1", never)
 
     monkeypatch.setattr(failover, "ASK_S", 0.001)
-    assert asyncio.run(run()) == (other != 200)
+    assert asyncio.run(run()) is (None if other == 200 else True)
+
+
+@pytest.mark.parametrize(("other", "winner"), [(410, "gw1"), (200, "gw2")])
+def test_a_stopping_gateway_is_kept_until_another_has_answered(monkeypatch, other, winner):
+    async def run():
+        refused, still_open = asyncio.Event(), set()
+
+        async def gateway(request):
+            host = request.url.host
+            if request.method == "GET" and host == "gw1":
+                raise httpx2.ConnectError("closed") from ConnectionRefusedError()
+            if request.method == "GET":
+                return httpx2.Response(200)
+            if host == "gw2":
+                if other != 200:
+                    refused.set()
+                return httpx2.Response(other, text=host)
+            still_open.add(host)
+            try:
+                await refused.wait()
+            finally:
+                still_open.remove(host)
+            return httpx2.Response(200, text=host)
+
+        transport = AsyncTransport(["http://gw1", "http://gw2"])
+        transport._http = httpx2.MockTransport(gateway)
+        async with httpx2.AsyncClient(transport=transport) as client:
+            reply = await client.post("http://any/v1/completions")
+            return reply.status_code, reply.text, set(still_open)
+
+    monkeypatch.setattr(failover, "ASK_S", 0.001)
+    monkeypatch.setattr(failover.Gateways, "pick", lambda self, among: among[0])
+    assert asyncio.run(run()) == (200, winner, set())

@@ -20,3 +20,7 @@ port closes, and a successor needs it. The tests are `test_a_gateway_that_hangs_
 `test_a_gateway_that_hangs_while_it_stops_is_left_for_a_healthy_one`.
 
 **Cost.** An unstreamed answer that outlasts a sound gateway's SIGTERM by 20 s is computed again on another.
+
+**A bug that this caused in turn.** The other gateway refused a pinned request that the first would have finished (a model's
+`transport-leaves-a-finishing-answer.py`). The Python transports now keep the first connection, and take the first success:
+`test_a_stopping_gateway_is_kept_until_another_has_answered`. The Node example only keeps a pinned request where it is.

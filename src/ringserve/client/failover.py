@@ -63,8 +63,11 @@ class Gateways:
     def failed(self, url: str) -> None:
         self._failed.add(url)
 
-    async def outlasts(self, url: str, waiting: "asyncio.Future[Any]") -> bool:
-        """Wait for `waiting`. Return False instead as soon as the gateway is found silent."""
+    async def outlasts(self, url: str, waiting: "asyncio.Future[Any]") -> bool | None:
+        """Wait for `waiting`. Return False instead as soon as the gateway is found silent.
+
+        Return None if it has been stopping for long, so that nothing shows whether it still works.
+        """
         closed = 0
         while not (await asyncio.wait([waiting], timeout=ASK_S))[0]:
             probe = self._probe(url, "/live")
@@ -72,8 +75,10 @@ class Gateways:
             if waiting.done():
                 break
             closed += closed > 0 or probe.result() == PORT_CLOSED  # Its successor may answer now.
-            if not probe.result() or (closed > CLOSED_ASKS and self._has_relief(url)):
+            if not probe.result():
                 return False
+            if closed > CLOSED_ASKS and self._has_relief(url):
+                return None
         return True
 
     def _has_relief(self, url: str) -> bool:
@@ -155,7 +160,7 @@ class Attempts:
             self._worked_on_it.add(self.url)
             self._begin_anew()
         self._gateways.failed(self.url)
-        self._untried.remove(self.url)
+        self._untried = [url for url in self._untried if url != self.url]
         self._unfinished = b""
         self._give_up_at = min(self._give_up_at, time.monotonic() + PATIENCE_S)
         if time.monotonic() > self._give_up_at or not (self._untried or self.last_event_id):

@@ -79,6 +79,8 @@ class _Exchange(httpx2.AsyncByteStream):
         self._attempts = Attempts(gateways)
         self._sending: asyncio.Task[httpx2.Response] | None = None
         """The try under way, or its response. `_hang_up` closes it on every way out."""
+        self._doubted: asyncio.Task[httpx2.Response] | None = None
+        """An earlier try, which a stopping gateway may still answer."""
         self._response: httpx2.Response
         self._told = httpx2.Headers()
         self._is_closed = False
@@ -108,6 +110,8 @@ class _Exchange(httpx2.AsyncByteStream):
 
     async def aclose(self) -> None:
         self._is_closed = True
+        if self._doubted:
+            self._doubted.cancel()
         await self._hang_up()
 
     async def _hang_up(self) -> None:
@@ -136,7 +140,9 @@ class _Exchange(httpx2.AsyncByteStream):
         try:
             if not self._is_closed:
                 sending = self._sending = asyncio.create_task(self._send())
-                if not await self._gateways.outlasts(url, sending):
+                if (has_answered := await self._gateways.outlasts(url, sending)) is None:
+                    sending = self._sending = await self._race(sending)
+                elif not has_answered:
                     raise httpx2.ReadError(f"{url} does not answer")
             if self._is_closed:
                 raise httpx2.ReadError("the caller has closed the request")
@@ -144,6 +150,23 @@ class _Exchange(httpx2.AsyncByteStream):
         except BaseException:
             await self._hang_up()
             raise
+
+    async def _race(self, first: asyncio.Task[httpx2.Response]) -> asyncio.Task[httpx2.Response]:
+        """Also ask other gateways, which may refuse. Return the try that counts, once it ends."""
+        if not await self._attempts.move_on():
+            await asyncio.wait([first])
+            return first
+        self._sending, self._doubted = None, first
+        tries, winner = [first, asyncio.create_task(self._send_to_any())], None
+        try:
+            while not any(map(_has_succeeded, tries)) and (
+                due := [t for t in tries if not t.done()]
+            ):
+                await asyncio.wait(due, return_when=asyncio.FIRST_COMPLETED)
+            winner = next(filter(_has_succeeded, tries), tries[-1])
+            return winner
+        finally:
+            await asyncio.gather(*(_close(each) for each in tries if each is not winner))
 
     async def _send(self) -> httpx2.Response:
         """Return a stream at its status line, and any other response once it is whole."""
@@ -177,6 +200,11 @@ async def _close(sending: asyncio.Task[httpx2.Response]) -> None:
         await asyncio.wait([sending], timeout=failover.ASK_S)
     if not (sending.cancelled() or sending.exception()):
         await sending.result().aclose()
+
+
+def _has_succeeded(sending: asyncio.Task[httpx2.Response]) -> bool:
+    has_response = sending.done() and not (sending.cancelled() or sending.exception())
+    return has_response and bool(sending.result().is_success)
 
 
 def _is_refusal(error: BaseException | None) -> bool:

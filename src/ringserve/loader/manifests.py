@@ -1,6 +1,7 @@
 """Has the nodes compare a manifest with a model that the command cannot reach.
 
-- A file is fresh if any node's source has it, since another node's copy may be damaged or old.
+- A change in the loader's folder decides, as one in the command's does. Otherwise a file is fresh
+  if any host has it, since another host's copy may be damaged or old.
 - Hosts are asked a few at a time, because each may read the whole model from one shared disk.
 - A manifest passes uncompared only if no node has such a folder, so that the plan can mean no
   other weights.
@@ -27,6 +28,8 @@ def check(review: Review, request: CheckManifest, link: int) -> Compared | Progr
     question = Verify(0, replace(request.plan, rings=()), request.pin.bare, look=look)
     findings = _Findings(set(sizes), is_shared)
     findings.add("the loader", request.own)
+    if request.own.changed:
+        return Compared(View(changed=findings.changed))
     answers, unanswered = 0, review.fleet.silent(review.state.agents)
     for rank, host in enumerate(sorted(agents)):
         if findings.are_final:
