@@ -3,6 +3,7 @@
 import pytest
 
 from ringserve.gateway.answers import ANNOUNCE_S
+from ringserve.gateway.requests import KeyState, Origin
 from ringserve.protocol.sessions import Ended, Progress, Reading, Tokens
 from tests.gateway.rig import END, SERVING, Rig, load
 
@@ -19,6 +20,16 @@ def test_a_replay_takes_off_only_the_rows_that_its_head_cannot_vouch_for(unsure,
     token = replay, 0, 500, b"t", END
     rig.hear(Tokens(first.ring, [token], {replay: 64}, unsure={replay: {0: unsure}}))
     assert client.heading.cached_tokens == stated
+
+
+def test_the_ledger_is_told_a_bound_key_s_count_for_several_choices():
+    rig = Rig(load(1, a=SERVING))
+    rig.ask("word " * 100, key="k", n=2)
+    (request,) = rig.core.answers.requests.values()
+    request.key_state, request.origin, request.cached = KeyState.BOUND, Origin(1001), 64
+    request.draft.cached_by_choice = 16, 0
+    request.settle_cached(request.draft)
+    assert (request.draft.cached_tokens, request.draft.cached_by_choice) == (64, (64, 0))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="that id cannot have the count")

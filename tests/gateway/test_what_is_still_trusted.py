@@ -48,7 +48,7 @@ def test_a_gateway_cannot_plant_a_key_after_a_recovery(tmp_path):
 
     at = 1.8e9
     core = Mock(unix_time=lambda _: at, signed_mark=lambda: Mark(1, 1, 1))
-    core.state = Mock(terms=[Mock(term=8)], gateways={"thief"}, sources={})
+    core.state = Mock(terms=[Mock(term=8)], gateways={"thief"}, agents={}, sources={})
     core.state.recoveries = (Mock(at=at, gateways=("thief",)),)
     (tmp_path / "thief").mkdir()
     (log := KeyLog(tmp_path / "thief")).begin(7)

@@ -145,6 +145,7 @@ def test_a_host_is_awaited_once_a_gateway_is_forgotten_and_returns_only_signed_k
         async with cluster(tmp_path) as c:
             copies = [c.core.signer.copy(replace(logged(n), cached=16)) for n in (1, 2)]
             KeyLog(tmp_path / "g2").add(copies[0], replace(copies[1], generation=3), logged(3))
+            c.core.signer = Signer(Ed25519PrivateKey.generate(), ended=c.core.signer.signers)
             c.core.state.agents = {"h1"}
             c.core.recover("g1")
             c.core.state.gateways.remove("g1")
@@ -153,6 +154,20 @@ def test_a_host_is_awaited_once_a_gateway_is_forgotten_and_returns_only_signed_k
             c.link("h1", "g2")
             await until(lambda: not kinds(c.service))
             assert await c.ask(1, 2, 3) == [1, 9, 9]
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize(("survivor", "hosts"), [("g2", {"h2", "h3"}), ("h1", {"h1", "h2"})])
+def test_no_dead_host_is_awaited_if_a_survivor_has_every_key(tmp_path, survivor, hosts):
+    async def main():
+        async with cluster(tmp_path) as c:
+            c.core.state.agents = hosts
+            c.core.recover("g1", *{survivor} - hosts)
+            c.core.state.gateways.remove("g1")
+            c.link(survivor, "g2")
+            await until(lambda: not kinds(c.service))
+            assert await c.ask(1) == [9]
 
     asyncio.run(main())
 

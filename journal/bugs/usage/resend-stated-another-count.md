@@ -16,6 +16,9 @@ a count as it is. The four checkers are those of 0c798839 again.
 **Options that were not built.** Asking the ledger needs a collection from every node, and a resend by id must work with no store. A head's
 memory alone fails on another ring.
 
+**What failed.** At first a key's count reached the ledger only for a single choice. A tester, a model (part `fixes-bills`),
+showed an answer with `n` = 2 that stated 1,600 and was billed none.
+
 **Left.** The response can still differ where no gateway can know the count: the id or key is from before 0.9.0, the id of an
 unkeyed stream left after 40 s with no token, or a head restarted between a prefill that was given up and its resend.
 `test_a_resend_by_an_id_that_left_before_its_first_token_states_the_first_count` is expected to fail.

@@ -273,14 +273,19 @@ class Request:
         if stated is None or stated == sum(found):
             return
         left = draft.cached_tokens = min(stated, len(draft.prompt.tokens))
-        if self.key_state is KeyState.BOUND and len(found) == 1:
-            draft.cached_by_choice = (left,)  # Its binder may have sent no token.
-            return
-        # The ledger hears of no more than was found, so an edited id gains nothing.
-        draft.cached_by_choice, draft.is_exact = (), False
-        for cached in found:
-            draft.cached_by_choice += (min(cached, left),)
-            left -= draft.cached_by_choice[-1]
+        counts, limits = [0] * len(found), [found]
+        # The ledger hears of no more than was found, so an edited id gains nothing. But a key's
+        # count is the store's, and the sending that bound it may have sent no token.
+        if is_bound := self.key_state is KeyState.BOUND:
+            several, n = draft.prompt.several, self.arrival.ask.extras.n
+            lengths = several.choices.lengths if several else (len(draft.prompt.tokens),)
+            limits.append(tuple(0 if c % n else lengths[c // n] - 1 for c in range(len(found))))
+        for limit in limits:
+            for choice, most in enumerate(limit):
+                counts[choice] += (more := min(max(0, most - counts[choice]), left))
+                left -= more
+        draft.cached_by_choice = tuple(counts)
+        draft.is_exact &= is_bound and self.sending is Sending.RESENT
 
     def note_prefill(self, began_at: float) -> None:
         """A prefill that was broken, or that repeats what the client has, counts as recovery."""

@@ -31,8 +31,8 @@ RETRY_S = 0.5
 LOOK_S = 0.1
 """How often an idle service looks whether the loader has become sure, or has recovered."""
 HOST_COPIES = 2
-FORGOTTEN = "a forgotten gateway"
-"""Stored among the returned logs, once one of them is known never to come."""
+FORGOTTEN = "forgotten "
+"""With a gateway's name, it is stored among the returned logs if that one will never come."""
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -78,6 +78,7 @@ class KeyService:
                 f"keys: it waits for the key log of {awaited}; start each, or "
                 "`forget` one that is gone or has lost its disk"
             )
+            text += "" if gateways else ", after a `replace` or `load` has taken it off its rings"
             return [Problem("keys_awaited", text)]
         return []
 
@@ -91,14 +92,17 @@ class KeyService:
         return self._keys.lacks_logs(named, self._unix_time())
 
     def _awaited_hosts(self) -> list[str]:
-        """One that is away is awaited only if a gateway's own log will never come."""
+        """Those that are away are awaited only if they may have a key's last copies."""
         state, keys = self._core.state, self._keys
         if not keys.wants_logs(self._unix_time()):
             return []
         hosts = {link.peer.name for link in self._asked_for if _is_host(link)}
-        if FORGOTTEN in keys.returns.gateways:
-            hosts.update(state.agents)
-        return sorted(name for name in hosts if f"host {name}" not in keys.returns.gateways)
+        returned, gateways = keys.returns.gateways, named_gateways(state.recoveries)
+        lacking = {name for name in (*hosts, *state.agents) if f"host {name}" not in returned}
+        lost = sum(FORGOTTEN + name in returned for name in gateways)
+        is_lost_by_gateways = lost > 1 or lost == len(gateways) == 1
+        is_on_no_other_host = len(lacking) >= min(HOST_COPIES, len(state.agents))
+        return sorted(lacking if is_lost_by_gateways and is_on_no_other_host else lacking & hosts)
 
     def needs_log_of(self, gateway: str) -> bool:
         """Whether a recovery waits for that gateway's log, or one that is to come will."""
@@ -165,7 +169,7 @@ class KeyService:
         self._ask_for_logs()
         # This is stored, since a new gateway may take the name.
         if forgotten := [name for name in self.awaited() if name not in self._core.state.gateways]:
-            for name in FORGOTTEN, forgotten[0]:
+            for name in FORGOTTEN + forgotten[0], forgotten[0]:
                 await self._call(worker, partial(keys.stop_awaiting, name))
         # Pages and questions take turns, so that a long log holds up no key that is known.
         elif self._pages and (not self._waiting or keys.commits % 2):
