@@ -8,6 +8,7 @@ from ringserve.system.files import SETTLED_LOOKS
 
 LINES = [f't{number} = "k{number}"\n' for number in range(40)]
 LONGER = [f"# Each line now has a comment.\n{line}" for line in LINES]
+MOSTLY_NEW = [f'n{number} = "n{number}"\n' for number in range(30)] + LINES[30:]
 
 
 @pytest.fixture
@@ -16,7 +17,9 @@ def path(tmp_path):
     return tmp_path / "keys.toml"
 
 
-@pytest.mark.parametrize("lines", [LINES, LINES[1:], ['newcomer = "new"\n', *LINES], LONGER])
+@pytest.mark.parametrize(
+    "lines", [LINES, LINES[1:], ['newcomer = "new"\n', *LINES], LONGER, MOSTLY_NEW]
+)
 @pytest.mark.parametrize("looks", [1, 2])
 def test_a_key_that_the_writer_has_not_reached_stays_valid(path, lines, looks):
     keys = ApiKeys(path)

@@ -3,7 +3,8 @@
 - A keys file that is missing, broken or blank, as a failed command leaves it, changes nothing.
 - A half-saved file may be valid, so a change counts once it is steady. Each key and each tenant's
   settings are judged apart, so that changes to other lines cannot put a revocation off. Only a
-  file that was overwritten in place, and is still getting its old keys back, is waited for.
+  file that was overwritten in place, and still grows, is waited for: while it gets its old keys
+  back, or is shorter than before and has not been closed.
 - No error quotes the file. A key may stand anywhere in a broken one, even as a name.
 - The more of the gateway's memory or connections is in use, the less one tenant may hold. So a
   flood is refused while there is still room for other tenants.
@@ -32,6 +33,7 @@ from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.sessions import Share
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import SETTLED_LOOKS
+from ringserve.system.linux import Writers
 
 ANYONE = "default"
 """The tenant of every request when there are no API keys."""
@@ -84,6 +86,9 @@ class ApiKeys:
         self._data, self._inode = _read(path)
         self._is_overwritten = False
         """A save in place has not yet settled."""
+        self._writers = Writers(path)
+        self._old_length = 0
+        """From before that save, until its writer closes the file. Later lines are appended."""
         self._found: _Reading | str = (first := _reading(path, self._data))
         """What `_data` says, or what is wrong with it."""
         self._looks = deque([first], SETTLED_LOOKS)
@@ -138,9 +143,14 @@ class ApiKeys:
     def _is_growing_back(self) -> bool:
         first, last = (self._looks[at].tenants.keys() for at in (0, -1))
         only_grows = all(later.startswith(earlier) for earlier, later in pairwise(self._versions))
-        return self._is_overwritten and only_grows and not (last - first).isdisjoint(self._tenants)
+        regains_keys = not (last - first).isdisjoint(self._tenants)
+        is_short = self._writers.is_writing and len(self._versions[0]) < self._old_length
+        return self._is_overwritten and only_grows and (regains_keys or is_short)
 
     def _look(self) -> _Reading | str:
+        has_closed = self._writers.has_closed()
+        if has_closed:
+            self._old_length = 0
         try:
             data, inode = _read(self._path)
         except RingserveError as error:
@@ -149,6 +159,7 @@ class ApiKeys:
             self._inode, self._is_overwritten = inode, False
         elif not data.startswith(self._data):
             self._is_overwritten = True
+            self._old_length = 0 if has_closed else len(self._data)
         if data != self._data:
             try:
                 self._found = _reading(self._path, data)

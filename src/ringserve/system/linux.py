@@ -13,6 +13,7 @@ import struct
 import weakref
 from collections.abc import Collection
 from contextlib import suppress
+from pathlib import Path
 
 _PR_SET_PDEATHSIG = 1
 _PR_SET_TIMERSLACK = 29
@@ -23,6 +24,9 @@ _SYS_SCHED_SETATTR = {"x86_64": 314, "ppc64le": 355, "s390x": 345}.get(os.uname(
 _SHORT_SLICE_NS = 300_000
 _MFD_CLOEXEC = 1
 _FALLOC_FL_KEEP_SIZE = 1
+_IN_MODIFY = 2
+_IN_CLOSE_WRITE = 8
+_IN_EVENT = struct.Struct("iIII")
 _libc = ctypes.CDLL(None, use_errno=True)
 
 
@@ -108,6 +112,31 @@ class Descriptor:
     def __init__(self, number: int) -> None:
         self.number = number
         weakref.finalize(self, os.close, number)
+
+
+class Writers:
+    """Follows this machine's writes to a file. If the kernel allows no watch, it sees none."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._watch: Descriptor | None = None
+        self.is_writing = False
+        """The file has been written since a writer last closed it."""
+        with suppress(OSError):
+            self._watch = Descriptor(_checked(_libc.inotify_init1(os.O_NONBLOCK | os.O_CLOEXEC)))
+        self.has_closed()
+
+    def has_closed(self) -> bool:
+        """Whether a writer has closed the file since the last call."""
+        closed = False
+        if self._watch:
+            watch, kinds = self._watch.number, _IN_MODIFY | _IN_CLOSE_WRITE
+            _libc.inotify_add_watch(watch, bytes(self._path), kinds)  # It may be a new file.
+            if is_readable(watch):
+                for _, kind, _, _ in _IN_EVENT.iter_unpack(os.read(watch, 1 << 16)):
+                    self.is_writing = kind == _IN_MODIFY
+                    closed |= not self.is_writing
+        return closed
 
 
 def memory_file(name: str) -> int:
