@@ -2,9 +2,10 @@
 
 Such heads have no link, so a gateway tells each what the tenant has under the others. It counts its
 own requests itself, since by a head's last report one that has just ended would still count.
+Of another gateway's, the head says at once when one ends.
 """
 
-from ringserve.gateway.requests import Arrival
+from ringserve.gateway.requests import Arrival, Request
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.protocol.sessions import Holdings
 
@@ -19,3 +20,10 @@ def held_elsewhere(rings: Rings, ring: RingView, arrival: Arrival) -> Holdings:
                 if request.arrival.tenant == arrival.tenant:
                     held += Holdings(request.arrival.ask.extras.choices, request.rows)
     return held
+
+
+def was_overcounted(now: float, rings: Rings, ring: RingView, request: Request) -> bool:
+    """Whether news of a session's end came just too late for a refused request, which has time."""
+    held, told = held_elsewhere(rings, ring, request.arrival), request.elsewhere
+    has_time = now - request.offered_at < ring.generation.limits.queue_s
+    return has_time and (held.sessions < told.sessions or held.tokens < told.tokens)

@@ -19,7 +19,7 @@ from random import Random
 from msgspec.structs import replace
 
 from ringserve.backends.answer import Finish
-from ringserve.gateway.allowances import held_elsewhere
+from ringserve.gateway.allowances import held_elsewhere, was_overcounted
 from ringserve.gateway.api.errors import ApiError, failed_answer
 from ringserve.gateway.api.prompt import Prompt, check_size, prepare
 from ringserve.gateway.api.streams import bad_id
@@ -225,6 +225,8 @@ class Answers:
             self.fail(request, ApiError("context_length_exceeded", message.why or text))
         elif message.reason == "lost" or request.made:
             self._replay(now, request, ring)
+        elif not message.why and was_overcounted(now, self._rings, ring, request):
+            self._place(now, request)
         else:
             request.avoid[message.ring] = now + max(1, message.retry_after_s)
             text = "every ring that could take this request is too busy; try again later"
@@ -529,7 +531,8 @@ class Answers:
         self._router.homes.note(request.conversation.key, ring.id, request.rows)
         known = self._rings.assignment
         message = opening(now, request, draft, known.sequence if known and not ring.leaving else 0)
-        message = replace(message, elsewhere=held_elsewhere(self._rings, ring, request.arrival))
+        request.elsewhere = held_elsewhere(self._rings, ring, request.arrival)
+        message = replace(message, elsewhere=request.elsewhere)
         self._out.append(ToHead(ring.head, message))
         self.pacing.count(ring.head, message)
 

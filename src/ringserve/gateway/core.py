@@ -52,6 +52,7 @@ from ringserve.protocol.sessions import (
     Cancel,
     Confirm,
     Ended,
+    Freed,
     HeadToGateway,
     Held,
     Progress,
@@ -209,6 +210,8 @@ class Gateway:
                 self._send_status(now, only_news=True)
         elif isinstance(message, RingReport):
             self._hear_report(now, view, message)
+        elif isinstance(message, Freed):
+            view.report = replace(view.report, tenants=view.report.tenants | message.tenants)
         elif isinstance(message, Held):
             self.answers.tokens(now, message.as_tokens())
         elif isinstance(message, Ended):

@@ -20,7 +20,7 @@ from ringserve.gateway.explain.account import Account
 from ringserve.gateway.rings import Generation, RingView
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId, written_name
-from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Open, Share, Tokens
+from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Holdings, Open, Share, Tokens
 from ringserve.protocol.usage import CLOSE_S, Delivery, Result, Sending
 
 
@@ -178,6 +178,8 @@ class Request:
     attempts: int = 0
     """The sessions that it has had, less those that a head refused."""
     refusals: int = 0
+    elsewhere: Holdings = field(default_factory=Holdings)
+    """What its last head was told that its tenant holds under other heads."""
     offered_at: float = 0
     """When a head was first asked to take it, since it last lost a session."""
     resumed: bool = False

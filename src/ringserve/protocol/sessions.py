@@ -63,6 +63,9 @@ class Holdings(Struct, frozen=True, array_like=True):
     def __add__(self, other: "Holdings") -> "Holdings":
         return Holdings(self.sessions + other.sessions, self.tokens + other.tokens)
 
+    def __sub__(self, other: "Holdings") -> "Holdings":
+        return Holdings(self.sessions - other.sessions, self.tokens - other.tokens)
+
 
 class Open(Struct, frozen=True, tag=True):
     """Start one attempt at a request. A replay continues after `generated` tokens."""
@@ -300,5 +303,13 @@ class RingReport(Struct, frozen=True, tag=True):
     """For one gateway: what each tenant that has limits holds through the other gateways."""
 
 
+class Freed(Struct, frozen=True, tag=True):
+    """Sessions of the last report have ended. It leaves before their last tokens do."""
+
+    ring: RingId
+    tenants: dict[str, Holdings]
+    """The entries of `RingReport.tenants` that change."""
+
+
 GatewayToHead = Open | Resume | Cancel | Confirm | Wrote | Refused
-HeadToGateway = Tokens | Reading | Held | Ended | Progress | RingReport | Wrote | Refused
+HeadToGateway = Tokens | Reading | Held | Ended | Progress | RingReport | Freed | Wrote | Refused

@@ -48,7 +48,16 @@ from ringserve.protocol.fence import Notice, Refused, RingId, admits
 from ringserve.protocol.health import Intake, Pulse
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.ring import Alarm, Ask, Heartbeat, Returned, RingMessage
-from ringserve.protocol.sessions import Cancel, Confirm, Ended, GatewayToHead, Open, Resume, Wrote
+from ringserve.protocol.sessions import (
+    Cancel,
+    Confirm,
+    Ended,
+    Freed,
+    GatewayToHead,
+    Open,
+    Resume,
+    Wrote,
+)
 from ringserve.protocol.tier import Transfer
 
 TICK_S = 0.25
@@ -548,9 +557,9 @@ class AgentCore:
         if changed or report:
             member.health = (leased, head.serving)
             news = replace(head.announce(leased, now), gateways=len(self._gateways))
-            allowances = Allowances(head.work.sessions.values() if head.work else ())
+            member.allowances = Allowances(head.work.sessions if head.work else {})
             for gateway in self._gateways:
-                tenants = allowances.through_others(gateway)
+                tenants = member.allowances.through_others(gateway)
                 self.out.append(do.ToGateway(gateway, replace(news, tenants=tenants)))
         if changed:
             self.send_status(now)
@@ -564,6 +573,11 @@ class AgentCore:
         if head.notes:
             self.out += (do.Log(member.id, note) for note in head.notes)
             head.notes.clear()
+        sessions = head.work.sessions if head.work else {}
+        if freed := member.allowances.drop_ended(sessions.keys()):
+            for gateway in self._gateways:
+                if tenants := member.allowances.through_others(gateway, freed):
+                    self.out.append(do.ToGateway(gateway, Freed(member.id, tenants)))
         if head.out:
             linked = self._gateways  # A held session's gateway is not.
             self.out += (do.ToGateway(to, message) for to, message in head.out if to in linked)

@@ -1,0 +1,57 @@
+"""A session that has ended under one head does not count against its tenant under another."""
+
+import pytest
+from msgspec.structs import replace
+
+from ringserve.backends.answer import Options
+from ringserve.gateway.api.request import parse
+from ringserve.gateway.requests import Arrival
+from ringserve.host.agent.instructions import ToGateway
+from ringserve.protocol.plan.schema import Ring, Stage
+from ringserve.protocol.sessions import Ended, Freed, Holdings, Open, RingReport, Share, Tokens
+from tests.gateway.rig import SERVING, Client, Rig, load, ring_id
+from tests.safeguards.rig import GATEWAY, RING, Leader
+
+ONE = Share(sessions=1)
+LATE = pytest.param(
+    "after the refusal",
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no news is waited for"),
+)
+
+
+def test_a_head_tells_other_gateways_of_a_session_s_end_before_its_last_token_leaves():
+    leader, other = Leader(), GATEWAY + 1
+    leader.call("gateway_joined", other)
+    opened = Open(RING, 1, bytes(16), "t", bytes(8), Options(1), share=ONE)
+    leader.call("from_gateway", GATEWAY, opened)
+    leader.heartbeat()
+    leader.heartbeat()
+    assert [each.tenants for each in leader.take(RingReport)[-2:]] == [{}, {"t": Holdings(1, 2)}]
+    leader.finish()
+    told = [o for o in leader.out if isinstance(getattr(o, "message", None), Freed | Tokens)]
+    assert told[:-1] == [ToGateway(other, Freed(RING, {"t": Holdings()}))]
+
+
+@pytest.mark.parametrize("news", ["before the request", "before the refusal", LATE, "never"])
+def test_a_gateway_refuses_only_for_sessions_whose_end_it_has_not_heard_of(news):
+    def hear(moment):
+        if news == moment:
+            rig.call("from_head", "b", Freed(ring_id(2, "a"), {"t": Holdings()}))
+
+    canary = load(2, share=0.5, a=SERVING)
+    plan = replace(canary.load.plan, rings=(Ring("a", (Stage("b", 0, 0),)),))
+    rig = Rig()
+    canary = replace(canary, load=replace(canary.load, plan=plan))
+    rig.assign(load(1, a=SERVING), canary, addresses={"a": "a:1", "b": "b:1"})
+    report = RingReport(ring_id(2, "a"), 0, healthy=True, tenants={"t": Holdings(1, 2)})
+    rig.call("from_head", "b", report)
+    hear("before the request")
+    client = rig.clients[1] = Client(1)
+    ask = parse(b'{"model": "m", "prompt": "hello"}', chat=False)
+    rig.call("arrived", Arrival(1, "t", ask, 0.0, generation=1, share=ONE))
+    hear("before the refusal")
+    if (opened := rig.opens[-1]).elsewhere.sessions:
+        rig.hear(Ended(opened.ring, opened.session, "overloaded", 1))
+    hear("after the refusal")
+    expected = ("overloaded", 1) if news == "never" else (None, 0)
+    assert (client.code, rig.opens[-1].elsewhere.sessions) == expected
