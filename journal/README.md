@@ -194,4 +194,5 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [An operator's week](reviews/an-operators-week.md) | 2027-01-08 |  |
 | [The independent check of 0.8.0](reviews/check-of-0.8.0.md) | 2027-01-08 |  |
 | [The tests that were changed for 0.9.0](reviews/tests-changed-for-0.9.0.md) | 2027-01-09 |  |
+| [Loosened and flaky tests](reviews/loosened-and-flaky-tests.md) | 2027-01-09 |  |
 | [The testers' finds for 0.9.0](reviews/finds-of-0.9.0/README.md) | 2027-01-09 | With their scripts |
