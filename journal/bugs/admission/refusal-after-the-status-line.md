@@ -10,4 +10,4 @@ the very back when it became late. It now goes right behind the other old ones.
 
 Test: `test_a_ring_that_has_slowed_refuses_a_stream_before_its_gateway_would_send_a_200`.
 
-**Cost.** A prompt may be refused that would have started had the ring sped up again. A ring that slows or stops after the 40 s can still refuse late.
+**Cost.** A prompt may be refused that would have started had the ring sped up again. A ring that slows or stops after the 40 s can still refuse late: beside 70 busy loops, 13 of 525 requests still got a 200 and then `overloaded` in one run of two.
