@@ -128,6 +128,23 @@ def test_just_the_calls_that_were_made_are_returned_and_all_else_is_text(model):
         assert model.answer(text) == (thought, content, calls, False), text
 
 
+def test_just_the_call_after_a_draft_in_late_thinking_is_made(model):
+    for _ in range(100):
+        draft, (piece, call) = model.call()[0].replace("</think>", ""), model.call()
+        draft += model.random.choice(["", " No, too risky."])
+        gap = model.random.choice([" ", "\n", "\n\n"])
+        thought, content, *rest = model.answer(f"Well.<think>{draft}</think>{gap}{piece}")
+        said, calls = (piece, []) if model.format == "llama3" else ("", [call])
+        assert (thought, content[:5], content[5:].lstrip()) == (draft, "Well.", said)
+        assert rest == [calls, False]
+
+
+def test_a_draft_in_late_thinking_is_never_made_whatever_its_arguments_say(model):
+    for _ in range(100):
+        text = f"Well.<think>{model.call()[0]}{model.random.choice(['', ' No.'])}</think>"
+        assert model.answer(text)[2:] == ([], False), text
+
+
 def test_a_malformed_call_cannot_be_run_and_loses_nothing(model):
     for broken in BROKEN[model.format]:
         for before in ([], [model.call()]):

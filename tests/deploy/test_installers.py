@@ -72,7 +72,8 @@ def test_a_service_restarts_only_for_what_it_does_not_read_again(installed):
     assert more == {"h2": ["restart gateway"], "lb": ["reload balancer"]}
     site.system("ctl").active.clear()
     assert change(site) == {"ctl": ["restart loader"]} | RELOAD
-    assert set(change(site, agent={"options": ["--old-weights-gb", "5"]})) == {"h1", "h2", "lb"}
+    agents = {"h1": ["restart agent"], "h2": ["restart agent"]}
+    assert change(site, agent={"options": ["--old-weights-gb", "5"]}) == agents | RELOAD
     (site.root / WHEEL).write_text("the next release")
     upgraded = change(site)
     assert set(upgraded) == set(NAMES) and upgraded["lb"] == RELOAD["lb"]

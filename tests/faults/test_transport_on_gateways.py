@@ -10,6 +10,7 @@ from ringserve.client.transport import AsyncTransport
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.plans import ring
+from ringserve.proof.processes import send_signal
 from tests.client.stock import ASK, stock_client
 from tests.faults.scenario import BRISK, EAST, completion, http_status, in_background
 from tests.gateway.wire import metric
@@ -70,9 +71,9 @@ def test_a_gateway_that_hangs_while_it_stops_is_left(cluster, monkeypatch):
         wait_for(lambda: asked.done() or metric(url, "vllm:num_requests_running"), "the request")
         gateway.process.terminate()
         wait_for(lambda: http_status(f"{url}/live") != 200, "the port to close")
-        gateway.process.send_signal(signal.SIGSTOP)
+        send_signal([gateway.process], signal.SIGSTOP)
         text = asked.result().choices[0].message.content
-        gateway.process.send_signal(signal.SIGCONT)
+        send_signal([gateway.process], signal.SIGCONT)
     assert text == Oracle().answer(str(plan.model), body | ENDLESS, 10**6).text
 
 

@@ -1,61 +1,102 @@
-"""One tenant's large requests take neither another's turn nor the gateway's memory."""
+"""Large or many requests take a bounded share of a gateway's time and memory."""
 
 import asyncio
-import http.client
 import json
-import re
-import time
-from contextlib import ExitStack, closing
-from pathlib import Path
+import ssl
+from unittest.mock import Mock
 
-from ringserve.gateway.parse_pool import ParsePool
-from ringserve.gateway.tenants import BUDGET_BYTES
-from ringserve.proof.local import HANG_S
-from ringserve.proof.plans import ring
+import pytest
+import uvloop
+
+from ringserve.backends.stand_in.tokens import StandInTokenizer
+from ringserve.gateway import site
+from ringserve.gateway.answers import ANNOUNCE_S
+from ringserve.gateway.api import prompt, tokenize
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.web.connection import Connection
+from ringserve.gateway.web.output import Flusher
+from ringserve.gateway.web.tls import Tls
+from ringserve.system import clock
+from tests.gateway.fronts import Front, serving, until
+from tests.gateway.wire import HELLO, post
+
+LARGE = {**HELLO, "stream": True, "metadata": {"note": "x" * site.INLINE_BYTES}}
 
 
-def test_a_tenants_cheap_jobs_do_not_each_wait_for_a_dear_one_of_another_tenant():
-    def dear():
-        until = time.thread_time() + 0.05
-        while time.thread_time() < until:
-            pass
-        return "dear"
+def send(front, request):
+    """Return the transport. Nothing runs the pool, so what goes there waits."""
+    transport = Mock(**{"is_closing.return_value": False})
+    connection = Connection(front.site, Flusher())
+    connection.connection_made(transport)
+    connection.data_received(request)
+    return transport
+
+
+def test_a_body_that_waits_to_be_parsed_is_refused_before_a_proxy_would_give_up():
+    async def main():
+        front = Front()
+        transport = send(front, post(LARGE))
+        front.site.refuse_unparsed(clock.now())
+        assert not transport.write.called
+        front.site.refuse_unparsed(clock.now() + ANNOUNCE_S - 1)
+        assert transport.write.call_args.args[0].startswith(b"HTTP/1.1 429")
+
+    asyncio.run(main())
+
+
+def test_one_turn_of_the_loop_parses_only_so_much(monkeypatch):
+    monkeypatch.setattr(site, "TURN_S", 0)
 
     async def main():
-        pool, results, order = ParsePool(), asyncio.Queue(), []
-        for number in range(10):
-            pool.add("documents", ("dear", number), dear, results.put_nowait)
-            pool.add("chat", ("cheap", number), lambda: "cheap", results.put_nowait)
-        running = asyncio.create_task(pool.run())
-        while order.count("cheap") < 10:
-            order.append(await results.get())
-        running.cancel()
-        return order
+        front = Front()
+        send(front, post())
+        send(front, post())
+        assert len(front.opens) == 1
+        await asyncio.sleep(0)
+        send(front, post())
+        assert len(front.opens) == 2
 
-    assert asyncio.run(main()).count("dear") <= 3
+    asyncio.run(main())
 
 
-def memory_bytes(node, field):
-    status = Path(f"/proc/{node.process.pid}/status").read_text()
-    return int(re.search(rf"{field}:\s*(\d+)", status)[1]) << 10
+@pytest.mark.parametrize(
+    ("metadata", "is_dear"), [([{"a": 0}] * 5000, True), ('{"a": 0},' * 4000, False)], ids=range(2)
+)
+def test_a_body_is_charged_for_its_values_and_not_for_commas_in_its_text(metadata, is_dear):
+    async def main():
+        front = Front()
+        send(front, request := post({**HELLO, "metadata": metadata}))
+        assert front.opens and (front.site._memory.used > 3 * len(request)) == is_dear
+        assert not is_dear or front.site._memory.used > 200 * len(metadata)
+
+    asyncio.run(main())
 
 
-def test_unread_echoes_of_many_choices_keep_a_gateway_within_its_bound_on_memory(cluster):
-    cluster.up(cluster.plan(ring("east", "h1", 1), limits={"context_tokens": 32_768}))
-    gateway = cluster.node("gw1")
-    body = {"prompt": "今天天气很好。" * 17_700, "max_tokens": 1, "echo": True}
-    with ExitStack() as stack:
+def test_tls_keeps_no_room_for_a_whole_response():
+    tls = Tls(ssl.create_default_context(ssl.Purpose.CLIENT_AUTH))
+    tls._session = Mock()
+    tls.encrypt(bytes(1 << 20))
+    sizes = [len(call.args[0]) for call in tls._session.write.call_args_list]
+    assert sum(sizes) == 1 << 20 and max(sizes) <= 16 << 10
 
-        def send(n):
-            client = http.client.HTTPConnection(gateway.address, timeout=HANG_S)
-            stack.enter_context(closing(client))
-            data = json.dumps(body | {"n": n}, ensure_ascii=False).encode()
-            client.request("POST", "/v1/completions", data)
-            return client
 
-        assert send(1).getresponse().status == 200
-        before = memory_bytes(gateway, "VmRSS")
-        clients = [send(128) for _ in range(24)]
-        responses = [each.getresponse() for each in clients]
-        assert any(each.status == 200 for each in responses)
-        assert memory_bytes(gateway, "VmHWM") - before < 1.5 * BUDGET_BYTES
+def test_a_response_is_charged_until_it_has_left(tmp_path):
+    async def main():
+        async with serving(tmp_path, False) as front:
+            request = post({"prompt": " " * 100_000}).replace(b"/v1/chat/completions", b"/tokenize")
+            with await front.connect(request):
+                await until(lambda: front.site.connections and front.connection.blocked)
+                assert front.site._memory.used > 3 * len(request)
+            await until(lambda: not front.site._memory.used)
+
+    uvloop.run(main())
+
+
+def test_a_text_of_too_many_tokens_is_never_tokenized_whole():
+    tokenizer = Mock(wraps=StandInTokenizer(), features=None)
+    job = tokenize.parse(json.dumps({"prompt": "a " * 600_000}).encode(), detokenize=False)
+    with pytest.raises(ApiError, match="over 524288"):
+        job.answer(tokenizer, 131_072)
+    with pytest.raises(ApiError, match="over 524288"):
+        prompt.prepare(job.source, tokenizer, 131_072, bytes(16))
+    assert max(len(call.args[0]) for call in tokenizer.text.call_args_list) <= prompt.PIECE

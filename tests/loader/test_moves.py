@@ -4,6 +4,7 @@ from itertools import count
 
 import pytest
 
+from ringserve.host.keeper.holdings import ORPHAN_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import AgentStatus
 from tests.loader.scenes import (
@@ -342,14 +343,29 @@ def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
     assert world.now - began < 1
 
 
-@pytest.mark.parametrize(("hosts", "ended"), [("h1 h2 h3", True), ("h1 h7 h3", False)])
-def test_a_drain_waits_for_a_host_that_the_new_ring_needs_or_that_may_be_paused(hosts, ended):
+def test_a_load_round_a_crashed_host_serves_at_once_and_ends_when_its_stages_would():
+    world = with_standbys("")
+    world["g1"].busy = True
+    world.hang_up("h2")
+    crashed_at = world.now
+    lose(world, "h2")
+    waiting = world.begin(op.Wait(world.save(plan("a", {"east": "h1 h7 h7 h3"})).generation))
+    world.run(1)
+    assert world.routes() == {(2, "east")}
+    left_s = crashed_at + ORPHAN_S + 1 - world.now
+    assert world.answer(waiting, left_s) == op.Settled(2, unconfirmed_hosts=("h2",))
+
+
+@pytest.mark.parametrize(
+    ("hosts", "end"), [("h1 h2 h3", stop), ("h1 h2 h3", World.hang_up), ("h1 h7 h3", None)]
+)
+def test_a_drain_waits_for_a_host_that_the_new_ring_needs_or_that_may_be_paused(hosts, end):
     world = with_standbys("")
     world["g1"].busy = True
     world.save(plan("b", {"east": hosts}))
     world.run(2)
-    if ended:
-        stop(world, "h2")
+    if end:
+        end(world, "h2")
     lose(world, "h2", 30)
     assert world.states() == {1: "draining", 2: "serving"}
 

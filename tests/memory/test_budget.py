@@ -153,11 +153,13 @@ def test_a_late_heartbeat_or_another_epochs_releases_nothing():
         assert not host.take(do.ResizeCache)
 
 
-def awaiting_room():
+def awaiting_room(*, goes_round=False):
     host = Follower()
     host.stage.memory.ready(Layout((), 4000, 4), lacks=0)
     known = assignment(host.hosts, RING, RingId(8, 1, "east"), sequence=2)
     old, new = known.loads
+    if goes_round:
+        (new,) = assignment("h1 h2 h7", RingId(8, 1, "east")).loads
     sizes = Sizes(4000 + 4 * cache_blocks(LIMITS.cache_rows), (1000,) * 12, (1,) * 12)
     pin = replace(new.load.pin, digests={"weights": "other"}, sizes=sizes)
     new = replace(new, load=replace(new.load, pin=pin))
@@ -172,6 +174,15 @@ def test_heartbeats_that_never_get_round_do_not_keep_a_rings_cache_from_new_weig
         assert host.now < down_since + LIMITS.hung_s + 1
         host.heartbeat(size=CacheSize(EPOCH, 1, (), None))
         host.tick()
+
+
+def test_a_ring_that_is_down_keeps_its_cache_for_5_s_from_a_load_that_goes_round_a_host():
+    host = awaiting_room(goes_round=True)
+    down_since = host.now
+    while not host.take(do.ResizeCache):
+        assert host.now < down_since + 6 < down_since + LIMITS.hung_s
+        host.tick()
+    assert host.now >= down_since + 5
 
 
 def test_a_ring_that_stays_down_loses_its_cache_to_new_weights():

@@ -113,24 +113,37 @@ def test_strangers_take_only_a_share_of_the_files_and_keep_no_node_out(tmp_path,
         uvloop.run(run())
 
 
-def test_an_exported_credential_cannot_be_two_nodes(tmp_path):
+def names_taken_by(credential, cluster):
+    """Of two that it tries."""
+
     async def hear(peer):
         names.append(peer.peer.name)
 
     async def run():
         serving = asyncio.create_task(link.serve(Identity(cluster, "agent", "h2"), there, hear))
         for name in ("h1", "h3"):
-            await link.try_dials(Identity(Cluster(tmp_path / "h1"), "agent", name), {"h2": address})
+            await link.try_dials(Identity(credential, "agent", name), {"h2": address})
         serving.cancel()
 
     names = []
+    with link.bind("127.0.0.1:0") as there:
+        address = link.advertised(there, None)
+        uvloop.run(run())
+    return names
+
+
+def test_an_exported_credential_cannot_be_two_nodes(tmp_path):
     credentials.issue(tmp_path)
     Settings("c", ("localhost:7400",)).write(tmp_path)
     cluster = Cluster(tmp_path)
     with pytest.raises(RingserveError, match="--name"):
         credentials.export(cluster, ["agent"], tmp_path / "h1")
     credentials.export(cluster, ["agent"], tmp_path / "h1", "h1")
-    with link.bind("127.0.0.1:0") as there:
-        address = link.advertised(there, None)
-        uvloop.run(run())
-    assert len(names) < 2
+    assert "h3" not in names_taken_by(Cluster(tmp_path / "h1"), cluster)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="credentials need no name")
+def test_a_credential_with_no_name_cannot_be_two_nodes(tmp_path):
+    credentials.issue(tmp_path)
+    Settings("c", ("localhost:7400",)).write(tmp_path)
+    assert len(names_taken_by(Cluster(tmp_path), Cluster(tmp_path))) < 2

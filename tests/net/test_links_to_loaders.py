@@ -14,6 +14,7 @@ from ringserve.loader import waiting_room
 from ringserve.proof.local import HANG_S
 from ringserve.protocol import credentials, link, redial
 from ringserve.protocol.cluster import Cluster, Settings
+from ringserve.protocol.control import SILENT_S
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.lobby import Lobby
 from tests.net.loaders import ANY, Loader, stay
@@ -81,6 +82,7 @@ def test_the_loaders_one_address_is_dialled_again_soon_after_the_leader_hangs(
 ):
     """Unless no other loader can be behind it."""
     monkeypatch.setattr(redial, "KEEP_SILENT_S", 2 * HANG_S)
+    monkeypatch.setattr(redial, "dial", dials := Mock(wraps=redial.dial))
     leader = Loader("leader")
     credentials.issue(tmp_path)
     Settings("c", (leader.address,)).write(tmp_path)
@@ -90,10 +92,14 @@ def test_the_loaders_one_address_is_dialled_again_soon_after_the_leader_hangs(
         running = asyncio.create_task(leader.run(cluster, is_sole))
         heard = stay(Identity(cluster, "agent", "h1"))
         await asyncio.wait_for(leader.links.get(), HANG_S)
-        second = asyncio.create_task(leader.links.get())
-        again, _ = await asyncio.wait([second], timeout=1 if is_sole else HANG_S)
+        dials.reset_mock()
+        for _ in range(100):  # In naps, so that a stall of this process uses up only one.
+            await asyncio.sleep(SILENT_S / 100)
+            if dials.called:
+                await asyncio.wait_for(leader.links.get(), HANG_S)
+                break
         assert not (running.done() or heard.task.done())
-        return bool(again)
+        return dials.called
 
     with leader.listener:
         assert uvloop.run(is_dialled_again()) != is_sole

@@ -84,6 +84,13 @@ def test_a_published_manifest_saves_the_download_unless_it_is_stale(model, web, 
         read_plan(plan(f"{web.url}/v7"))
 
 
+@pytest.mark.parametrize("copies", [1.1, pytest.param(0.01, marks=REREAD)])
+def test_a_published_manifest_saves_the_download_where_etags_are_times(model, web, plan, copies):
+    (model / MANIFEST).write_text(make_manifest(plan(model)).encode())
+    assert read_plan(plan(f"{web.url}/v7"))[1] == read_plan(plan(model))[1]
+    assert web.sent < copies * SIZE
+
+
 def test_a_published_manifest_sends_nodes_nowhere_else(model, web, plan, tmp_path):
     manifest = json.loads(make_manifest(plan(model)).encode())
     manifest["pin"]["inventory"] |= {"copy": str(tmp_path), "hub": f"{web.url}/other"}
