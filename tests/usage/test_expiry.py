@@ -207,12 +207,14 @@ def test_runs_that_have_died_hold_no_details_back(quick):
 
 
 @pytest.mark.parametrize("its_rows", ["come with it", "come first", "come last"])
-@pytest.mark.parametrize("details", ["spared", "gone"])
+@pytest.mark.parametrize("details", ["spared", "due", "gone"])
 def test_a_late_resend_through_a_gateway_that_was_written_off_is_a_gap(books, details, its_rows):
     """The operator's word that the gateway is gone stands in for its confirmation."""
     books.send(1)
     if details == "gone":
         books.pass_minutes(20)
+    elif details == "due":
+        books.checkpoint(1200)
     books.silent.add("g")
     books.checkpoint(1)
     books.accept_all()
@@ -223,7 +225,7 @@ def test_a_late_resend_through_a_gateway_that_was_written_off_is_a_gap(books, de
     for batch in batches.get(its_rows, [[rows, copy]]):
         books.ledger.book(batch)
     books.checkpoint(1)
-    is_known = details == "spared"
+    is_known = details != "gone"
     assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "" if is_known else LATE)
     assert books.ask("tenant", tenant="acme")[0][0]["repeated_rows"] == 10
 
