@@ -14,6 +14,7 @@ and not all of those have an entry.
 - [`load --amend` reported success with another load's generation](loads/amendment-reports-another-load.md)
 - [`load --amend` succeeded for a ring that could not start](loads/amendment-reports-success.md)
 - [An amendment changed the model's folder unchecked](loads/amendment-to-wrong-folder.md)
+- [After a blip in a drain, a gateway refused the old generation for good](loads/blip-in-a-drain-ends-resuming.md)
 - [A brief drain made a failed load the standing one for good](loads/brief-drain-made-a-failed-load-standing.md)
 - [A canary's failed amendment was never undone](loads/canary-amendment-is-never-undone.md)
 - [A canary was placed on a drained ring](loads/canary-on-drained-ring.md)
@@ -21,16 +22,19 @@ and not all of those have an entry.
 - [Conversations under way crossed between a canary and the main generation](loads/canary-share-moves-conversations.md)
 - [`load --hold` changed a share past its guard, with no history](loads/canary-share-unguarded.md)
 - [A canary took conversations that were under way](loads/canary-takes-old-conversations.md)
+- [Cancelling a rollback erases the way back](loads/cancelled-rollback-erased-the-way-back.md)
+- [An agent's crash in a drain cut its streams](loads/crash-in-a-drain-cuts-streams.md)
 - [A host whose stages crashed in a swap left nothing serving](loads/crashing-host-ends-swap.md)
 - [A gateway that is cut off together with a ring goes on using weights that were rolled back or unloaded](loads/cut-off-gateway-old-weights.md)
 - [A loader that was cut off put a third generation on hosts whose rings answered](loads/cut-off-loader-places-third-generation.md)
 - [A drain cut the answers of a gateway that was cut off from the loader](loads/drain-cuts-unheard-gateway.md)
+- [A drain dropped the streams that a head held for a dead gateway](loads/drain-drops-held-streams.md)
 - [A short cut of a gateway during a drain ended its streams](loads/drain-ends-before-tokens-arrive.md)
 - [The last ring could be drained without `--force`](loads/drain-of-last-ring-in-a-swap.md)
 - [`drain` returned while the host still answered](loads/drain-returns-too-early.md)
 - [The hosts of a drained ring were problems in `status`](loads/drained-ring-hosts-are-problems.md)
 - [A rollback under `swap` stopped every ring in use if one was drained](loads/drained-ring-hurries-a-rollback.md)
-- [A host that dies while a drain waits loses the last ring's streams](loads/drained-ring-loses-streams.md)
+- [A host that dies while a drain waits loses the last ring's streams (open)](loads/drained-ring-loses-streams.md)
 - [A drained ring that was switched off counted as recovering](loads/drained-ring-recovers-for-ever.md)
 - [A resend gets 410 early in a drain](loads/early-410-in-a-drain.md)
 - [A generation was ended for a restoration that was never made](loads/ended-for-no-restoration.md)
@@ -46,7 +50,7 @@ and not all of those have an entry.
 - [Three ways in which a failed swap left nothing to answer](loads/failed-swap-leaves-nothing.md)
 - [A forgotten gateway that still runs serves old weights (open)](loads/forgotten-gateway-that-still-runs.md)
 - [A paused gateway gave new requests to rejected weights](loads/gateway-misses-rollback.md)
-- [A host that served the newest generation was treated as given up](loads/given-up-host-that-serves.md)
+- [A host that served the newest generation was treated as given up (open)](loads/given-up-host-that-serves.md)
 - [A rollback that failed on its second ring could not be repeated](loads/half-failed-rollback.md)
 - [Requests that a gateway had held got rejected weights](loads/held-requests-get-rejected-weights.md)
 - [`load --hold` gave the new weights all traffic](loads/hold-joins-a-full-load.md)
@@ -64,6 +68,8 @@ and not all of those have an entry.
 - [`load` confirmed a plan whose move had failed](loads/load-confirms-a-move-that-failed.md)
 - [`load` left stages on a host that no plan named](loads/load-is-silent-about-a-replaced-host.md)
 - [A load onto drained hosts failed, and took traffic later](loads/load-onto-drained-hosts-stays-wanted.md)
+- [A load that went round a hung host waited 30 s for room](loads/load-waits-for-a-broken-ring-s-room.md)
+- [After `replace` in a drain, other gateways could neither resume nor resend](loads/move-in-a-drain-ends-resuming.md)
 - [A move onto a drained host took the last ring out](loads/move-onto-drained-host.md)
 - [A copy that named a canary drew a conversation there after its share had fallen](loads/named-copy-draws-to-a-smaller-canary.md)
 - [A copy that named the main generation took a conversation off a canary](loads/named-copy-takes-turn-off-canary.md)
@@ -99,7 +105,7 @@ and not all of those have an entry.
 - [`rollback` started unloaded weights that had been loaded twice](loads/rollback-restarts-unloaded-weights.md)
 - [A rollback or a restoration loaded the wrong weights](loads/rollback-to-rejected-weights.md)
 - [A resend to a load that was rolled back got 429 from a gateway that had not heard](loads/rolled-back-resend-gets-429.md)
-- [Conversations with the same opening cross to or from a canary together](loads/same-opening-crosses-a-canary.md)
+- [Conversations with the same opening cross to or from a canary together (open)](loads/same-opening-crosses-a-canary.md)
 - [A second failed load brought rejected weights back](loads/second-failure-restores-rejected-weights.md)
 - [The simulator blamed a failed load for what an unload did](loads/simulator-blames-a-failure-for-an-unload.md)
 - [A standby's fault ended a restoration](loads/standby-ends-restoration.md)
@@ -119,6 +125,7 @@ and not all of those have an entry.
 - [An undone amendment kept its limits](loads/undone-amendment-stays-in-force.md)
 - [Two loads were undone needlessly, and one was not](loads/undone-for-the-wrong-reason.md)
 - [The loader restored weights that were unloaded](loads/unloaded-weights-restored.md)
+- [`rollback` started unloaded weights after a later load of them was cancelled](loads/unloaded-weights-returned-after-a-cancelled-load.md)
 - [A new load took a host that had just been given up for a spare](loads/unproven-host-becomes-a-spare.md)
 
 ## The store and its leader
@@ -130,7 +137,7 @@ and not all of those have an entry.
 - [A base backup confirmed commits in a quorum](store/backup-in-a-quorum.md)
 - [`backup` copied a damaged file, and could not finish on a slow link](store/backup-of-damage.md)
 - [A base backup under another loader passed for a crash](store/base-backup-on-a-new-machine.md)
-- [A `chmod -R` makes the store a copy](store/chmod-makes-a-copy.md)
+- [A `chmod -R` made the store a copy, and a journal that was put back alone did not](store/chmod-makes-a-copy.md)
 - [One generation number named two sets of weights after every disk was put back](store/copied-disks-reuse-generation.md)
 - [A copied store reused a generation's number, and passed while few nodes knew better](store/copies-pass-as-restarts.md)
 - [Four kinds of copy passed for the store itself](store/copies-that-passed-for-the-store.md)
@@ -141,14 +148,18 @@ and not all of those have an entry.
 - [After a lost journal, `drain` refused a real host](store/drain-refuses-real-host.md)
 - [A dump under a running leader left every loader crashing](store/dump-doubles-the-ledger.md)
 - [A dump that was restored under a running leader went unnoticed](store/dump-restored-under-a-leader.md)
+- [A leaked loader's key could retire every load after a rotation](store/ended-key-is-believed.md)
 - [A host that was given up before `recover` never became a spare](store/given-up-host-forgotten.md)
 - [A halted loader told the operator to accept a gap, and a test failed now and then](store/halt-asks-for-what-it-refuses.md)
+- [A hung asynchronous replica stopped the loader, and `unload`](store/hung-asynchronous-replica.md)
+- [Nodes needed 13 to 23 s to leave a hung leader behind a shared address](store/hung-leader-behind-one-address.md)
 - [A flipped bit in the journal was believed](store/journal-flipped-bit.md)
 - [A failed amendment is never undone if the journal is lost in its swap](store/journal-lost-in-a-failed-swap.md)
 - [Loads and keys were confirmed that a replica lacked](store/lagging-replica.md)
 - [A loader took the lead in the middle of `pg_restore`](store/leading-in-mid-restore.md)
+- [A loader exited when its ledger's process died, and `up` left a store's member down](store/loader-ends-with-its-ledger.md)
 - [Two loaders deposed each other for ever when the journal was slow to read](store/loaders-depose-each-other.md)
-- [A journal that is lost under a fast clock is vouched for by later runs](store/loss-under-a-fast-clock.md)
+- [A journal that is lost under a fast clock is vouched for by later runs (open)](store/loss-under-a-fast-clock.md)
 - [A failed amendment is not undone if the journal is lost in its swap](store/lost-journal-forgets-the-way-back.md)
 - [A lost journal lost a move that had only begun](store/lost-journal-loses-a-begun-move.md)
 - [A lost journal lost the history and the plans of ended loads](store/lost-journal-loses-history.md)
@@ -157,6 +168,7 @@ and not all of those have an entry.
 - [After a loss of the journal, a node that a live loader had turned away vouched for every run](store/lost-journal-trusted-a-node-that-was-turned-away.md)
 - [With the replica down, loaders used up PostgreSQL's connections](store/lost-replica-uses-connections.md)
 - [Four more copies passed for the store itself](store/more-copies-that-passed.md)
+- [Three nearly full disks took the replicated store down](store/nearly-full-disks-empty-the-store.md)
 - [A dump from before an upgrade could not be restored in place](store/old-dump-over-an-upgrade.md)
 - [After a restore, a generation that had been replaced answered again](store/old-journal-revives-generation.md)
 - [An old primary could confirm commits while another was promoted](store/old-primary-confirms-in-a-promotion.md)
@@ -164,6 +176,7 @@ and not all of those have an entry.
 - [A primary with no replica confirmed loads and keys](store/primary-confirms-alone.md)
 - [A primary whose disk stalled or filled was never replaced](store/primary-with-a-failed-disk.md)
 - [`recover` judged a store other than the one that mattered](store/recover-judges-the-wrong-store.md)
+- [`recover` called off a move that had only begun](store/recovery-calls-off-a-move.md)
 - [`recover` took down a ring whose host only the loader could not reach](store/recovery-drops-an-address.md)
 - [A recovery made a spare of a host that the operator had replaced](store/recovery-undoes-a-replace.md)
 - [A repeated `recover` ignored its options](store/repeated-recover-ignores-options.md)
@@ -176,7 +189,10 @@ and not all of those have an entry.
 - [After a restore, a rollback skipped a load](store/rollback-after-restore.md)
 - [After a restore, a rollback skipped a load that the backup had as a canary](store/rollback-skips-load-seen-held.md)
 - [Rotation left the replicated store open to a leaked folder](store/rotation-leaves-the-store-open.md)
+- [Each step of a rotation restarted the members of the store](store/rotation-restarts-the-store.md)
+- [After a rotation, the loader ignored proof of what its store had lost](store/rotation-silences-witnesses.md)
 - [Slow commits kept the loader's timers from running out](store/slow-commits.md)
+- [A replica that lacked confirmed commits was promoted](store/stale-replica-is-promoted.md)
 - [A store that was stopped in good order needed its last primary](store/stopped-store-needs-its-last-primary.md)
 - [`load` said "saved", and `backup` succeeded, with the store's files gone](store/store-files-deleted.md)
 - [Two restarts of PostgreSQL were taken for a restore](store/two-restarts-taken-for-a-restore.md)
@@ -192,11 +208,13 @@ and not all of those have an entry.
 - [A backup vouched for an absent node's new disk](usage/a-backup-vouched-for-an-absent-nodes-new-disk.md)
 - [A late log was dropped after a recovery or an upgrade](usage/a-late-log-was-dropped-after-a-recovery-or-upgrade.md)
 - [A node that was absent at a recovery had no gap](usage/absent-node-after-recovery.md)
+- [Reports dropped an absent node's accepted gap if the backup had its run](usage/absent-node-in-the-backup.md)
 - [Accepting a clock's gap reopened an exported period](usage/accepted-clock-reopened-an-export.md)
 - [A backup copied ledger rows that no report could read](usage/backup-of-unreadable-rows.md)
 - [A restored base backup lacked usage and said complete](usage/base-backup-with-no-later-load.md)
-- [A gateway that returned blank after a store's loss opened a gap](usage/blank-gateway-after-a-loss.md)
+- [A gateway that returned blank after a store's loss opened a gap (open)](usage/blank-gateway-after-a-loss.md)
 - [A cut body was billed for more than the piece that had begun](usage/cut-body-billed-ahead.md)
+- [After a cut link, a request's own prompt was billed as cached](usage/cut-link-billed-own-rows-as-cached.md)
 - [A damaged row of the ledger stopped the loader at every start](usage/damaged-ledger-row-stopped-the-loader.md)
 - [A damaged total was in no status, and was backed up](usage/damaged-total-in-backups.md)
 - [A report of no time closed the books over open gaps](usage/empty-report-closed-the-books.md)
@@ -207,29 +225,38 @@ and not all of those have an entry.
 - [A rebuilt ledger listed other accepted gaps for an exported period](usage/export-lists-other-accepted-gaps.md)
 - [After a loader with a fast clock, every report was complete](usage/fast-clock-made-reports-complete.md)
 - [Complete periods gained gaps that had nothing to do with them](usage/final-periods-reopened.md)
+- [Full disks on most nodes stopped reports of periods that were already final](usage/full-disks-stop-final-reports.md)
 - [A period that had not begun was complete](usage/future-period-was-complete.md)
 - [A gateway's credential could book rows, or end a host's log](usage/gateway-could-book-rows.md)
 - [A client that closed only its sending half got tokens that were not billed](usage/half-close-gets-unbilled-tokens.md)
+- [A hedged request's own prompt was billed as cached](usage/hedge-billed-as-cached.md)
 - [Text that the gateway held back and dropped was billed](usage/held-text-billed.md)
 - [After a fast clock was set right, all new usage was dropped](usage/horizon-of-a-fast-clock.md)
 - [A store that hung before it was lost left a needless gap](usage/hung-store-needless-gap.md)
 - [A host that had no ring logged a request into a period that had closed without it](usage/idle-host-logs-into-a-closed-period.md)
 - [An interrupted resend passed for a first sending that had expired](usage/interrupted-resend-billed-twice.md)
 - [`usage --keep` could not relieve a full ledger](usage/keep-on-full-ledger.md)
+- [A keyed request with `n` stated cached tokens that were not billed](usage/key-stated-a-count-that-was-not-billed.md)
 - [A large usage report always failed on PostgreSQL](usage/large-report.md)
 - [A whole log that came after the retention was dropped](usage/late-log-never-billed.md)
 - [A late resend's rows counted twice](usage/late-resend-counted-twice.md)
-- [A report of a later period moves the usage that a rebuilt ledger awaits](usage/later-report-moves-awaited-usage.md)
+- [The resend of a stream that waited 40 s states another cached count](usage/late-stream-s-resend-states-another-count.md)
+- [A report of a later period moves the usage that a rebuilt ledger awaits (open)](usage/later-report-moves-awaited-usage.md)
 - [A call to the ledger was never given up](usage/ledger-call-hangs.md)
 - [A left-out resend moved between exports](usage/left-out-resend-in-two-exports.md)
+- [A long tenant's long list had no room in a gateway's memory file](usage/long-tenant-had-no-slot.md)
 - [A lost journal gave a complete report without the runs that it had known](usage/lost-journal-forgot-runs.md)
+- [Rows that were lost with a head were billed as uncached](usage/lost-rows-billed-as-uncached.md)
 - [A store that was only moved refused an older release's exports](usage/moved-store-doubted-old-exports.md)
 - [A starting node deleted a crashed gateway's counts](usage/neighbour-deleted-counts.md)
+- [After an old dump was restored, a final export came out lower](usage/newer-tables-outlived-a-restore.md)
+- [A resent list from before 0.9.0 gained rows](usage/old-list-gained-rows.md)
 - [A request's own interrupted prefill was billed as cached](usage/own-prefill-billed-as-cached.md)
 - [An export of many pages kept gaps that its digest had cleared](usage/paged-export-kept-gaps.md)
 - [A moment with no free descriptor skipped a usage log for good](usage/passing-errors-taken-for-losses.md)
 - [A paused leader kept PostgreSQL's ledger locked](usage/paused-leader-locks-ledger.md)
 - [The random test of periods failed now and then, on a history that cannot happen](usage/periods-test-ran-rows-on-an-idle-host.md)
+- [A preempted prompt lost its cached count](usage/preempted-prompt-lost-its-cached-count.md)
 - [A prompt resend by id was never billed, once other details had expired](usage/prompt-resend-by-id-never-billed.md)
 - [A rebuilt ledger changed periods that had been complete](usage/rebuilt-ledger-changed-complete-periods.md)
 - [A rebuilt ledger refused a period that had left a late resend out](usage/rebuilt-ledger-counts-a-left-out-resend.md)
@@ -242,7 +269,7 @@ and not all of those have an entry.
 - [A replay on a colder ring added the cached prompt to `rows`](usage/replay-added-to-rows.md)
 - [A resend was counted twice once its first sending was forgotten](usage/resend-counted-twice.md)
 - [A resend of a completed request raised its bill](usage/resend-raised-the-bill.md)
-- [A hedged request's own prompt was billed as cached](usage/hedge-billed-as-cached.md)
+- [A resend stated another cached count than its bill](usage/resend-stated-another-count.md)
 - [A resend under a loader with a slower clock took the first sending's bill back](usage/resend-under-slower-clock-unbilled.md)
 - [A host's time with no ring outlived a wrong clock](usage/rest-outlives-a-wrong-clock.md)
 - [Agents that restarted again and again stopped all expiry](usage/restarts-stop-expiry.md)
@@ -250,6 +277,7 @@ and not all of those have an entry.
 - [A stopping agent could give up rows that it had not logged](usage/rows-after-the-last-entry.md)
 - [A second late resend reopened an exported period](usage/second-late-resend-reopened-a-period.md)
 - [The last stage's second record died with its agent, and could kill it](usage/second-record-died-with-its-agent.md)
+- [What a node served after its gap was accepted was not billed](usage/served-after-a-write-off.md)
 - [One start with a slow clock made final periods incomplete](usage/slow-clock-gave-an-export-a-gap.md)
 - [Storage that dropped unsynced writes lost usage, and the report said complete](usage/storage-dropped-writes-in-silence.md)
 - [A gateway that started while its predecessor stopped never read that one's usage](usage/successor-ignored-its-predecessor.md)
@@ -263,20 +291,25 @@ and not all of those have an entry.
 - [A hole for a copy stopped new keys](resends/a-hole-for-a-copy-stopped-new-keys.md)
 - [A key log that could not begin passed for whole](resends/a-key-log-that-could-not-begin-passed-for-whole.md)
 - [A damaged `keys.sqlite` was in no `status`, and moving it away gave a key a second answer](resends/damaged-keys-file.md)
+- [After `recover`, a dead host kept all new keys refused](resends/dead-host-kept-new-keys-refused.md)
+- [A key log that was deleted in use passed for whole](resends/deleted-key-log.md)
 - [After a loss of the store, an expired key could beat a later binding of the same key](resends/expired-key-beats-its-successor.md)
 - [A gateway's fast clock deleted its key log, which still passed for whole](resends/fast-clock-deleted-the-key-log.md)
 - [One start of the loader with a fast clock expired keys at every gateway](resends/fast-loader-clock-expired-keys.md)
 - [A resend by completion id ignored `Ringserve-Generation`](resends/header-ignored-in-resend.md)
 - [A loader's restart left a hole in a gateway's copy of the keys](resends/key-copy-cut-off.md)
+- [A lone gateway's key got a second answer when both disks were lost](resends/key-lost-with-a-lone-gateway.md)
 - [A key that the store and its gateway both lost got a second answer](resends/key-lost-with-store-and-gateway.md)
 - [A key that was lost with the store and the only gateway got a second answer](resends/key-lost-with-the-only-gateway.md)
-- [A key that is used again after a week has two bills](resends/key-used-again-after-a-week.md)
+- [A key that is used again after a week has two bills (open, but it now has a gap)](resends/key-used-again-after-a-week.md)
 - [A resend by key got 429 in a swap](resends/keyed-resend-in-a-swap-gets-429.md)
 - [A step of the loader's clock billed keyed requests twice, or not at all](resends/keys-dated-on-another-clock.md)
 - [A dump that was restored under a running loader left keys with two answers](resends/keys-in-a-half-restored-dump.md)
+- [Keys that were lost before an upgrade's first start went unnoticed](resends/keys-lost-before-an-upgrade.md)
 - [After a failover of PostgreSQL in a canary, its promotion stopped keyed requests](resends/keys-refused-after-a-failover-in-a-canary.md)
 - [A long stream could not be resumed under a small `--keep`](resends/long-stream-could-not-be-resumed.md)
 - [A key got a second answer while the gateway that had it was silent](resends/lost-key-silent-gateway.md)
+- [Key logs that a power cut had shortened passed for whole](resends/power-cut-shortened-the-key-logs.md)
 - [A promotion ended the wait for keys that an earlier loss had begun](resends/promotion-ends-the-wait-for-keys.md)
 - [A resend by the client's own key first ran on the newer generation](resends/resend-runs-on-newer-generation.md)
 - [A resend with another label or `model` was answered](resends/resend-with-another-label.md)
@@ -287,9 +320,12 @@ and not all of those have an entry.
 
 ## The gateway
 
+- [A key removed in place worked while lines were appended](gateway/appends-put-off-a-revocation.md)
 - [The balancer never used a gateway that had a new address](gateway/balancer-keeps-an-old-address.md)
 - [A keys file that kept changing revoked nothing](gateway/busy-keys-file.md)
+- [`echo` with `n` froze a gateway, and passed its bound on memory](gateway/echo-passed-the-memory-bound.md)
 - [An emptied keys file never revoked its keys](gateway/emptied-keys-file-never-revokes.md)
+- [The first ring that was back got every request that had waited](gateway/first-ring-back-gets-everything.md)
 - [A forbidden origin was answered if it had a key](gateway/forbidden-origin-with-a-key.md)
 - [Limits of gateways and credentials that stay](gateway/gateway-is-trusted.md)
 - [One gateway's read of a new keys file hid its writer from another](gateway/gateways-hide-a-keys-file-s-writer.md)
@@ -299,30 +335,39 @@ and not all of those have an entry.
 - [A gateway that did not own its keys file took a writer's pause for its end](gateway/keys-file-of-another-user.md)
 - [A broken keys file ended all rereading, and a half-saved one locked tenants out](gateway/keys-file.md)
 - [Keys that came from a pipe were revoked 0.7 s after the start](gateway/keys-from-a-pipe.md)
+- [One tenant's large documents got another's prompts refused](gateway/large-documents-starved-a-tenant.md)
 - [A very long tenant name ended the gateway](gateway/long-tenant-name.md)
+- [A made-up event id escaped refusal for load](gateway/made-up-event-id.md)
 - [Chats of many short messages froze the gateway](gateway/many-messages-freeze-the-gateway.md)
 - [A local proxy showed every tenant's metrics to strangers](gateway/metrics-behind-a-proxy.md)
 - [A 400 for a missing field had no `param`](gateway/missing-field-has-no-param.md)
+- [A gateway on a busy machine refused requests in a passing surge](gateway/passing-surge-was-refused.md)
 - [Readers of a keys file could hide its writer](gateway/readers-hide-a-keys-file-s-writer.md)
 - [`replace` cut the answer of a gateway that was cut off from the loader](gateway/replace-cuts-unheard-gateway.md)
 - [A burst of replays dropped the gateway's link, for ever](gateway/replays-drop-the-link.md)
 - [Requests took gigabytes against a bound of 512 MiB](gateway/request-memory.md)
 - [A gateway that every ring had shut out still passed `/health`](gateway/shut-out-gateway-stays-healthy.md)
 - [A slow reader's answer was cut, and looked complete behind nginx](gateway/slow-readers-cut.md)
+- [A slow save that began with new keys locked out the unchanged ones](gateway/slow-save-of-new-keys.md)
 - [Valid keys got 401 while the keys file was being written](gateway/slowly-saved-keys-file.md)
 - [A localhost page was refused, and repeated header fields were not counted](gateway/small-http-departures.md)
-- [A steady reader of about 2 KB/s is dropped](gateway/steady-reader-looks-idle.md)
+- [A steady reader of about 2 KB/s is dropped (open)](gateway/steady-reader-looks-idle.md)
 - [SIGTERM cut answers that clients were still reading](gateway/stop-cuts-unsent-answers.md)
 - [A stopping gateway ended streams that only waited for their link](gateway/stopping-gateway-ends-paced-replays.md)
 - [A stopping gateway gave up on a request in under a second](gateway/stopping-gives-up-early.md)
 - [A request that waited to be parsed had no time limit](gateway/unparsed-body-waits.md)
 - [A request's wait followed rings that could not answer it](gateway/waits-by-other-rings.md)
+- [What a stolen credential can still do](gateway/what-a-stolen-credential-keeps.md)
 - [A gateway that was paused through a reload said that no model was loaded](gateway/woken-gateway-says-no-model.md)
 
 ## Admission and tenants' shares
 
+- [A burst of short prompts froze the head](admission/burst-freezes-head.md)
 - [A canary doubled a tenant's limits](admission/canary-doubles-limits.md)
+- [Choices of a long cached prompt froze the head](admission/choices-of-long-prompts-freeze-head.md)
+- [In a full cache, a request's choices kept each other waiting for a minute](admission/choices-wait-for-each-other.md)
 - [A reload of a crowded ring refused every new request](admission/crowded-reload-refuses-everyone.md)
+- [A tenant within its limit got 429 beside a canary](admission/ended-session-still-counts.md)
 - [One request that lacked room blocked all tenants](admission/lack-of-room-blocks-all.md)
 - [Answers that take turns on a slow ring pause for many minutes](admission/long-pauses-on-a-slow-ring.md)
 - [One long prompt shut out short ones](admission/long-prompt-shuts-out-short-ones.md)
@@ -332,9 +377,14 @@ and not all of those have an entry.
 - [Shares of the cache did not hold in a live move](admission/no-share-in-live-move.md)
 - [A prompt that was paused in mid-step crashed the head](admission/paused-prompt-crashes-the-head.md)
 - [Two long prompts kept another tenant out of the cache](admission/pressed-prompts-keep-the-cache.md)
+- [A ring that had slowed refused streams after their 200](admission/refusal-after-the-status-line.md)
+- [Refusals went on for four minutes after a small crowd](admission/refusals-outlast-a-small-crowd.md)
 - [A request that was repeated often froze the head later](admission/repeated-request-freezes-head.md)
 - [Two rings passed a prompt to and fro for ever](admission/rings-pass-a-prompt-round.md)
+- [A head on another host gave a tenant a second allowance](admission/second-allowance-on-another-host.md)
+- [In a reload, a light tenant had its share of only one generation's microbatches](admission/share-of-one-generations-microbatches.md)
 - [Requests could be silent without bound](admission/silences-without-bound.md)
+- [A ring that missed its token gap reported spare capacity](admission/slow-ring-reports-spare-capacity.md)
 - [One tenant's streams took another's share of prefill](admission/streams-take-prefill.md)
 - [One tenant's own turns shut another out of the cache](admission/turn-takes-another-tenants-share.md)
 - [Turns in a full cache did nothing but replay](admission/turns-thrash.md)
@@ -352,6 +402,7 @@ and not all of those have an entry.
 - [Damage to the block that a stream was filling got a good checksum](hosts/damage-in-open-block-was-sealed.md)
 - [A failed `replace` moved a ring that waited](hosts/failed-replace-moves-waiting-ring.md)
 - [A full btrfs killed a stage](hosts/full-btrfs-killed-a-stage.md)
+- [A host that came straight back with an empty disk got no standby](hosts/host-that-fetches-again-gets-no-standby.md)
 - [A live move swamped the head](hosts/live-move-swamps-head.md)
 - [A ring's only host that dropped large packets was never moved](hosts/lone-host-drops-large-packets.md)
 - [A ring's only host kept its moved stages when it woke with no loader](hosts/lone-host-keeps-stages.md)
@@ -372,10 +423,16 @@ and not all of those have an entry.
 - [A spare that an operator had replaced stayed a standby](hosts/replaced-spare-stays-a-standby.md)
 - [Agents' memory rose with every reload](hosts/retired-heads-stay-in-memory.md)
 - [Plain traffic got a healthy last host moved](hosts/sampling-counts-as-slowness.md)
+- [A shortage of processor time that all hosts shared was blamed on the heads](hosts/shared-shortage-blames-heads.md)
 - [A low `hung_s` stopped a sound ring](hosts/short-hung-s-stops-ring.md)
 - [Connections that said nothing used up a node's files](hosts/silent-connections.md)
 - [A new loader or generation took a slow host for normal](hosts/slow-host-forgotten.md)
+- [Three kinds of slow host were never found](hosts/slow-hosts-that-did-not-stand-out.md)
 - [Stages moved to a host that the plan did not name](hosts/spare-that-no-plan-names.md)
+- [One host's frozen disk stops its ring (open)](hosts/stalled-disk-stops-the-ring.md)
+- [A link that stalled in a relay was never dialled again](hosts/stalled-link-is-never-redialled.md)
+- [A stopped keeper or parked process failed the next load](hosts/stopped-helper-fails-the-load.md)
+- [A standby with a stalled disk kept the next one out](hosts/stuck-standby-blocks-the-next.md)
 - [A stage that stuttered was not left](hosts/stuttering-stage-stays.md)
 - [A takeover and a stage's restart read the model's folder](hosts/takeover-reads-the-folder.md)
 - [In a ring of two hosts, a head that refused connections was never suspected](hosts/two-hosts-refused-dial.md)
@@ -388,10 +445,12 @@ and not all of those have an entry.
 - [A plug-in's big-endian weights changed their values in a stage](models/big-endian-weights.md)
 - [A number with bounds lost its exponent](models/bounded-number-loses-its-exponent.md)
 - [A step of 65536 between two bounds ended in `model_error`](models/bounded-step-fails-in-the-answer.md)
+- [A call with no opening brace passed for a mention](models/call-with-no-brace.md)
 - [A chat's answer began with a stray space](models/chat-begins-with-a-space.md)
 - [A class such as `[\s-']` was refused](models/class-with-space-and-hyphen.md)
 - [Ordinary schemas timed out once each had a process of its own](models/cold-schemas.md)
 - [A continued answer under a schema began its JSON again](models/continued-json-starts-again.md)
+- [A continued answer that went on with `<think>` lost its text](models/continued-mention-hid-the-answer.md)
 - [A costly pattern failed in one attempt and passed in another](models/costly-pattern-depends-on-attempt.md)
 - [A draft call became a real one if its block began within a sentence](models/draft-after-a-colon.md)
 - [A draft call became a real one if text came before the thinking](models/draft-call-after-text.md)
@@ -405,6 +464,7 @@ and not all of those have an entry.
 - [An `integer` with `enum` or `const` could be written `4.0`](models/integer-constant-with-a-fraction.md)
 - [JSON that named a tool became a call](models/json-text-becomes-a-call.md)
 - [Steps such as 1048576 were refused](models/large-steps-refused.md)
+- [A late tool result was refused, or shown after another call](models/late-result-under-a-strict-template.md)
 - [A folder's list of control tokens was ignored](models/listed-control-tokens.md)
 - [Under a response format, calls and JSON were confused](models/llama3-call-escapes-schema.md)
 - [Log probabilities spelled hidden thinking and stop strings](models/logprobs-spell-withheld-text.md)
@@ -423,8 +483,10 @@ and not all of those have an entry.
 - [Parameters that may be null escaped a strict tool's schema](models/nullable-parameters.md)
 - [A step or a bound led a model into zeros without end](models/number-led-into-endless-zeros.md)
 - [A number near a bound gained a digit](models/number-near-a-bound-gains-a-digit.md)
-- [Numbers that a mask still mishandles](models/numbers-that-a-mask-mishandles.md)
+- [A schema let a number run to `max_tokens`](models/number-ran-on.md)
+- [Numbers that a mask still mishandles (open)](models/numbers-that-a-mask-mishandles.md)
 - [An overlapping oneOf was taken for anyOf in keys](models/one-of-in-keys.md)
+- [A past `thought</think>answer` kept its thought in the prompt](models/past-thought-with-no-opening-tag.md)
 - [A pattern's dot and white space were Python's](models/pattern-dot.md)
 - [A pause of over 15 s made every stream under a schema replay](models/pause-replays-schema-streams.md)
 - [A plug-in's 64-bit ids changed the prompt](models/plug-in-ids.md)
@@ -441,14 +503,19 @@ and not all of those have an entry.
 - [One schema could crash, block or exhaust a gateway](models/schema-takes-the-gateway.md)
 - [Costly schemas held up every new schema in the last stage](models/schemas-block-the-last-stage.md)
 - [Streams under a schema were silent for 25 s after a kill](models/slow-resumed-masks.md)
+- [Four small slips in reading answers](models/small-slips-in-reading-answers.md)
 - [A schema's mask steers some valid answers](models/steered-answers.md)
 - [A stop string hid a waiting call](models/stop-string-hid-a-waiting-call.md)
-- [The manual did not say that `min_tokens` outranks `stop`](models/stop-string-within-min-tokens.md)
+- [A stop string within `min_tokens` was sent](models/stop-string-within-min-tokens.md)
+- [A call's closing tag in `stop_token_ids` cut an `enum` that spelled it](models/stop-token-cut-an-enum.md)
 - [A stop token cut JSON, with `stop`](models/stop-token-cuts-json.md)
+- [A stop token made a call of a draft](models/stop-token-made-a-draft.md)
 - [A template that edits text let a user forge a turn](models/template-joins-a-token.md)
+- [Thinking that followed some text came back as content](models/thinking-after-text.md)
 - [Thinking could not be turned off where the model opens it](models/thinking-off-ignored.md)
 - [A panic in the tokenizer ended the gateway](models/tokenizer-panic.md)
 - [Gateways with different versions of `tokenizers` gave different prompts](models/tokenizers-version.md)
+- [A stop string that never matched put a special token in the answer](models/unmatched-stop-showed-a-special-token.md)
 - [A result whose call was waiting got 400](models/waiting-result-was-refused.md)
 - [A line break after a call forced another call](models/white-space-forces-another-call.md)
 
@@ -462,7 +529,7 @@ and not all of those have an entry.
 - [An upgrade ended a canary whose host started late](upgrades/late-host-ends-a-renewed-canary.md)
 - [A late resend that an earlier release left out was billed after the upgrade](upgrades/late-resend-billed-across-the-upgrade.md)
 - [An upgrade was taken for a restore if the folder had once been moved](upgrades/moved-folder-taken-for-a-restore.md)
-- [A new loader forgets an older gateway for a moment](upgrades/new-loader-forgets-an-older-gateway-briefly.md)
+- [A new loader forgets an older gateway for a moment (open)](upgrades/new-loader-forgets-an-older-gateway-briefly.md)
 - [A new loader forgot an older gateway that was restarting](upgrades/new-loader-forgets-an-older-gateway.md)
 - [A late resend through a head of 0.6.0 was billed again](upgrades/older-head-bills-a-resend-again.md)
 - [An older standby looked well to a gateway that dropped large packets](upgrades/older-standby-gets-no-probe.md)
@@ -471,6 +538,7 @@ and not all of those have an entry.
 - [A rebuilt ledger called 0.5.0's usage complete without a gateway's tokens](upgrades/rebuilt-ledger-ignored-050-gateways.md)
 - [In an upgrade, an older gateway that had been restarting refused a true resend](upgrades/resend-to-a-restarting-older-gateway.md)
 - [Across the upgrade, a resend with a name or several text parts got 422](upgrades/resent-chat-refused-across-the-upgrade.md)
+- [After an upgrade, `rollback` kept the bad weights](upgrades/rollback-kept-the-old-default.md)
 - [On an upgraded journal, a rollback loaded the current weights again](upgrades/rollback-on-upgraded-journal.md)
 - [In a rolling upgrade, a sick gateway can get a sound head moved](upgrades/sick-gateway-moves-a-head.md)
 - [After an upgrade, the same `up` brought back replaced weights](upgrades/up-after-an-upgrade.md)
@@ -485,28 +553,38 @@ and not all of those have an entry.
 
 ## Commands
 
+- [`export --any-name` kept the folder's old name](commands/any-name-stays-bound.md)
 - [An argument that was not UTF-8 gave a traceback](commands/argument-not-utf-8.md)
-- [Ctrl-C just after a save gave a traceback and no JSON](commands/early-ctrl-c.md)
 - [`bench` ran Python files from a model's folder](commands/bench-imports-from-the-model.md)
+- [`status` called a broken generation "serving"](commands/broken-generation-was-called-serving.md)
+- [A canary's baseline included the traffic that it had slowed](commands/canary-baseline-included-its-harm.md)
 - [A canary hid an outage from `status --check`](commands/canary-hides-an-outage.md)
 - [`check` expected no outage from a swap that stopped all service](commands/check-misses-a-swaps-outage.md)
 - [Ctrl-C during imports gave a traceback and no JSON](commands/ctrl-c-during-imports.md)
 - [The hosts of a drained ring raised `RingserveNodeSilent`](commands/drained-rings-hosts-raise-an-alert.md)
 - [A drill tested no tenant that has limits, and passed](commands/drill-and-table-keys.md)
+- [Ctrl-C just after a save gave a traceback and no JSON](commands/early-ctrl-c.md)
 - [Exit statuses, `--json` after Ctrl-C and `check` on a host departed from the manual](commands/exit-statuses-and-json.md)
 - [An export by root left `cluster.json` unreadable to the nodes](commands/export-by-root-locked-out-nodes.md)
 - [A swap that failed and was restored raised no alert](commands/failed-swap-raises-no-alert.md)
 - [A web page or a proxy could read every tenant's metrics](commands/metrics-foreign-host.md)
 - [A mistyped signed URL printed its signature](commands/mistyped-url-prints-its-signature.md)
+- [An exported credential could be any node of its role](commands/nameless-credential-by-default.md)
+- [A loader's restart showed a false outage on the page](commands/new-loader-showed-an-outage.md)
 - [An amendment that another had overtaken exited 0](commands/overtaken-amendment-reports-success.md)
 - [A `replace` that an unload overtook left no history](commands/overtaken-replace-is-not-in-the-history.md)
 - [A `replace` that failed for one ring did not say that others had moved](commands/partial-replace-hides-what-moved.md)
 - [A refused load replaced the source's password](commands/refused-load-replaces-the-password.md)
 - [A repeated amendment did not wait for the old host's answers](commands/repeated-amendment-does-not-wait.md)
 - [A repeated `undrain` failed](commands/repeated-undrain-fails.md)
+- [A returned host was shown nowhere](commands/returned-host-was-not-shown.md)
+- [Rings did not name their model](commands/rings-did-not-name-their-model.md)
+- [Rotation left the monitor's token, HTTPS and some stores' certificates](commands/rotation-leaves-other-secrets.md)
+- [Another model's load wiped a canary's comparison](commands/second-model-wiped-a-comparison.md)
 - [`slow` refused `--reason`, though the manual lists it as a change](commands/slow-refuses-reason.md)
 - [`status` called a new load retired](commands/status-calls-a-new-load-retired.md)
 - [`status --check` exited 3 when no gateway could answer](commands/status-misses-no-service.md)
+- [The time left rose in a rolling reload](commands/time-left-rose-in-a-rolling-reload.md)
 - [Typos printed passwords and keys](commands/typos-print-secrets.md)
 - [`up` after `recover` loaded its old plan over the weights that served](commands/up-after-recover-loads-the-old-plan.md)
 - [`up PLAN` retired a model that the operator had loaded](commands/up-ends-another-model.md)
@@ -516,23 +594,31 @@ and not all of those have an entry.
 
 ## Weights and their sources
 
+- [Any node's credential fetched all weights](weights/any-credential-fetches-any-weights.md)
 - [A bucket's settings were mixed up, or ended in a panic](weights/bucket-settings.md)
 - [`check` deleted a running load's download](weights/check-deletes-a-download.md)
+- [A `check` beside a `load` made it serve another source's model](weights/check-swapped-a-load-s-model.md)
 - [Damage in the command's cache became the model](weights/damaged-cache-is-pinned.md)
 - [Two releases with equal times and sizes passed for one](weights/equal-etags.md)
 - [A power cut emptied the example's weights](weights/example-is-not-synced.md)
 - [What a failed load had fetched was deleted](weights/failed-fetch-is-pruned.md)
 - [A standby that was still fetching was chosen over a ready one](weights/fetching-standby-is-chosen.md)
 - [A corrected netrc file was never read](weights/first-password.md)
+- [A gateway could not get a file that no host had fetched](weights/gateway-could-not-get-a-template.md)
 - [A grown file or a stray index was never mended](weights/grown-file.md)
 - [A model that was republished during `load` served half old and half new](weights/half-old-half-new.md)
+- [A source that sat half uploaded was loaded as it was](weights/half-uploaded-source.md)
 - [A folder that was put back was never offered](weights/late-folder.md)
 - [A supplier that had not heard of a load denied having its weights](weights/leader-offers-an-older-generation.md)
 - [`--manifest` missed that the model's link had been switched](weights/manifest-behind-a-link.md)
 - [A right manifest was refused beside Git LFS pointers](weights/manifest-beside-pointers.md)
+- [A manifest served a file that had been deleted](weights/manifest-missed-a-deleted-file.md)
 - [`--manifest` waited 44 s in silence for a source behind a firewall](weights/manifest-waits-for-a-firewall.md)
+- [Mirrors with different releases were served as one model](weights/mirrors-gave-a-mixed-model.md)
 - [A bucket that answers 403 for missing keys failed a load](weights/missing-key-is-refused.md)
+- [A manifest of 0.8.0 missed files that had been added](weights/old-manifest-missed-new-files.md)
 - [A source's short outage failed `load`, and the file started over](weights/outage-ends-a-download.md)
+- [A power cut after a load lost the fetched weights](weights/power-cut-lost-fetched-weights.md)
 - [A load failed in 3 s while the host with the folder restarted](weights/restarting-holder.md)
 - [After `check`, a `load` during an upload served half of each release](weights/second-try-mixes-releases.md)
 - [A whole prefix was downloaded, a token's newline failed hosts, and a 405 was a missing file](weights/small-faults-of-sources.md)

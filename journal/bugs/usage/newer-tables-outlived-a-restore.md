@@ -1,6 +1,7 @@
 # After an old dump was restored, a final export came out lower
 
 Found by an independent tester, a model, in the part `operator`, with `old-dump-changes-a-final-export.py`.
+`old-dump-makes-the-ledger-damaged.py` showed the same cause.
 
 **How it showed.** A complete export had 40 tokens where it once had 80.
 

@@ -33,7 +33,7 @@ whose ETag is a hash of other bytes than it sends is found out only by a host th
 whose ETags are no hashes, such as nginx. Such a source thus sends one more copy, also of tensors that every host holds. While a
 host is silent, a manifest whose folder no other machine has cannot be loaded.
 
-**A bug that this caused.** One 503 ended a comparison, and so the load (a model's `manifest-load-fails-on-a-rare-503.py`). It now waits
+**A bug that this caused.** One 503 ended a comparison, and so the load (a model's `manifest-load-fails-in-a-short-outage.py`). It now waits
 out an outage as a download does: `test_a_manifest_s_comparison_outlasts_an_outage`.
 A manifest of the hub was refused offline (`offline-manifest-is-refused.py`). It is now compared with the named commit, or the last
 fetch: `test_offline_a_manifest_is_compared_with_the_last_fetch`.

@@ -6,6 +6,9 @@ Their ids, such as K72 and F13, are from lists that are not kept here. The manua
 `clients`, `core` and `operator` tested 0.8.0, and the `fixes-` folders tested the fixes. The models that made the fixes wrote
 `guards-deploy/rotation-strict.py` and `clients/text-thinking-off-is-ignored.py`, to replace two earlier scripts that were wrong.
 
+`second/` has the later testers' finds. Its `clients`, `core` and `operator` tested b53a1cce, and its `fixes-` folders tested the fixes
+that followed. Each of its `-strict.py` scripts replaces one that no longer fits.
+
 Run a script from the project's root, once `.ci/run` has set up `.venv`. Many need root.
 
 ```sh
