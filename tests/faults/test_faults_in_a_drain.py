@@ -11,6 +11,7 @@ from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 
 ENDLESS = {"prompt": "Hello", "max_tokens": 20_000, "ignore_eos": True, "stream": True}
+KEY = {"Idempotency-Key": "k"}
 
 
 @contextmanager
@@ -33,7 +34,7 @@ def stream_in_a_drain(cluster):
     old = cluster.plan(ring("east", "h1 h2", 2), stand_in=pace)
     new = cluster.plan(ring("east", "h1", 2), model=cluster.model(2, 2), stand_in=pace)
     cluster.up(old, "--gateways", 2, "--spare-hosts", "h3")
-    with event_ids(cluster.gateways[0]) as ids:
+    with event_ids(cluster.gateways[0], **KEY) as ids:
         first = next(ids)
         cluster.load(new, "--no-wait")
         wait_for(lambda: state(cluster) == "draining", "a drain")
@@ -61,8 +62,9 @@ def replace(cluster):
 def test_another_gateway_can_still_resume_a_stream_of_the_draining_ring(cluster, event):
     with stream_in_a_drain(cluster) as first:
         event(cluster)
-        with event_ids(cluster.gateways[1], **{"Last-Event-ID": first}) as ids:
-            assert all(next(ids, None) for _ in range(50))
+        for headers in KEY, KEY | {"Last-Event-ID": first}:
+            with event_ids(cluster.gateways[1], **headers) as ids:
+                assert all(next(ids, None) for _ in range(25))
 
 
 def test_an_answer_that_ends_while_its_only_gateway_is_dead_can_be_resumed(cluster):
@@ -70,18 +72,17 @@ def test_an_answer_that_ends_while_its_only_gateway_is_dead_can_be_resumed(clust
     cluster.up(cluster.plan(east, stand_in=pace))
     new = cluster.plan(east, model=cluster.model(2, 2), stand_in=pace)
     gateway, body = cluster.gateways[0], ENDLESS | {"max_tokens": 100}
-    resend = {"Idempotency-Key": "k"}
-    with event_ids(gateway, body, **resend) as ids:
+    with event_ids(gateway, body, **KEY) as ids:
         count = len(list(ids))
     with event_ids(gateway, ENDLESS | {"stream_options": {"include_event_ids": False}}):
         cluster.load(new, "--no-wait")
         wait_for(lambda: state(cluster) == "draining", "a drain")
-        with event_ids(gateway, body, **resend) as ids:
+        with event_ids(gateway, body, **KEY) as ids:
             first = next(ids)
             cluster.kill("gw1")
     back_at = now() + 10
     wait_for(lambda: now() > back_at, "the gateway's next start")
     cluster.restart("gw1")
     wait_for(cluster.all_joined, "the gateway")
-    with event_ids(gateway, body, **resend, **{"Last-Event-ID": first}) as ids:
+    with event_ids(gateway, body, **KEY, **{"Last-Event-ID": first}) as ids:
         assert len(list(ids)) == count - 1
