@@ -28,13 +28,13 @@ def state(cluster):
 
 
 @contextmanager
-def stream_in_a_drain(cluster):
+def stream_in_a_drain(cluster, **headers):
     """Yield the id of its first event. It runs through the first of two gateways."""
     pace = {"batch_ms": 20}
     old = cluster.plan(ring("east", "h1 h2", 2), stand_in=pace)
     new = cluster.plan(ring("east", "h1", 2), model=cluster.model(2, 2), stand_in=pace)
     cluster.up(old, "--gateways", 2, "--spare-hosts", "h3")
-    with event_ids(cluster.gateways[0], **KEY) as ids:
+    with event_ids(cluster.gateways[0], **headers) as ids:
         first = next(ids)
         cluster.load(new, "--no-wait")
         wait_for(lambda: state(cluster) == "draining", "a drain")
@@ -61,6 +61,14 @@ def replace(cluster):
 @pytest.mark.parametrize("event", [crash, pause, replace])
 def test_another_gateway_can_still_resume_a_stream_of_the_draining_ring(cluster, event):
     with stream_in_a_drain(cluster) as first:
+        event(cluster)
+        with event_ids(cluster.gateways[1], **{"Last-Event-ID": first}) as ids:
+            assert all(next(ids, None) for _ in range(50))
+
+
+@pytest.mark.parametrize("event", [crash, pause, replace])
+def test_another_gateway_still_takes_a_resend_for_the_draining_ring(cluster, event):
+    with stream_in_a_drain(cluster, **KEY) as first:
         event(cluster)
         for headers in KEY, KEY | {"Last-Event-ID": first}:
             with event_ids(cluster.gateways[1], **headers) as ids:

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import Leave
+from tests.known.marks import known
 from tests.loader.losses import LOSSES, ON_H1, loaded
 from tests.loader.scenes import never_starts, serving
 from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, why
@@ -146,6 +147,13 @@ def test_a_load_that_only_hosts_know_is_not_stopped_unless_the_operator_says_so(
     assert behind.placed() == {(2, "east", "h2")}
     assert behind.recover(start_empty=True) == op.Done()
     assert behind.placed() == set()
+
+
+@known("`recover` takes loads only from gateways")
+def test_a_load_that_only_hosts_have_heard_survives_a_recovery(behind):
+    behind["h2"].up = True
+    assert behind.recover() == op.Done()
+    assert behind.routes() == {(2, "east")}
 
 
 def test_nodes_that_return_after_a_recovery_halt_nothing_and_bring_only_tombstones(behind):
