@@ -2,9 +2,8 @@
 
 The control leaves out --checksum. Needs rsync.
 """
-import subprocess, time
+import os, subprocess
 from rig import CONTROL, main
-from stores import attempt
 
 def scenario(rig):
     rig.boot(hosts=("h1", "h2", "h3"), gateways=("gw1",))
@@ -20,7 +19,8 @@ def scenario(rig):
         rig.joined(4)
     cycle("rsync", "-a", every, copy)
     rig.run("load", b); first = rig.answer()
-    cycle("rsync", "-a", "--delete", *([] if CONTROL else ["--checksum"]), copy, every)
+    cycle("rsync", "-a", "--delete", *([] if CONTROL else [os.environ.get("HOW", "--checksum")]), copy, every)
+    print([(e["action"], e["generation"]) for e in rig.json("history")["events"]], os.listdir(rig.cluster))
     rig.run("load", c); second = rig.answer()
     return first[1] == second[1], f"before the restore {first}, after it {second}"
 main(scenario)
