@@ -1,5 +1,6 @@
-"""How the kernel's scheduler has treated this thread."""
+"""How the kernel's scheduler has treated this thread, or another process."""
 
+import os
 from pathlib import Path
 
 
@@ -10,3 +11,25 @@ def ran_and_waited_s() -> tuple[float, float]:
     except OSError:
         return 0, 0
     return int(ran_ns) / 1e9, int(waited_ns) / 1e9
+
+
+def ran_s(pid: int) -> float:
+    """The processor time of all its threads, or 0 if it has gone."""
+    try:
+        user, system = _stat(Path(f"/proc/{pid}"))[11:13]
+    except OSError:
+        return 0
+    return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
+
+
+def is_runnable(pid: int) -> bool:
+    """Whether any of its threads has a processor, or waits for one."""
+    try:
+        return any(_stat(thread)[0] == b"R" for thread in Path(f"/proc/{pid}/task").iterdir())
+    except OSError:
+        return False
+
+
+def _stat(folder: Path) -> list[bytes]:
+    """The fields after the name."""
+    return (folder / "stat").read_bytes().rpartition(b")")[2].split()

@@ -193,10 +193,18 @@ class Shell:
 
     async def tick(self) -> None:
         while True:
+            self._note_waits()
             self._core.tick(clock.now())
             self._drain()
             self.stages.tick()
             await asyncio.sleep(TICK_S)
+
+    def _note_waits(self) -> None:
+        for ring in self._core.rings.values():
+            for stage in ring.stages.values():
+                if stage.pid:
+                    is_runnable = stage.is_silent and processor.is_runnable(stage.pid)
+                    stage.scheduled(processor.ran_s(stage.pid), is_runnable)
 
     async def shut_down(self) -> None:
         """Leave no process, and then mark the stages' usage as whole."""

@@ -7,10 +7,12 @@
 - A process that fails, or hangs, is killed and started again: at once the first time, and then
   after a back-off. What was measured of its cost stays.
 - Time is counted in the agent's ticks, so a pause of the whole host makes no stage overdue.
+- Nor does a wait for a processor: a stage feels a shortage long before its idle agent does.
 """
 
 from __future__ import annotations
 
+import math
 from collections import deque
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
@@ -48,6 +50,8 @@ OVERDUE_FACTOR = 20
 """A step is overdue after this many times its measured cost, and `MIN_OVERDUE_S` at least."""
 MIN_OVERDUE_S = 1.0
 UNTIMED_OVERDUE_S = 20.0
+MAX_EXCUSED_S = 9.0
+"""Of one step's waits for a processor. A stage that spins on a busy host must still be found."""
 STALL_FACTOR = 3
 MIN_STALL_S = 0.025
 """A step has stood still if it took `STALL_FACTOR` times its cost, and this much more."""
@@ -203,6 +207,11 @@ class Supervisor:
         self._age_s = 0.0
         self._silent_s = 0.0
         """Since it was last given a step, or answered one."""
+        self._excused_s = 0.0
+        """How much of that silence it has waited for a processor."""
+        self._processor_s = 0.0
+        self._granted_s = math.inf
+        """The processor time that it got since the last tick, if it wants more."""
         self._timed = False
         self._busy = 0.0
         self._ran_s = 0.0
@@ -211,6 +220,10 @@ class Supervisor:
     @property
     def loaded(self) -> bool:
         return self.state in STEPS_HELD
+
+    @property
+    def is_silent(self) -> bool:
+        return self._silent_s > 0
 
     def happen(self, event: Event) -> None:
         self.state = LIFE[self.state][event]
@@ -362,6 +375,11 @@ class Supervisor:
         if self.cost.row_s:
             self._failures = 0
 
+    def scheduled(self, processor_s: float, is_runnable: bool) -> None:
+        """Take the kernel's view before a tick. Its count of waits lacks the one under way."""
+        self._granted_s = max(0, processor_s - self._processor_s) if is_runnable else math.inf
+        self._processor_s = processor_s
+
     def tick(self, elapsed_s: float, leased: bool) -> str:
         """Let time pass. If the process has hung, say how."""
         self._age_s += 0 if self.awaits_weights else elapsed_s
@@ -377,8 +395,10 @@ class Supervisor:
         # A stage that holds its output for want of a lease is not at fault.
         excused = self.state in HOLDING and not leased and not self.overdue_s
         if self.loaded and (self.steps or self.memory.resizing is not None) and not excused:
+            earlier_s = self._excused_s if self._silent_s else 0
+            self._excused_s = min(earlier_s + max(0, elapsed_s - self._granted_s), MAX_EXCUSED_S)
             self._silent_s += elapsed_s
-            self.overdue_s = max(0, self._silent_s - self._allowed_s())
+            self.overdue_s = max(0, self._silent_s - self._excused_s - self._allowed_s())
         # Safeguard: a hung stage is killed
         return "the stage hung on a batch" if self.overdue_s > plan.limits.hung_s else ""
 
