@@ -84,7 +84,7 @@ def test_with_no_ring_left_requests_end_in_an_error_within_the_stated_time(
         "error",
         "refused",
     ]
-    # The ring counts as recovering until the loader gives the host up.
+    # Busy cores allow only a loose bound. `test_stated_waits.py` has the exact one.
     waited_s = max(e.ended_at for e in endings) - killed_at
     assert waited_s < 5 + Reload().place_s
     record_property("seconds (aim 5)", round(waited_s, 2))

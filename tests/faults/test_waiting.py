@@ -30,13 +30,14 @@ def test_a_reset_of_the_gateway_s_link_loses_no_cache(cluster, start, record_pro
 
 
 def test_a_stream_waits_for_a_stage_that_takes_longer_to_load_than_stall_s(cluster, start):
-    run = start(cluster.plan(EAST, stand_in=BRISK | {"load_s": 8}, limits={"stall_s": 3}))
+    """The agent itself must be back within `stall_s`, also on busy cores."""
+    run = start(cluster.plan(EAST, stand_in=BRISK | {"load_s": 19}, limits={"stall_s": 14}))
     sent = run.send(completion(answer=150))
     run.streams(1)
     killed_at = now()
     cluster.kill("h2", whole_host=True)  # A stage alone would find its weights still loaded.
     cluster.restart("h2")
-    assert sent.result().outcome == "complete" and run.longest_gap(killed_at) > 3
+    assert sent.result().outcome == "complete" and run.longest_gap(killed_at) > 14
     run.judge()
 
 

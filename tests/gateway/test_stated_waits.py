@@ -3,12 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.gateway.rings import RECOVERY_GAP_S
 from ringserve.protocol.control import Current
-from ringserve.protocol.health import RESTART_S
 from ringserve.protocol.plan.schema import Limits
 from tests.gateway.rig import SERVING, Rig, begun, load, ring_id
-from tests.known.marks import known
+from tests.health.scenes import loaded
 from tests.loader.world import World, plan
 
 SHORT = Limits(stall_s=5, queue_s=5)
@@ -25,12 +23,14 @@ def waits_after_a_lost_host(limits, *, hangs_up):
     world["h2"].up = False
     if hangs_up:
         world.hang_up("h2")
+        rig.report(1, "a", healthy=False, recovering=True)  # Its last heartbeat is still fresh.
     rig.report(1, "a", healthy=False)
     fresh, lost_at, waits = rig.ask(), rig.now, {}
     while len(waits) < 2 and rig.now < lost_at + 200:
         world.run(0.5)
         recovering = tuple(ring_id(1, "a") for _ in world.core._recovering)
-        rig.call("from_loader", Current(rig.now, recovering))
+        awaited = tuple(ring_id(1, "a") for _ in world.core._awaited)
+        rig.call("from_loader", Current(rig.now, recovering, awaited=awaited))
         rig.wait(0.5)
         for client in stream, fresh:
             if client.code:
@@ -44,10 +44,15 @@ def test_requests_end_after_stall_s_or_queue_s_when_a_host_falls_silent(limits):
     assert waits == pytest.approx((limits.stall_s, limits.queue_s), abs=1)
 
 
-def test_a_killed_agent_counts_as_recovering_only_for_its_time_to_restart():
-    assert max(waits_after_a_lost_host(SHORT, hangs_up=True)) <= RESTART_S + RECOVERY_GAP_S + 1
+@pytest.mark.parametrize("limits", [Limits(), SHORT])
+def test_requests_end_after_stall_s_or_queue_s_when_a_killed_agent_never_returns(limits):
+    waits = waits_after_a_lost_host(limits, hangs_up=True)
+    assert waits == pytest.approx((limits.stall_s, limits.queue_s), abs=1)
 
 
-@known("a gateway counts a ring as recovering for 10 s after the loader has given its host up")
-def test_requests_end_after_stall_s_or_queue_s_when_a_killed_agent_never_returns():
-    assert waits_after_a_lost_host(SHORT, hangs_up=True) == pytest.approx((5, 5), abs=1)
+def test_a_ring_with_a_standby_is_recovering_from_the_moment_that_an_agent_is_killed():
+    world = loaded()
+    world["h3"].up = False
+    world.hang_up("h3")
+    world.run(1.5)
+    assert world.core._recovering and not world.core._awaited

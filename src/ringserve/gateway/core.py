@@ -279,6 +279,8 @@ class Gateway:
                 generation = self.rings.generations.get(ring.generation)
                 if generation and not (view and view.drained):
                     generation.recovering_at = now
+                    if ring not in message.awaited:
+                        generation.mending_at = now
 
     def heard_horizon(self, horizon: float) -> None:
         """From now on, no resend that was born before this Unix time gets a session."""
@@ -499,6 +501,7 @@ class Gateway:
             view.heard_at = min(now, view.heard_at + paused_s)
         for generation in self.rings.generations.values():
             generation.recovering_at = min(now, generation.recovering_at + paused_s)
+            generation.mending_at = min(now, generation.mending_at + paused_s)
         for host, heard_at in self._heard_at.items():
             self._heard_at[host] = min(now, heard_at + paused_s)
         for request in self.answers.requests.values():

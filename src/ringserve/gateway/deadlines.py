@@ -64,7 +64,8 @@ class Deadlines:
                 suits = generation.is_default and generation.model == self._model
             else:
                 suits = request.fixed == generation.number
-            if suits and generation.is_coming(self._now) and waited_s < generation.recovery_s:
+            is_coming = generation.extends(self._now, self._limits.queue_s)
+            if suits and is_coming and waited_s < generation.recovery_s:
                 return True
         return False
 
@@ -90,4 +91,5 @@ def _longest_silence_s(generation: Generation) -> float:
 
 def _patience_s(now: float, generation: Generation) -> float:
     """How long a request of this generation may see no progress."""
-    return generation.recovery_s if generation.is_coming(now) else generation.limits.stall_s
+    stall_s = generation.limits.stall_s
+    return generation.recovery_s if generation.extends(now, stall_s) else stall_s

@@ -50,6 +50,8 @@ class Generation:
     """Why the tokenizer failed to load."""
     recovering_at: float = float("-inf")
     """When a head or the loader last said that one of its rings is on its way back."""
+    mending_at: float = float("-inf")
+    """Likewise, but not for a ring that only waits for an agent which may never return."""
     broken: dict[RingId, float] = field(default_factory=dict)
     """When each placement of its rings last broke."""
     rolled_back: bool = False
@@ -104,6 +106,12 @@ class Generation:
     def is_coming(self, now: float) -> bool:
         """Whether it is being placed, or one of its rings is on its way back."""
         return not self.begun or now - self.recovering_at <= RECOVERY_GAP_S
+
+    def extends(self, now: float, limit_s: float) -> bool:
+        """Whether a request may wait past this limit. The hope for a lost agent is no reason."""
+        is_awaited = self.recovering_at > self.mending_at
+        gap_s = min(limit_s, RECOVERY_GAP_S) if is_awaited else RECOVERY_GAP_S
+        return not self.begun or now - self.mending_at <= gap_s
 
     @property
     def recovery_s(self) -> float:
@@ -213,7 +221,7 @@ class RingView:
         self.unreported_rows = 0
         self.unreported_sessions = 0
         if report.recovering and not self.drained:
-            self.generation.recovering_at = now
+            self.generation.recovering_at = self.generation.mending_at = now
         if self.state == RingState.DRAINING and report.tokens_left:
             self.ends_by = min(self.ends_by, now + report.tokens_left * self.slow_gap_s)
 

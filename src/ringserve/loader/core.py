@@ -146,6 +146,7 @@ class Loader:
         """By link. The one that has been silent for longest comes first."""
         self._asking: dict[int, Node] = {}
         self._recovering: tuple[RingId, ...] = ()
+        self._awaited: tuple[RingId, ...] = ()
         self._requests: dict[int, _Request] = {}
         self._outlooks: dict[int, Outlook] = {}
         self.marks = marks.Marks(self._journal, self.fleet)
@@ -492,6 +493,7 @@ class Loader:
         runs.follow_rings(self._journal, self.fleet)
         review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)
         self._recovering = moves.recovering(review)
+        self._awaited = moves.awaited(review, self._recovering)
 
     def _judge_hosts(self) -> None:
         review = self._review
@@ -517,7 +519,8 @@ class Loader:
         for node in self._asking.values():
             if node.asked_at is not None:
                 rings = self._recovering if node.role == "gateway" else ()
-                current = control.Current(node.asked_at, rings, unix_time)
+                awaited = self._awaited if rings else ()
+                current = control.Current(node.asked_at, rings, unix_time, awaited=awaited)
                 self._review.messages.append((node.link, current))
                 node.asked_at = None
         self._asking.clear()

@@ -92,6 +92,20 @@ def recovering(review: Review) -> tuple[RingId, ...]:
     return tuple(found)
 
 
+def awaited(review: Review, recovering: tuple[RingId, ...]) -> tuple[RingId, ...]:
+    """Those of the rings that have lost an agent, and have no standby to take its place."""
+    state, fleet = review.state, review.fleet
+    return tuple(
+        ring.id
+        for ring in (state.rings() if recovering else ())
+        if ring.id in recovering
+        and not (ring.move or ring.outgoing)
+        and any(host in fleet.hung_up_at for host in fleet.silent(ring.hosts))
+        and ring.state == RingState.SERVING  # One that drains may borrow a standby.
+        and set(ring.ring.standby) <= set(ring.hosts)
+    )
+
+
 def loading_hosts(fleet: Fleet, ring: LiveRing) -> list[str]:
     """The new hosts of a move that have not yet loaded their stages."""
     stages = fleet.incoming_stages(ring) if ring.state.has_stages else []

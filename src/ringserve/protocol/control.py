@@ -298,6 +298,8 @@ class Current(Struct, frozen=True, tag=True):
     """The loader's, between the status and this answer. Usage is dated by that clock alone."""
     mark: Mark | None = None
     """To be stored, and presented with every later `Join`."""
+    awaited: tuple[RingId, ...] = ()
+    """Those of `recovering` for which nothing is being done: an agent has ended, and may return."""
 
 
 class Hold(Struct, frozen=True, tag=True):
