@@ -1,7 +1,7 @@
 # Loosened and flaky tests
 
 A model that wrote none of these tests went through them for 0.9.0, on three cores. The K numbers are those of the round's list of known bugs.
-It changed no product code. No old script showed its bug again. Five bounds do not hold, and are expected failures. One test still fails on a starved core.
+It changed no product code. No old script showed its bug again. Five bounds did not hold. A second model then fixed one, and a cause of K79. Four remain expected failures, and one test may still fail on a starved core.
 
 **Not done here:** K53 (three clean runs of the whole suite) and K65 (10,000 fresh seeds). K9 had been done.
 
@@ -31,12 +31,9 @@ and other triggers were not run. The last column is the project's own test, most
 
 ## 13.3 s against a stated 5
 
-A killed agent has 3.5 s to restart, and the loader calls its ring recovering meanwhile. A gateway believes that word for 10 s more, so that a replay has time to show
-progress. A trace of the real gateway showed just that. The test on processes now asserts the manual's wait for a recovering ring, and
-`tests/gateway/test_stated_waits.py` joins the two cores on a simulated clock. A silent host costs `stall_s` or `queue_s`, to within a second. A killed one costs at most 14.5 s.
-
-But a ring whose host has been given up is not recovering, so the wait of 5 s is **an expected failure**. The loader could take its word back at once. That was not tried, since an agent
-that takes over 3.5 s to start would then lose streams under a short `stall_s`, and `test_a_stream_waits_for_a_stage_that_takes_longer_to_load_than_stall_s` would fail on busy cores.
+A killed agent had 3.5 s to restart, and the loader called its ring recovering meanwhile. A gateway believed that word for 10 s more.
+That is [fixed](../bugs/gateway/killed-agent-outlasts-the-stated-wait.md), and real processes now take 5.2 s. The test on processes keeps a loose bound, and
+`tests/gateway/test_stated_waits.py` joins the two cores on a simulated clock. There a silent or killed host costs `stall_s` or `queue_s`, to within a second.
 A wrong guess: that any lost host does this. A silent one is never called recovering.
 
 ## Loosened tests
@@ -60,15 +57,17 @@ A wrong guess: that any lost host does this. A silent one is never called recove
 |---|---|
 | K19 | **Not reproduced, and no cause found.** Its time is simulated. Fifteen runs, twelve with fixed and different hash seeds, gave the same 4,391 rows/s against a bound of 4,250. Twelve other seeds of the ring gave 4,366 to 4,426 and no late request. The commit that failed was not tried |
 | K55 | **Not reproduced.** Two clusters and a busy loop shared one core, and each loader was killed ten times for 5 s, so that redials had their longest pause. Nothing moved, and no request failed. `test_late_nodes.py` covers joins up to 10 s late |
-| K79 | **Reproduced, with two causes, of which one remains.** See below |
+| K79 | **Reproduced, with two causes that are fixed, and a third that is not traced.** See below |
 
 Three clusters, two busy loops and bursts of other work shared a core. Two of 15 runs of the mirror's takeover failed, and in both the loader took a host for slow in the first prefill.
 Once that spent the standby ("stage 2 takes 2.3 times as long as it did"), so the test waited in vain for copies. The mirror's own starvation, which had been blamed, played no part.
 The other run began five moves in 20 s, and called each off.
 
 After `91815744`, which moves no host for a shared shortage, that did not come back in 18 runs. But two of them failed otherwise. The first stage's first prefill was overdue, so the standby began to load
-"a hung stage", and was called off 0.7 s later. No answer suffered. The checker convicts that second process, since its record has no fault. It was not loosened. Any test with a standby can fail so if a step gets
-under a twentieth of its speed for over a second.
+"a hung stage", and was called off 0.7 s later. No answer suffered. The checker convicts that second process, since its record has no fault. It was not loosened: [the product was wrong](../bugs/hosts/starved-stage-called-hung.md).
+
+Just before that fix, one of three runs waited 120 s in vain for the mirror's copies **with no move in the loader's log**. That was not traced, and the fix is not aimed at it.
+So the mirror's own starvation may play a part after all. Three runs after the fix passed.
 
 ## The tests of older bugs
 
@@ -78,6 +77,13 @@ A script looked up the tests that the 378 entries of 0.8.0 name. For 206 all exi
 Two fixes had lost their test. Each was broken on purpose, and the nearby tests passed while the new one failed: an export's hash that depends on its pages, and an archiver beside a replica in a quorum.
 
 Three old bugs are now the design, and tests demand them: a plain `rollback` joins a failed `rollback N`, an empty keys file revokes nothing, and a call is made after an unclosed `<think>` in mid-answer.
+Each was then run on real processes, and held against the promises of 0.8.0. None breaks one, so none was changed:
+
+| What happened | Why it breaks no promise |
+|---|---|
+| After three loads and a failed `rollback 1`, two plain rollbacks joined it and exited with 1. With the folder back, a third served the first weights. `rollback 2` then worked | G13 has the loader keep trying a failed rollback, and by G11 a second one changes nothing. The operator had named those weights, and no command reported a false success |
+| An empty or blank keys file kept the key, and `status` showed `api_keys_rejected` with the remedy. A file with only a comment gave 401 | X7 promises exactly this |
+| `Well. <think>`, a new line, a call and the model's own end gave the call, with the tag in `content` and no `reasoning`. Cut by `max_tokens`, it was `reasoning` and no call. A tag that began the answer gave no call either way | By A12 thinking yields no call, and its source says that there is thinking only if the prompt ends with the tag or the answer begins with it. Nothing returned as thinking gave a call. A risk remains: a model that thinks late, drafts a call and ends without closing has it made. Those are the same tokens as a stray tag before a real call |
 
 These 73 entries were matched to a test of today, mostly by their titles and old tests' names. Each of those tests was read.
 
