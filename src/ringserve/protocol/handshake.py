@@ -71,7 +71,7 @@ def name_in_use(role: str, name: str) -> str:
     return f"another {role} named {name} is running"
 
 
-class Hello(msgspec.Struct, frozen=True, tag=True):
+class Hello(msgspec.Struct, frozen=True, tag=True, omit_defaults=True):
     version: int
     software: str
     cluster_id: str
