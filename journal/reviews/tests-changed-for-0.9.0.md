@@ -80,6 +80,8 @@ moved test with its old form. Nobody else has checked what it put back or wrote.
 | The users of `rot` | The same assertions. Two of them no longer go through the command |
 | `test_loads.py`, `test_what_a_failed_load_fetched_is_kept_with_no_budget` | The same assertions, on a source with hashes for ETags. Their old scenes were not put back, since the expected failure for W4 shows the cause |
 | `test_leaving.py` | The expected failure wanted a lone gateway left, for nowhere. Its replacement is also on real processes |
+| `test_a_stream_waits_for_a_stage_that_takes_longer_to_load_than_stall_s` | **A fault test whose times changed,** both by 11 s. Accepted: loading still outlasts `stall_s` by 5 s, and on busy cores the old form needed a wait that F1 forbids. Each form passed once on the fix |
+| `test_stated_waits.py` | Stricter: its exact test now passes, and replaces the loose one |
 | The tests of a leaked loader's key | Expected failures again, since dbe7b6b9 undid the fix |
 | The other edits to guarantees.md | Narrower limits, or ones that 0.8.0 had on another page (A13, S1) |
 | Safeguards' entries | Five of the six changed ones were run, and each was caught. The seal's only follows a new name |
@@ -107,7 +109,7 @@ one case, but for `test_a_continued_mention_opens_no_thinking_wherever_it_was_cu
 
 | Test | Verdict |
 |---|---|
-| `test_a_load_that_goes_round_a_hung_host_does_not_wait_for_the_broken_ring_s_room` | It gave a whole load 20 s. Now it waits for the event, and a test of the core holds the wait to 5 to 6 s |
+| `test_a_load_that_goes_round_a_hung_host_does_not_wait_for_the_broken_ring_s_room` | It gave a whole load 20 s. Now it waits for the event, and a test of the core holds the wait for room to between 5 and 10 s |
 | `test_a_gateway_that_hangs_while_it_stops_is_left` | It raised if the gateway finished before the pause. Mended, though such a run shows nothing |
 | `test_standstills.py` | Limits kept. With six tests on two cores, the worst of three runs took 6.9 s of 15, 11.7 of 45, and 4.3 of 20 |
 | `test_faults_in_a_drain.py` | Its waits are the faults' lengths. Under that load, the dead gateway was back after 13 s of 30 |
