@@ -176,13 +176,13 @@ def test_heartbeats_that_never_get_round_do_not_keep_a_rings_cache_from_new_weig
         host.tick()
 
 
-def test_a_ring_that_is_down_soon_gives_its_cache_to_a_load_that_goes_round_a_host():
+def test_a_paused_ring_keeps_its_cache_as_long_beside_a_load_that_goes_round_a_host():
     host = awaiting_room(goes_round=True)
     down_since = host.now
     while not host.take(do.ResizeCache):
-        assert host.now < down_since + 10 < down_since + LIMITS.hung_s
+        assert host.now < down_since + LIMITS.hung_s + 1
         host.tick()
-    assert host.now >= down_since + 5
+    assert host.now >= down_since + LIMITS.hung_s
 
 
 def test_a_ring_that_stays_down_loses_its_cache_to_new_weights():

@@ -36,9 +36,6 @@ from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.ring import CacheSize, Heartbeat, StageCost
 from ringserve.protocol.tier import Labels
 
-GONE_ROUND_S = 5.0
-"""A ring that is down keeps its cache this long from a load that leaves one of its hosts out."""
-
 
 @dataclass
 class Host:
@@ -139,9 +136,9 @@ class HostedRing:
                 self.stage_said(index, Failed(hang), now)
             stage.start_if_due(now)
             stage.memory.tick(elapsed_s)
-            down_s = self._longest_down_s(stage)
+            hung_s = stage.load.plan.limits.hung_s
             # Safeguard: a ring that is down gives up its cache
-            if stage.loaded and self._slot(index).device.must_forfeit(stage.memory, down_s):
+            if stage.loaded and self._slot(index).device.must_forfeit(stage.memory, hung_s):
                 self._lose_stage(index, "gave its cache to another generation", now)
                 stage.empty_cache()
             # Safeguard: a ring that is down shrinks its tier
@@ -153,16 +150,6 @@ class HostedRing:
             # Safeguard: a draining placement ends with its lease
             if placement < self._shared.newest_served and not pipeline.member.lease.holds(now):
                 pipeline.lose("its lease lapsed while it drained", now)
-
-    def _longest_down_s(self, stage: Supervisor) -> float:
-        """A newer ring that needs all the same hosts could do nothing with the room."""
-        hung_s = stage.load.plan.limits.hung_s
-        goes_round = any(
-            other.load.generation > stage.load.generation
-            and not set(stage.ring.hosts) <= set(other.ring.hosts)
-            for other in self._slot(stage.index).stages
-        )
-        return min(hung_s, GONE_ROUND_S) if goes_round else hung_s
 
     def stage_said(
         self, index: int, message: Ready | Held | Resized | Moved | Failed, now: float
