@@ -1,7 +1,7 @@
 """One fault in a drain loses no stream, on real processes."""
 
 import re
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import httpx
 import pytest
@@ -23,8 +23,8 @@ def event_ids(gateway, body=ENDLESS, **headers):
         yield (each[1] for each in found if each)
 
 
-def state(cluster):
-    return cluster.json("status")["loads"][0]["state"]
+def state(cluster, index=0):
+    return cluster.json("status")["loads"][index]["state"]
 
 
 @contextmanager
@@ -94,3 +94,19 @@ def test_an_answer_that_ends_while_its_only_gateway_is_dead_can_be_resumed(clust
     wait_for(cluster.all_joined, "the gateway")
     with event_ids(gateway, body, **KEY, **{"Last-Event-ID": first}) as ids:
         assert len(list(ids)) == count - 1
+
+
+def test_a_swap_round_a_lost_head_does_not_wait_for_streams_whose_clients_have_left(cluster):
+    """`stall_s` outlasts the test's wait."""
+    tables = {"stand_in": {"batch_ms": 20}, "limits": {"stall_s": 3 * HANG_S}}
+    old = cluster.plan(ring("east", "h1 h2", 2), **tables)
+    tables |= {"model": cluster.model(2, 2), "reload": {"strategy": "swap"}}
+    new = cluster.plan(ring("east", "h3 h2", 2), **tables)
+    cluster.up(old, "--gateways", 2, "--spare-hosts", "h3")
+    with ExitStack() as clients:
+        streams = [clients.enter_context(event_ids(gateway)) for gateway in cluster.gateways]
+        assert all(next(ids, None) for ids in streams for _ in range(25))
+        with cluster.paused("h1"):
+            clients.close()
+            cluster.load(new, "--no-wait")
+            wait_for(lambda: state(cluster, -1) == "serving", "generation 2")

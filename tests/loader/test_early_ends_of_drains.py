@@ -4,9 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.host.keeper.holdings import ORPHAN_S
-from ringserve.protocol.control import Leave
+from ringserve.loader.drains import DESERTED_S
+from ringserve.protocol.control import Current, Leave
 from ringserve.protocol.sessions import HOLD_S, RingReport
-from tests.gateway.rig import DRAINING, END, IDLE, SERVING, Rig, load
+from tests.gateway.rig import DRAINING, END, IDLE, SERVING, Rig, load, ring_id
 from tests.loader.scenes import PAIR, Answering
 from tests.loader.world import plan
 
@@ -117,3 +118,34 @@ def test_a_draining_ring_takes_resends_at_every_gateway_after_a_live_move():
     rig.ask("Hi", key=key)
     rig.wait(2)
     assert [each.ring for each in rig.opens] == [new]
+
+
+@pytest.mark.parametrize("other", ["idle", "waiting", "silent"])
+def test_a_broken_ring_is_deserted_only_on_the_word_of_every_gateway(other):
+    world = draining(Answering("h1 h2 h3", "g1 g2"))
+    old = (world.core.state.live[1].rings["east"].id,)
+    world["h2"].up = False
+    world["g2"].busy = True
+    world["g1"].unused = old
+    world["g2"].unused = () if other == "waiting" else old
+    world["g2"].up = other != "silent"
+    world.run(DESERTED_S - 1)
+    assert not world["g1"].deserted
+    world.run(15)
+    assert world["g1"].deserted == (old if other == "idle" else ())
+
+
+@pytest.mark.parametrize("meanwhile", ["nothing", "a resend", "a recovery"])
+def test_a_gateway_gives_up_a_deserted_ring_unless_the_word_is_stale(meanwhile):
+    rig, key = idle_gateway_in_a_drain()
+    old = (ring_id(1, "a"),)
+    rig.report(1, "a", healthy=False, intact=True, **OTHERS_STREAMS)
+    rig.wait(4)
+    assert (rig.status.unused, rig.status.drained) == (old, ())
+    if meanwhile == "a resend":
+        rig.ask("Hi", key=key)
+    elif meanwhile == "a recovery":
+        rig.report(1, "a", **OTHERS_STREAMS)
+    rig.call("from_loader", Current(rig.now, deserted=old))
+    rig.wait(2)
+    assert rig.status.drained == (old if meanwhile == "nothing" else ())

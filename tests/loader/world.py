@@ -54,6 +54,8 @@ class Node:
     """What reached its socket while it was paused."""
     said_at: float = 0
     recovering: tuple = ()
+    unused: tuple = ()
+    deserted: tuple = ()
     bad_models: set = field(default_factory=set)
     crashing_models: set = field(default_factory=set)
     slow_models: set = field(default_factory=set)
@@ -297,6 +299,7 @@ class World:
             self.core.node_said(self.now, node.link, verified)
         elif isinstance(message, control.Current):
             node.recovering, node.mark = message.recovering, message.mark
+            node.deserted = message.deserted
         elif isinstance(message, Marked):
             node.mark = message.mark
         elif isinstance(message, control.Hold) and node.known:
@@ -338,7 +341,7 @@ class World:
                 for a, *_ in node.rings()
                 if a.load.plan.model in node.bad_models | node.slow_models
             }
-            status = control.GatewayStatus(self.now, sequence, drained, unready)
+            status = control.GatewayStatus(self.now, sequence, drained, unready, unused=node.unused)
             trials, healthy = tuple(node.trials()), node.answering
             status = msgspec.structs.replace(status, trials=trials, healthy=healthy)
         else:

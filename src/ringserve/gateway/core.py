@@ -281,6 +281,9 @@ class Gateway:
                     generation.recovering_at = now
                     if ring not in message.awaited:
                         generation.mending_at = now
+            if message.deserted:
+                self.answers.emptied = True
+                self._note_drains(now, message.deserted)
 
     def heard_horizon(self, horizon: float) -> None:
         """From now on, no resend that was born before this Unix time gets a session."""
@@ -427,7 +430,7 @@ class Gateway:
         self.answers.emptied = True
         self._note_drains(now)
 
-    def _note_drains(self, now: float) -> None:
+    def _note_drains(self, now: float, deserted: tuple[RingId, ...] = ()) -> None:
         if not self.answers.emptied:
             return
         self.answers.emptied = False
@@ -437,6 +440,7 @@ class Gateway:
         # An outgoing placement's answers need the next one if it breaks, and so do their resends.
         in_use = {view.id.unplaced for view in self.rings.views.values() if view.sessions}
         for view in self.rings.views.values():
+            view.unused = False
             if view.outgoing:
                 unused = not view.sessions
             else:
@@ -446,8 +450,10 @@ class Gateway:
             is_reachable = view.head not in self._unreachable
             # Safeguard: a ring is kept while its streams may be resumed
             unused = unused and not may_be_resumed(now, view, is_reachable=is_reachable)
-            if view.leaving and unused and not self.router.may_use(now, view):
-                view.drained = True
+            if view.leaving and unused:
+                view.unused = not (view.healthy or view.id.generation in awaited)
+                if (view.unused and view.id in deserted) or not self.router.may_use(now, view):
+                    view.drained = True
         self._send_status(now, only_news=True)
 
     def _send_status(self, now: float, *, only_news: bool = False) -> None:
@@ -463,6 +469,7 @@ class Gateway:
             tuple(self._unreachable.values()),
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
             held=sum(request.ring is None for request in self.answers.waiting.values()),
+            unused=tuple(view.id for view in self.rings.views.values() if view.unused),
             api_keys=self.api_keys,
             full=self.saturation.was_full(now),
         )

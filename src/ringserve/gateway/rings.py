@@ -150,6 +150,8 @@ class RingView:
     """A later placement of this ring is in force."""
     on_trial: bool = False
     drained: bool = False
+    unused: bool = False
+    """It is leaving and broken, and no request here waits for it."""
     draining_since: float = 0
     ends_by: float = math.inf
     """The earliest time by which, at any report in its drain, all its answers were due to end."""

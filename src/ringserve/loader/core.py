@@ -145,6 +145,7 @@ class Loader:
         self._nodes = OrderedDict[int, Node]()
         """By link. The one that has been silent for longest comes first."""
         self._asking: dict[int, Node] = {}
+        self._deserted: tuple[RingId, ...] = ()
         self._recovering: tuple[RingId, ...] = ()
         self._awaited: tuple[RingId, ...] = ()
         self._requests: dict[int, _Request] = {}
@@ -492,6 +493,7 @@ class Loader:
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
         review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)
+        self._deserted = drains.deserted(review)
         self._recovering = moves.recovering(review)
         self._awaited = moves.awaited(review, self._recovering)
 
@@ -520,7 +522,10 @@ class Loader:
             if node.asked_at is not None:
                 rings = self._recovering if node.role == "gateway" else ()
                 awaited = self._awaited if rings else ()
-                current = control.Current(node.asked_at, rings, unix_time, awaited=awaited)
+                deserted = self._deserted if node.role == "gateway" else ()
+                current = control.Current(
+                    node.asked_at, rings, unix_time, awaited=awaited, deserted=deserted
+                )
                 self._review.messages.append((node.link, current))
                 node.asked_at = None
         self._asking.clear()

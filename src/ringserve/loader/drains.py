@@ -6,6 +6,8 @@
 - A gateway that is out of contact does not know of the drain, and could keep the ring busy for
   ever. So what it alone may still run gets `UNHEARD_S`, unless the head says that it has closed,
   or has handed over.
+- Each gateway keeps a broken ring for the streams that may wait at the others. Only the loader can
+  tell that none has any. It tells them so, and they end the drain, since one may just have got one.
 - A loader that hears no node at all may be the one that is cut off, so it counts no time.
 """
 
@@ -15,8 +17,12 @@ from ringserve.loader import records
 from ringserve.loader.live import LiveRing
 from ringserve.loader.review import Review
 from ringserve.loader.state import State
+from ringserve.protocol.control import RingState
+from ringserve.protocol.fence import RingId
 
 UNHEARD_S = 180.0
+DESERTED_S = 5.0
+"""A client that has left one gateway has this long to turn up at another."""
 
 
 def note_absences(review: Review) -> None:
@@ -42,6 +48,21 @@ def note_idle_rings(review: Review) -> None:
     idle = [ring.id for ring in resting if review.idle(ring, state.rested_at)]
     if idle:
         review.journal.write(records.RingsIdle(tuple((at.generation, at.ring) for at in idle)))
+
+
+def deserted(review: Review) -> tuple[RingId, ...]:
+    """The broken draining rings for which no request waits at any gateway."""
+    gateways = review.fleet.gateways
+    if not gateways or review.state.gateways.keys() - gateways.keys():
+        return ()
+    return tuple(
+        ring.id
+        for ring in review.state.rings()
+        if ring.state == RingState.DRAINING
+        and not (ring.move or ring.outgoing or review.fleet.healthy(ring))
+        and all(ring.id in each.unused or ring.id in each.drained for each in gateways.values())
+        and review.waited("deserted", ring.id) >= DESERTED_S
+    )
 
 
 def is_stuck(review: Review, ring: LiveRing) -> bool:

@@ -95,6 +95,7 @@ class Node:
     device_bytes: int = 0
     host_bytes: int = 0
     drained: frozenset[RingId] = frozenset()
+    unused: frozenset[RingId] = frozenset()
     healthy: frozenset[RingId] = frozenset()
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
@@ -169,6 +170,7 @@ class Node:
             self.host_bytes = status.host_bytes
         else:
             self.drained = frozenset(status.drained)
+            self.unused = frozenset(status.unused)
             self.healthy = _shared_set(status.healthy)
             self.unready = status.unready
             self.requests = status.requests
@@ -188,7 +190,7 @@ class Node:
         health = [(at, report.healthy) for at, report in self.reports.items()]
         heard = [each.state for each in self.neighbours.values()]
         of_agent = states, health, heard, self.staged, self.problem
-        of_gateway = self.drained, self.unready, self.trials, self.healthy
+        of_gateway = self.drained, self.unused, self.unready, self.trials, self.healthy
         return self.sequence, self.fetching_news, of_agent, of_gateway
 
 

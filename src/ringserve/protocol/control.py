@@ -282,6 +282,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     full: bool = False
     """It has lately been at the limit of its one core, and so refused requests."""
     fetching: tuple[Fetching, ...] = ()
+    unused: tuple[RingId, ...] = ()
+    """Broken rings that it keeps only for the streams that may wait at other gateways."""
 
 
 class Leave(Struct, frozen=True, tag=True):
@@ -300,6 +302,8 @@ class Current(Struct, frozen=True, tag=True):
     """To be stored, and presented with every later `Join`."""
     awaited: tuple[RingId, ...] = ()
     """Those of `recovering` for which nothing is being done: an agent has ended, and may return."""
+    deserted: tuple[RingId, ...] = ()
+    """For a gateway: the rings that every gateway has called `unused` or `drained`."""
 
 
 class Hold(Struct, frozen=True, tag=True):
