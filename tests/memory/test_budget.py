@@ -195,3 +195,11 @@ def test_a_ring_that_stays_down_loses_its_cache_to_new_weights():
     assert not host.take(do.StartStage)
     host.say(Resized())
     assert [each.load.generation for each in host.take(do.StartStage)] == [8]
+
+
+def test_a_pause_of_8_s_costs_no_cache_while_a_load_leaves_one_of_the_ring_s_hosts_out():
+    host = awaiting_room(goes_round=True)
+    end = host.now + 8
+    while host.now < end:
+        host.tick()
+    assert not host.take(do.ResizeCache)
