@@ -1,0 +1,13 @@
+# A host that only an earlier plan named becomes a spare
+
+Found by the simulator: seed 44651203672 at 12ad71df, as "duplicate stage" and "misplaced stage".
+
+**How it showed.** Generation 1 gave h3 up for h4. Generation 3, which did not name h3, gave h4 up for s1. Then h3
+became a standby of generations 6 and 7, which did not name it either, and took h2's stages. The duplicate is that move.
+
+**Cause.** `State._place` forwards `replaced[h3]` to s1. `standbys.has_left` then takes h3 to have left any ring in
+which s1 stands in, no matter for whom. The checker is right.
+
+**Open.** No fix was tried. One must keep the spare of a plan made with `--keep-hosts`, which relies on the same clause.
+
+**Test.** `test_a_host_that_only_an_earlier_plan_named_gets_no_stages` is expected to fail.
