@@ -335,6 +335,7 @@ and not all of those have an entry.
 - [A gateway that did not own its keys file took a writer's pause for its end](gateway/keys-file-of-another-user.md)
 - [A broken keys file ended all rereading, and a half-saved one locked tenants out](gateway/keys-file.md)
 - [Keys that came from a pipe were revoked 0.7 s after the start](gateway/keys-from-a-pipe.md)
+- [With no ring left, requests waited 13 s against a stated 5](gateway/killed-agent-outlasts-the-stated-wait.md)
 - [One tenant's large documents got another's prompts refused](gateway/large-documents-starved-a-tenant.md)
 - [A very long tenant name ended the gateway](gateway/long-tenant-name.md)
 - [A made-up event id escaped refusal for load](gateway/made-up-event-id.md)
@@ -431,6 +432,7 @@ and not all of those have an entry.
 - [Stages moved to a host that the plan did not name](hosts/spare-that-no-plan-names.md)
 - [One host's frozen disk stops its ring (open)](hosts/stalled-disk-stops-the-ring.md)
 - [A link that stalled in a relay was never dialled again](hosts/stalled-link-is-never-redialled.md)
+- [A stage that waited for a processor was called hung](hosts/starved-stage-called-hung.md)
 - [A stopped keeper or parked process failed the next load](hosts/stopped-helper-fails-the-load.md)
 - [A standby with a stalled disk kept the next one out](hosts/stuck-standby-blocks-the-next.md)
 - [A stage that stuttered was not left](hosts/stuttering-stage-stays.md)

@@ -2,7 +2,7 @@
 
 from ringserve.protocol.control import GatewayStatus
 from tests.known.marks import known
-from tests.loader.scenes import EAST, STALL_S, begin, rings_of
+from tests.loader.scenes import EAST, STALL_S, begin, lose, rings_of
 from tests.loader.world import World, plan
 
 
@@ -16,4 +16,16 @@ def test_a_swap_waits_for_a_silent_gateway_for_as_long_as_its_streams_do():
     gateway.up = False
     begin(world, plan("b", EAST, strategy="swap"))
     world.run(STALL_S - 10)
+    assert world.states()[1] == "draining"
+
+
+@known("a load that can mend an outage does not wait for the agent whose crash began it")
+def test_a_swap_waits_for_an_agent_that_crashed_just_before_its_drain():
+    world = World("h1 h2 h3")
+    world.load(plan("a", {"east": "h1 h2"}))
+    world["g1"].busy = True
+    world.hang_up("h2")
+    lose(world, "h2")
+    begin(world, plan("b", {"east": "h1 h3"}, strategy="swap"))
+    world.run(10)
     assert world.states()[1] == "draining"
