@@ -66,6 +66,7 @@ and not all of those have an entry.
 - [A load that lost a host in the old one's drain left nothing to serve](loads/late-failure-after-the-drain.md)
 - [Two loads that failed late left nothing that answers](loads/late-failure-is-not-undone.md)
 - [`load` confirmed a plan whose move had failed](loads/load-confirms-a-move-that-failed.md)
+- [A load follows an unfinished `replace` in silence](loads/load-follows-a-replace-in-silence.md)
 - [`load` left stages on a host that no plan named](loads/load-is-silent-about-a-replaced-host.md)
 - [A load onto drained hosts failed, and took traffic later](loads/load-onto-drained-hosts-stays-wanted.md)
 - [A load that went round a hung host waited 30 s for room](loads/load-waits-for-a-broken-ring-s-room.md)
@@ -119,6 +120,7 @@ and not all of those have an entry.
 - [Under `swap`, a draining ring moved onto a host of the new generation](loads/swap-shares-a-standby.md)
 - [A swap stopped the only ring that answered, and its failure was not undone](loads/swap-stops-the-only-ring.md)
 - [A swap beside a dead ring answered nothing for a minute](loads/swap-waits-beside-a-dead-ring.md)
+- [A swap round a lost head waited a minute for streams that nobody had](loads/swap-waits-for-streams-that-nobody-has.md)
 - [A canary made a third generation on a host](loads/three-generations-on-a-host.md)
 - [`unload` did not name a host whose former machine still had the stages](loads/two-machines-one-name.md)
 - [The undo of an amendment withdrew a canary that answered everything](loads/undo-destroys-a-canary.md)
@@ -137,6 +139,7 @@ and not all of those have an entry.
 - [A base backup confirmed commits in a quorum](store/backup-in-a-quorum.md)
 - [`backup` copied a damaged file, and could not finish on a slow link](store/backup-of-damage.md)
 - [A base backup under another loader passed for a crash](store/base-backup-on-a-new-machine.md)
+- [A restore with `rsync -a --checksum` passes for a restart](store/checksum-restore-goes-unnoticed.md)
 - [A `chmod -R` made the store a copy, and a journal that was put back alone did not](store/chmod-makes-a-copy.md)
 - [One generation number named two sets of weights after every disk was put back](store/copied-disks-reuse-generation.md)
 - [A copied store reused a generation's number, and passed while few nodes knew better](store/copies-pass-as-restarts.md)
@@ -403,6 +406,7 @@ and not all of those have an entry.
 - [Damage to the block that a stream was filling got a good checksum](hosts/damage-in-open-block-was-sealed.md)
 - [A failed `replace` moved a ring that waited](hosts/failed-replace-moves-waiting-ring.md)
 - [A full btrfs killed a stage](hosts/full-btrfs-killed-a-stage.md)
+- [A host that only an earlier plan named becomes a spare](hosts/host-of-an-earlier-plan-becomes-a-spare.md)
 - [A host that came straight back with an empty disk got no standby](hosts/host-that-fetches-again-gets-no-standby.md)
 - [A live move swamped the head](hosts/live-move-swamps-head.md)
 - [A ring's only host that dropped large packets was never moved](hosts/lone-host-drops-large-packets.md)

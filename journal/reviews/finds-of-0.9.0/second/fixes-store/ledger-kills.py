@@ -27,7 +27,7 @@ def scenario(rig):
             os.kill(pid, random.choice([signal.SIGKILL, signal.SIGTERM]))
     [t.join() for t in ts]; time.sleep(8)
     print({o[1][-200:] for o in outs if o[0]}, bad)
-    u = rig.run("usage", "--until", moment(), "--require-complete", "--json", check=False)
+    u = rig.run("usage", "--until", moment(), "--by", "tenant", "--require-complete", "--json", check=False)
     p = rig.status()["problems"]
     return bool(p or u.returncode or str(sum(got)) not in u.stdout), f"{sum(got)} {p} {' '.join(u.stdout.split())[:500]}"
 main(scenario)
