@@ -3,7 +3,6 @@
 import pytest
 
 from ringserve.proof.simulator.books import InMemory
-from ringserve.protocol.usage import Closed
 from tests.known.marks import given, known
 from tests.usage.books import Books
 
@@ -11,30 +10,6 @@ from tests.usage.books import Books
 @pytest.fixture
 def books():
     return Books(InMemory())
-
-
-@known("a run from before the recovery and one from after it pass for a log with no hole")
-def test_an_absent_node_keeps_its_gap_if_it_returns_on_an_old_disk(books):
-    """The copy is from between two runs, and only the lost journal knew of the second."""
-    books.checkpoint(10)
-    books.report("h6", closed=(Closed(books.runs["h6"], 0, whole=True),))
-    books.silent.add("h6")
-    del books.journal[books.runs["h6"]]
-    books.checkpoint(10)
-    backup, old_disk = books.db.image(), books._logs["h6"][:]
-    books.begin("h6")
-    del books.journal[books.runs["h6"]]
-    books.named = (("agent", "h6"),)
-    books.lose_ledger(backup)
-    books.checkpoint(10)
-    books.accept_loss()
-    books.send(1)
-    books.checkpoint(10)
-    given("h6" in books.gaps())
-    books._logs["h6"], books._unsent["h6"] = old_disk, old_disk[:]
-    books.restart("h6")
-    books.checkpoint(10)
-    assert "h6" in books.gaps()
 
 
 @known("a rebuilt ledger does not know that the log came after the export")

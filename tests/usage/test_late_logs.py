@@ -120,7 +120,7 @@ def test_a_run_in_a_backup_does_not_vouch_for_an_absent_node_s_new_disk(has_its_
         del books._logs["h6"], books._unsent["h6"]
     books.restart("h6")
     books.checkpoint(10)
-    assert books.gaps() == "" if has_its_disk else "h6 lost power or its disk" in books.gaps()
+    assert ("h6 was stopped" if has_its_disk else "h6 lost power or its disk") in books.gaps()
 
 
 @pytest.mark.parametrize("event", ["a recovery", "an upgrade"])

@@ -29,22 +29,52 @@ def stand_in(db: Database, named: Collection[Node], runs: Iterable[Run], now: fl
     write_accounts(db, [Account(run, stands_in=True) for run in made_up])
 
 
-def note_returns(db: Database, on_disk: Mapping[Node, Iterable[int]]) -> None:
-    """Only the runs that a node still has count. A backup also knows those of its earlier disks."""
+def note_returns(db: Database, on_disk: Mapping[Node, Iterable[int]]) -> list[tuple[str, Gap]]:
+    """End the wait for each node that is back. Return the gaps that this leaves, by its name.
+
+    Only the runs that a node still has count. A backup also knows those of its earlier disks.
+    """
     unsettled = read_accounts(db).values()
     waiting = [each for each in (*unsettled, *_written_off(db)) if each.stands_in]
     reported = {_node(each) for each in unsettled if each.through}
     if not any(_node(each) in reported for each in waiting):
-        return
+        return []
+    left = []
     real = read_accounts(db, {run for each in waiting for run in on_disk.get(_node(each), ())})
     for account in waiting:
         node, since = _node(account), account.run.since
         own = [real[n] for n in on_disk.get(node, ()) if n in real and _node(real[n]) == node]
+        earlier = [each for each in own if _began(each) <= since]
         # A node sends its oldest log first, and each run that is known is awaited in its own name.
-        if any(each.through >= since for each in own) and any(a.run.since <= since for a in own):
+        if earlier and any(each.through >= since for each in own):
             account.whole = True
             write_accounts(db, [account])
             update(db)
+            if not _spans(max(earlier, key=lambda each: each.booked_through), since):
+                back = min(_began(each) for each in own if each.through >= since)
+                left.append((account.run.name, _time_away(account, back)))
+    return [(name, gap) for name, gap in left if gap.since < gap.until]
+
+
+def _began(account: Account) -> float:
+    return account.run.since or account.first_at
+
+
+def _spans(account: Account, recovery: float) -> bool:
+    """Whether this run's log, or else its own gap, covers the time of the recovery.
+
+    If not, its disk may be a copy from before another run, which only the lost journal knew.
+    """
+    if max(account.through, account.ended_at) < recovery:
+        return False
+    return account.whole or recovery <= max(account.through, account.run.idle_since)
+
+
+def _time_away(account: Account, back: float) -> Gap:
+    cause = f"{account.node} was stopped during the recovery, or has returned on an old disk"
+    since = max(account.run.since, account.written_off_at)
+    gap = make_gap((account.run.number, cause), cause, since, back)
+    return replace(gap, accepted=account.written_off_at > 0)
 
 
 def accepted(db: Database, until: float) -> list[Gap]:

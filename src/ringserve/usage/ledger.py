@@ -82,8 +82,15 @@ class Ledger:
                 # Safeguard: a node that is absent at a recovery is awaited
                 absent.stand_in(db, journaled.named, journaled.runs.values(), now)
             if journaled.named:
-                absent.note_returns(db, on_disk or {})
+                self._note_returns(on_disk or {}, closed)
         return [number for number, account in accounts.items() if account.is_settled]
+
+    def _note_returns(self, on_disk: Mapping[absent.Node, Sequence[int]], closed: float) -> None:
+        for name, gap in absent.note_returns(self._db, on_disk):
+            if gap.accepted:
+                gaps.put_loss(self._db, gap)
+            elif closed < gap.until:
+                gaps.add_gap(self._db, name, gap.cause, None, max(gap.since, closed), gap.until)
 
     def _follow(self, account: Account, run: Run, closed: float) -> bool:
         earlier = account.gap(closed)

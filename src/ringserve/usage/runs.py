@@ -38,11 +38,13 @@ class Account(msgspec.Struct, array_like=True):
     """See `absent`."""
     named_at: float = 0
     """When a recovery last named its node."""
+    first_at: float = 0
+    """If the journal lacks it, the time of the first work that its log shows."""
 
     def note_work(self, at: float = 0) -> None:
         """After a loss of the journal, a run's log is older than the journal's word of it."""
         if self.run.since == NEVER:
-            self.run = replace(self.run, since=0)
+            self.run, self.first_at = replace(self.run, since=0), at
         elif 0 < at < self.run.since:
             self.run = replace(self.run, since=at)
 
