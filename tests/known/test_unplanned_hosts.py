@@ -1,24 +1,10 @@
-"""Two ways in which a load comes to use a host that its plan does not name."""
+"""A load comes to use a host that its plan does not name."""
 
 import pytest
 
 from ringserve.protocol import operator as op
-from tests.loader.scenes import in_force, loaded, lose, with_standbys
+from tests.loader.scenes import loaded
 from tests.loader.world import PIN, plan
-
-
-@pytest.mark.xfail(strict=True, reason="any host that the standby once relieved becomes a spare")
-def test_a_host_that_only_an_earlier_plan_named_gets_no_stages():
-    world = with_standbys("h7", {"east": "h1 h2"})
-    lose(world, "h2")
-    world.load(plan("b", {"east": "h1 h3"}, "h7"))
-    world.run(5)
-    lose(world, "h3")
-    assert in_force(world, 2) == (1, "h1 h7")
-    world["h2"].up = True
-    world.run(70)
-    lose(world, "h1", 20)
-    assert (2, "east", "h2") not in world.placed()
 
 
 @pytest.mark.xfail(strict=True, reason="a load's notes miss a move made before its rings exist")

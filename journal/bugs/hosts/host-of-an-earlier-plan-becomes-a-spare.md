@@ -8,6 +8,9 @@ became a standby of generations 6 and 7, which did not name it either, and took 
 **Cause.** `State._place` forwards `replaced[h3]` to s1. `standbys.has_left` then takes h3 to have left any ring in
 which s1 stands in, no matter for whom. The checker is right.
 
-**Open.** No fix was tried. One must keep the spare of a plan made with `--keep-hosts`, which relies on the same clause.
+**Fix.** That clause now holds only for the plans that need it: those made with `--keep-hosts`, which have a standby in
+use and no word of the host that it freed. Such a plan still takes any host that this standby has relieved.
 
-**Test.** `test_a_host_that_only_an_earlier_plan_named_gets_no_stages` is expected to fail.
+**Test.** `test_a_host_that_only_an_earlier_plan_named_gets_no_stages`.
+
+**Cost.** None.

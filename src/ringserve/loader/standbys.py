@@ -62,10 +62,11 @@ def dismiss(review: Review, host: str) -> None:
 
 def has_left(state: State, ring: LiveRing, host: str) -> bool:
     """A later plan that gives the replacement stages of its own has no more use for the host."""
-    replacement = state.replaced.get(host)
-    return replacement in ring.hosts and (
-        replacement in ring.ring.standby or host in ring.first_hosts + _written(state, ring).hosts
-    )
+    replacement, written = state.replaced.get(host), _written(state, ring)
+    # A plan on today's hosts has a standby in use, and no word of the host that it freed.
+    inherits = replacement in ring.ring.standby and any(h in written.hosts for h in written.standby)
+    is_named = host in ring.first_hosts + written.hosts + written.standby
+    return replacement in ring.hosts and (is_named or inherits)
 
 
 def _written(state: State, ring: LiveRing) -> Ring:
