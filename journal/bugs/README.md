@@ -406,7 +406,7 @@ and not all of those have an entry.
 - [Damage to the block that a stream was filling got a good checksum](hosts/damage-in-open-block-was-sealed.md)
 - [A failed `replace` moved a ring that waited](hosts/failed-replace-moves-waiting-ring.md)
 - [A full btrfs killed a stage](hosts/full-btrfs-killed-a-stage.md)
-- [A host that only an earlier plan named becomes a spare](hosts/host-of-an-earlier-plan-becomes-a-spare.md)
+- [A host that only an earlier plan named became a spare](hosts/host-of-an-earlier-plan-becomes-a-spare.md)
 - [A host that came straight back with an empty disk got no standby](hosts/host-that-fetches-again-gets-no-standby.md)
 - [A live move swamped the head](hosts/live-move-swamps-head.md)
 - [A ring's only host that dropped large packets was never moved](hosts/lone-host-drops-large-packets.md)

@@ -1,4 +1,4 @@
-# A host that only an earlier plan named becomes a spare
+# A host that only an earlier plan named became a spare
 
 Found by the simulator: seed 44651203672 at 12ad71df, as "duplicate stage" and "misplaced stage".
 
