@@ -286,6 +286,8 @@ and not all of those have an entry.
 - [A gateway that started while its predecessor stopped never read that one's usage](usage/successor-ignored-its-predecessor.md)
 - [Tokens in the gateway's socket were billed at an answer's end, a kill or a half-close](usage/unsent-ends-billed.md)
 - [Tokens that never left the gateway's machine were billed](usage/unsent-tokens-billed.md)
+- [An absent node that returned on an old disk had no gap](usage/absent-node-on-an-old-disk.md)
+- [A rebuilt ledger drops a late log from the next bill](usage/rebuilt-ledger-dates-a-late-log-afresh.md)
 - [Limits of usage that remain](usage/usage-limits-that-remain.md)
 - [A zone after a date was read as a time of day](usage/zone-read-as-a-time.md)
 

@@ -114,3 +114,13 @@ one case, but for `test_a_continued_mention_opens_no_thinking_wherever_it_was_cu
 | `test_standstills.py` | Limits kept. With six tests on two cores, the worst of three runs took 6.9 s of 15, 11.7 of 45, and 4.3 of 20 |
 | `test_faults_in_a_drain.py` | Its waits are the faults' lengths. Under that load, the dead gateway was back after 13 s of 30 |
 | `test_a_member_whose_program_dies_is_started_again`, `test_a_rotation_locks_a_copy_out_of_a_running_store` | Each passed once on one core. **Not mended:** under heavy load, their authors saw the first time out in `up` once, and the second take 240 s |
+
+## Read afterwards by another model, which wrote none of them
+
+- `test_a_paused_ring_keeps_its_cache_as_long_beside_a_load_that_goes_round_a_host` demands the promised `hung_s` again. Accepted.
+- `test_a_run_in_a_backup_does_not_vouch_for_an_absent_node_s_new_disk[True]` now demands a gap where it demanded none. The
+  ledger cannot tell that disk from an old copy, and a gap is the safe side. Accepted.
+- The testers' `refused-load-replaces-the-password.py` exits 2, since its stale load is now refused earlier, in other words.
+  With exit status 1 taken for the refusal, it passes, and it still shows the bug on 0.8.0. Nobody else has checked that change.
+- Their `failed-fetch-is-thrown-away.py` exits 1 again. Its outage now meets the command's own full read of the source, which a
+  retry repeats. That is the known issue of manifests that save no download.
