@@ -7,7 +7,7 @@ from ringserve.deploy import contents, folder, install, inventory
 from ringserve.protocol.cluster import Cluster
 from tests.certificates import certificate
 
-WHEEL = "ringserve-0.9.0-py3-none-any.whl"
+WHEEL = "ringserve-0.10.0-py3-none-any.whl"
 
 
 class Services(install.Files):
