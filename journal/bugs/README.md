@@ -641,6 +641,9 @@ and not all of those have an entry.
 - [A cancelled async request ran on, and was billed](clients/cancelled-request-runs-on.md)
 - [A stream that its caller closed was resumed and billed to its end](clients/closed-stream-is-resumed.md)
 - [Behind two proxies, a cut stream looked complete](clients/cut-looks-whole-behind-two-proxies.md)
+- [Node's `fetch` took a cut stream for whole](clients/fetch-takes-a-cut-for-whole.md)
+- [OpenAI's stream helper for Node kept only the last piece of the thinking](clients/node-helper-keeps-last-thought.md)
+- [Event ids break clients that take every line for data](clients/event-ids-break-data-readers.md)
 - [A forked worker's request hung](clients/forked-worker-hangs.md)
 - [The headers named one generation, and another answered](clients/headers-name-another-generation.md)
 - [The transport gave up without trying a healthy gateway](clients/no-second-failover.md)

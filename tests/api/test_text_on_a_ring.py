@@ -183,17 +183,22 @@ GATHER = """
 import OpenAI from "openai";
 const client = new OpenAI({ baseURL: process.argv[1], apiKey: "none" });
 const stream = client.chat.completions.stream(JSON.parse(process.argv[2]));
-process.stdout.write((await stream.finalMessage()).reasoning_content);
+let deltas = "";
+stream.on("chunk", ({ choices: [one] }) => (deltas += (!one.index && one.delta.reasoning) || ""));
+const { message } = (await stream.finalChatCompletion()).choices[0];
+console.log(JSON.stringify([message.reasoning_content, deltas, message.content ?? ""]));
 """
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="it overwrites the fields that it does not know"
-)
-def test_the_stream_helper_for_node_gathers_all_the_thinking(gateway):
+@pytest.mark.parametrize("cue", ["<first>", "<late>"])
+@pytest.mark.parametrize("more", [{}, {"max_tokens": 4}, {"n": 2, "logprobs": True}])
+def test_the_stream_helper_for_node_gathers_all_the_thinking(gateway, cue, more):
     if not (shutil.which("node") and Path(sys.prefix, "node_modules/openai").exists()):
         pytest.skip("needs Node.js and its openai package")
     body = {"model": "m", "messages": HI, "temperature": 0}
-    body["chat_template_kwargs"] = {"cue": "<first>"}
+    body |= {"chat_template_kwargs": {"cue": cue}, **more}
+    whole = httpx.post(f"{gateway}/v1/chat/completions", json=body, timeout=None).json()
+    thought, said = map(whole["choices"][0]["message"].get, ("reasoning", "content"))
     argv = ["node", "--input-type=module", "-e", GATHER, f"{gateway}/v1", json.dumps(body)]
-    assert subprocess.check_output(argv, cwd=sys.prefix, text=True) == "".join(SCRIPTS[4][2:5])
+    gathered = json.loads(subprocess.check_output(argv, cwd=sys.prefix))
+    assert thought and gathered == [thought, thought, said]

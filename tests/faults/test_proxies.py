@@ -1,6 +1,10 @@
 """Waiting works through real proxies: HAProxy as `ringserve deploy` sets it up, and nginx."""
 
 import re
+import shutil
+import subprocess
+import sys
+from pathlib import Path
 
 import httpx
 import openai
@@ -142,3 +146,40 @@ def test_the_python_client_tells_a_cut_stream_from_a_whole_one_behind_two_nginx(
         cluster.kill("gw1")
         with pytest.raises(UnicodeDecodeError):
             list(chunks)
+
+
+NODE = """
+import OpenAI from "openai";
+const [url, api, connection] = process.argv.slice(1);
+const client = new OpenAI({
+  baseURL: url, apiKey: "k", maxRetries: 0, logLevel: "off", defaultHeaders: { connection },
+});
+const body = { model: "m", stream: true, ignore_eos: true };
+const ask = (tokens) => api == "responses"
+  ? client.responses.create({ ...body, input: "Hi", max_output_tokens: tokens })
+  : client.completions.create({ ...body, prompt: "Hi", max_tokens: tokens });
+let last, count = 0;
+for await (last of await ask(20));
+try {
+  for await (const _ of await ask(2000))
+    if (!count++) console.log(last.choices?.[0].finish_reason ?? last.type);
+} catch {
+  console.log("cut");
+}
+"""
+
+
+@pytest.mark.parametrize(
+    ("api", "connection"),
+    [("completions", "keep-alive"), ("responses", "keep-alive"), ("completions", "close")],
+)
+def test_node_sees_a_cut_behind_two_nginx_and_on_a_connection_that_closes(cluster, api, connection):
+    if not (shutil.which("node") and Path(sys.prefix, "node_modules/openai").exists()):
+        pytest.skip("needs Node.js and its openai package")
+    cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
+    url = cluster.gateways[0] if connection == "close" else nginx(cluster, nginx(cluster))
+    argv = ["node", "--input-type=module", "-e", NODE, f"{url}/v1", api, connection]
+    with subprocess.Popen(argv, cwd=sys.prefix, stdout=subprocess.PIPE, text=True) as node:
+        assert node.stdout.readline() in ("length\n", "response.incomplete\n")
+        cluster.kill("gw1")
+        assert node.stdout.read() == "cut\n"

@@ -1,6 +1,6 @@
 # Behind two proxies, a cut stream looked complete
 
-Found by an independent tester, a model: `clients`, `cut-looks-whole-behind-two-proxies.py`.
+Impossible for some clients, and fixed for the official ones. Found by an independent tester, a model: `clients`, `cut-looks-whole-behind-two-proxies.py`.
 
 **How it showed.** With nginx before HAProxy, a killed gateway's stream ended with no error in both SDKs.
 
@@ -14,10 +14,16 @@ Chunks were expected to mend two nginx too. They do not: the inner one removes t
 can show the cut. For the official Python clients over HTTP/1.0, each write now ends in a comment that stops within a
 character, and the next write finishes it. Both SDKs decode what is left at the end, and raise `UnicodeDecodeError`.
 
-**Still open:** other clients, such as the Node SDKs, behind two nginx. By reading, they decode leniently and drop an unfinished
-event, so no ending of a body makes them raise. A `Content-Length` would pass both proxies, but a stream's length is not
-known. Refusing streams over HTTP/1.0 would mend it, but a default nginx adds no header, so the gateway cannot tell two
-from one, and every single nginx with default settings would stop streaming.
+**The Node SDKs.** An earlier reading had found that no ending makes them raise. One does: they decode each line alone, which
+drops a byte order mark, so a last line of only that mark is blank and ends an event. Each write to them now ends in the start of an
+empty or an error event, and that mark (`gateway/cut_marks.py`). The newest OpenAI and Anthropic packages raise, the latter tried only
+against a mock. OpenAI's 4.60 reads a whole stream as before, and still misses a cut.
+Test: `test_node_sees_a_cut_behind_two_nginx_and_on_a_connection_that_closes`.
+
+**Impossible** for a client that looks only at HTTP. The inner nginx ends a whole and a cut stream by the same clean close, after the
+same headers, which left before the cut. Only a `Content-Length` would pass both proxies, and a stream's length is not known then.
+Refusing streams over HTTP/1.0 would mend it, but a default nginx adds no header, so one and two look the same to the gateway, and
+every single nginx with default settings would stop streaming.
 
 **Tests.** `test_a_cut_stream_shows_as_cut_behind_two_proxies`, whose case `nginx` is expected to fail, and
 `test_the_python_client_tells_a_cut_stream_from_a_whole_one_behind_two_nginx`, in `tests/faults/test_proxies.py`.

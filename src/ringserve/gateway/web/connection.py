@@ -214,7 +214,9 @@ class Connection(asyncio.Protocol):
             self.last_response = True
             if not self.transport.is_closing():
                 self._reset_on_close(True)
-        self._write(self._head(200, headers))
+        # Under `Connection: close`, Node's `fetch` takes a cut for the last chunk.
+        hides_close = self._chunked and b"sec-fetch-mode" in asked.headers
+        self._write(self._head(200, headers, hides_close))
 
     def stream(self, data: bytes, tokens: int = 0) -> None:
         """`tokens` is how many the response has with these bytes, if they add any."""
@@ -233,13 +235,13 @@ class Connection(asyncio.Protocol):
             self._write(data)
         self._finish()
 
-    def _head(self, status: int, headers: bytes) -> bytes:
+    def _head(self, status: int, headers: bytes, hides_close: bool = False) -> bytes:
         exchange = self._queue[0]
         exchange.account.status = status
         headers += exchange.response_headers
         self.last_response = self.last_response or not exchange.keep_alive
         if self.last_response:
-            headers += b"Connection: close\r\n"
+            headers += b"" if hides_close else b"Connection: close\r\n"
         elif exchange.http_1_0:
             headers += b"Connection: keep-alive\r\n"
         return b"%b%b%b\r\n" % (_STATUS_LINES[status], _date(int(time.time())), headers)
