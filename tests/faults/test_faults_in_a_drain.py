@@ -43,6 +43,10 @@ def stream_in_a_drain(cluster, **headers):
 
 def crash(cluster):
     cluster.kill("h2")
+    restart_later(cluster)
+
+
+def restart_later(cluster):
     back_at = now() + 12
     wait_for(lambda: now() > back_at, "the agent's next start")
     cluster.restart("h2")
@@ -110,3 +114,19 @@ def test_a_swap_round_a_lost_head_does_not_wait_for_streams_whose_clients_have_l
             clients.close()
             cluster.load(new, "--no-wait")
             wait_for(lambda: state(cluster, -1) == "serving", "generation 2")
+
+
+def test_a_swap_waits_for_the_streams_of_an_agent_that_has_just_crashed(cluster):
+    tables = {"stand_in": {"batch_ms": 20}}
+    old = cluster.plan(ring("east", "h1 h2", 2), **tables)
+    tables |= {"model": cluster.model(2, 2), "reload": {"strategy": "swap"}}
+    new = cluster.plan(ring("east", "h1 h3", 2), **tables)
+    cluster.up(old, "--spare-hosts", "h3")
+    with event_ids(cluster.gateways[0]) as ids:
+        first = next(ids)
+        cluster.kill("h2")
+        cluster.load(new, "--no-wait")
+        wait_for(lambda: state(cluster) != "serving", "a drain")
+        restart_later(cluster)
+        with event_ids(cluster.gateways[0], **{"Last-Event-ID": first}) as again:
+            assert all(next(again, None) for _ in range(50))

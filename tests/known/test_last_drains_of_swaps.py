@@ -19,13 +19,14 @@ def test_a_swap_waits_for_a_silent_gateway_for_as_long_as_its_streams_do():
     assert world.states()[1] == "draining"
 
 
-@known("a load that can mend an outage does not wait for the agent whose crash began it")
-def test_a_swap_waits_for_an_agent_that_crashed_just_before_its_drain():
+@known("it has room for two generations, and promises no interruption")
+def test_an_overlap_with_no_room_waits_for_an_agent_that_crashed_just_before_its_drain():
     world = World("h1 h2 h3")
     world.load(plan("a", {"east": "h1 h2"}))
-    world["g1"].busy = True
-    world.hang_up("h2")
-    lose(world, "h2")
-    begin(world, plan("b", {"east": "h1 h3"}, strategy="swap"))
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", {"east": "h1 h3"}))
+    world.hang_up("h3")
+    lose(world, "h3")
+    begin(world, plan("c", {"east": "h1 h2"}))
     world.run(10)
-    assert world.states()[1] == "draining"
+    assert world.states()[2] == "draining"

@@ -49,6 +49,21 @@ def test_a_drain_waits_for_a_crashed_agent_while_its_stages_keep_their_caches():
     assert world.states()[1] != "draining"
 
 
+@pytest.mark.parametrize("streams_wait", [True, False])
+def test_a_swap_waits_for_an_agent_that_crashed_just_before_its_drain(streams_wait):
+    world = Answering("h1 h2 h3")
+    world.load(plan("a", PAIR))
+    world["g1"].busy = streams_wait
+    crash(world, "h2")
+    world.run(9)
+    world.save(plan("b", {"east": "h1 h3"}, strategy="swap"))
+    for seconds in 1, ORPHAN_S - 15:
+        world.run(seconds)
+        assert world.states()[1] == ("draining" if streams_wait else "retired")
+    world.run(10)
+    assert world.states() == {1: "retired", 2: "serving"}
+
+
 def test_a_drain_keeps_the_finished_streams_of_its_only_gateway_for_their_resumes():
     world = draining(Holding("h1 h2 h3"))
     crash(world, "g1")

@@ -1,17 +1,38 @@
 """A host that was given up comes back as a standby only of plans that had it."""
 
-from tests.loader.scenes import in_force, lose, with_standbys
-from tests.loader.world import plan
+import pytest
+
+from ringserve.protocol import operator as op
+from ringserve.protocol.plan.diff import on_running_hosts
+from tests.loader.scenes import in_force, loaded, lose, with_standbys
+from tests.loader.world import PIN, plan
 
 
-def test_a_host_that_only_an_earlier_plan_named_gets_no_stages():
+@pytest.mark.parametrize("keeps_hosts", [False, True])
+def test_a_host_that_only_an_earlier_plan_named_gets_no_stages(keeps_hosts):
     world = with_standbys("h7", {"east": "h1 h2"})
     lose(world, "h2")
     world.load(plan("b", {"east": "h1 h3"}, "h7"))
     world.run(5)
     lose(world, "h3")
     assert in_force(world, 2) == (1, "h1 h7")
+    if keeps_hosts:
+        today = world.ask(op.GetLoad("today")).load.plan
+        world.load(on_running_hosts(plan("c", {"east": "h1 h3"}, "h7"), today))
     world["h2"].up = True
     world.run(70)
     lose(world, "h1", 20)
-    assert (2, "east", "h2") not in world.placed()
+    assert not world["h2"].running()
+
+
+def test_a_load_keeps_its_hosts_if_an_unload_ends_a_replace_at_that_moment():
+    world = loaded("a", {"east": "h1 h2"})
+    world["h3"].slow_starts.add("a")
+    world.begin(op.Replace("h2", "h3"))
+    world.run(1)
+    written = plan("b", {"east": "h1 h2"})
+    saving = world.begin(op.Save(77, written, PIN))
+    world.begin(op.Unload(1))
+    world.answer(saving)
+    assert world.ask(op.Wait(2, plan=written)) == op.Settled(2)
+    assert in_force(world, 2) == (0, "h1 h2")

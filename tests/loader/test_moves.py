@@ -334,8 +334,7 @@ def stop(world, host):
 def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
     world = with_standbys("")
     world["g1"].busy = True
-    # With the model down, even a crash is not waited for.
-    world.hang_up("h2") if strategy == "swap" else stop(world, "h2")
+    stop(world, "h2")
     lose(world, "h2")
     began = world.now
     settled = world.load(plan("a", {"east": "h1 h7 h7 h3"}, strategy=strategy))

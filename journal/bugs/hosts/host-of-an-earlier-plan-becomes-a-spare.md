@@ -9,8 +9,11 @@ became a standby of generations 6 and 7, which did not name it either, and took 
 which s1 stands in, no matter for whom. The checker is right.
 
 **Fix.** That clause now holds only for the plans that need it: those made with `--keep-hosts`, which have a standby in
-use and no word of the host that it freed. Such a plan still takes any host that this standby has relieved.
+use and no word of the host that it freed.
+
+**Later.** Such a plan still took any host that its standby had ever relieved. The loader now dismisses a host that it gave up,
+as `replace` does, once no plan names or inherits it. The test's case with `keeps_hosts` failed without that.
 
 **Test.** `test_a_host_that_only_an_earlier_plan_named_gets_no_stages`.
 
-**Cost.** None.
+**Cost.** A plan that names such a host again gives it stages at once, with a note, if it is in contact. Before, a standby took them.

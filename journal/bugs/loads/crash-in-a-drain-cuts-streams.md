@@ -8,7 +8,15 @@ its orphans still had their caches.
 **Fix.** The word is turned round: an agent that stops its stages says so. Any other that closes its link has as long as its orphans live.
 
 **Wrong at first.** Every crash got that minute, so a load that was to mend an outage waited for it too
-(`test_a_load_that_mends_an_outage_does_not_wait_for_an_older_drain`). While no ring answers, a crash from before the drain is not waited for.
+(`test_a_load_that_mends_an_outage_does_not_wait_for_an_older_drain`). While no ring answered, a crash from before the drain was then not waited for.
+
+**Later.** That exception lost a swap's streams, though a swap is said to wait for its longest answer, and did wait for a hung host.
+It now holds only for an `overlap` load that lacks room. On real processes, `test_a_swap_waits_for_the_streams_of_an_agent_that_has_just_crashed`
+got a 410 without this. The swap case of `test_a_ring_that_has_lost_a_host_for_good_is_not_drained` demanded that loss, so it now stops
+its agent. `test_a_swap_waits_for_an_agent_that_crashed_just_before_its_drain` keeps its limit of a second for a crash with no stream waiting.
+
+**Still open.** That `overlap` load must cut the streams, or keep all clients waiting for an agent that may never return. It cuts them
+(`test_an_overlap_with_no_room_waits_for_an_agent_that_crashed_just_before_its_drain`).
 
 **Tests.** `test_a_drain_waits_for_a_crashed_agent_while_its_stages_keep_their_caches`, and on real processes
 `test_another_gateway_can_still_resume_a_stream_of_the_draining_ring`.

@@ -34,6 +34,7 @@ from ringserve.loader import (
     retirement,
     rollout,
     runs,
+    standbys,
     summary,
     suspects,
 )
@@ -485,11 +486,13 @@ class Loader:
         self._judge_hosts()
         moves.advance(review)
         self._reconcile()
-        reconciled = self.state.sequence
-        self._answer_requests()
-        # Safeguard: no node hears of an intent that the reconciler has not seen
-        if self.state.sequence != reconciled:
-            self._reconcile()
+        for link, request in self._requests.items():
+            reconciled = self.state.sequence
+            self._answer(link, request)
+            # Safeguard: no node hears of an intent that the reconciler has not seen
+            if self.state.sequence != reconciled:
+                self._reconcile()  # Nor may the next request find a load that has no rings yet.
+        standbys.dismiss_unplanned(review)
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
         review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)
@@ -536,7 +539,8 @@ class Loader:
 
     def _hold(self) -> None:
         """Command nothing. Retirements still go out, since they are true on any store."""
-        self._answer_requests()
+        for link, request in self._requests.items():
+            self._answer(link, request)
         retired = self.state.tombstones.generations
         for node in self.fleet.joined():
             if node.asked_at is not None or node.told_retired != retired:
@@ -544,13 +548,12 @@ class Loader:
                 node.told_retired, node.asked_at = retired, None
                 self._review.messages.append((node.link, control.Hold(self._signer.notices(news))))
 
-    def _answer_requests(self) -> None:
-        for link, request in self._requests.items():
-            try:
-                reply = self._carry_out(link, request)
-            except RingserveError as error:
-                reply = Failure(str(error))
-            self._tell(link, request, reply)
+    def _answer(self, link: int, request: _Request) -> None:
+        try:
+            reply = self._carry_out(link, request)
+        except RingserveError as error:
+            reply = Failure(str(error))
+        self._tell(link, request, reply)
 
     def _tell(self, link: int, request: _Request, reply: LoaderToOperator) -> None:
         now = self._beat_at

@@ -52,8 +52,11 @@ def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
     stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
     failing = {host for host, stage in stages if stage and cannot_start(stage)}
     grace_s = ORPHAN_S
-    if not review.answering(ring.lineage):
-        # A load that is to mend an outage does not wait for the agent whose crash began it.
+    want = review.state.intent(ring).want
+    lacks_room = any(other.state == RingState.WAITING for other in staying)
+    if want and not want.swaps and lacks_room and not review.answering(ring.lineage):
+        # Only a swap may keep the model down for a drain, so an overlap that is to mend an outage
+        # does not wait for the agent whose crash began it.
         grace_s = min(grace_s, review.drained_s(ring))
     # Safeguard: nor does silence
     given_up &= failing | review.fleet.ended(review.now - grace_s)

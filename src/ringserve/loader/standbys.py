@@ -60,11 +60,32 @@ def dismiss(review: Review, host: str) -> None:
         review.journal.intend(lineage, intents.edit(intent, without_it))
 
 
+def dismiss_unplanned(review: Review) -> None:
+    """Once every plan has dropped a host that was given up, no later plan may inherit it."""
+    state = review.state
+    if not state.given_up:
+        return
+    layouts = filter(None, (intent.layout for intent in state.intents.values()))
+    targets = (*layouts, *(each for intent in state.intents.values() for each in intent.targets()))
+    written = [ring for target in targets for ring in target.written.rings]
+    named = {host for ring in written for host in ring.hosts + ring.standby}
+    named.update(host for ring in state.rings() for host in ring.hosts)
+    heirs = {host for ring in written if _is_on_todays_hosts(ring) for host in ring.hosts}
+    for host in sorted(state.given_up.keys() - named):
+        is_inherited = state.replaced.get(host) in heirs
+        if not (is_inherited or any(has_left(state, ring, host) for ring in state.rings())):
+            dismiss(review, host)
+
+
+def _is_on_todays_hosts(written: Ring) -> bool:
+    """Such a plan has a standby in use, and no word of the host that it freed."""
+    return any(host in written.hosts for host in written.standby)
+
+
 def has_left(state: State, ring: LiveRing, host: str) -> bool:
     """A later plan that gives the replacement stages of its own has no more use for the host."""
     replacement, written = state.replaced.get(host), _written(state, ring)
-    # A plan on today's hosts has a standby in use, and no word of the host that it freed.
-    inherits = replacement in ring.ring.standby and any(h in written.hosts for h in written.standby)
+    inherits = replacement in ring.ring.standby and _is_on_todays_hosts(written)
     is_named = host in ring.first_hosts + written.hosts + written.standby
     return replacement in ring.hosts and (is_named or inherits)
 
