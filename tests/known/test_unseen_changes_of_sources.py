@@ -1,12 +1,9 @@
 """A model is pinned as one whole release, the one that its source has now."""
 
 import os
-from collections import ChainMap, Counter
 
 import pytest
-from msgspec.structs import replace
 
-from ringserve.backends.folder import WEIGHTS
 from ringserve.backends.pieces import MANIFEST
 from ringserve.proof.plans import ring, write_plan
 from ringserve.protocol.plan.file import make_manifest, read_plan
@@ -44,42 +41,26 @@ def pin_unless_refused(path):
         return None
 
 
-@known("mirrors are told apart only by their ETags and times")
-def test_mirrors_with_equal_etags_and_times_give_no_mixed_model(tmp_path, web, plan):
-    releases, reads = (web.folder, release(tmp_path / "v2", 2)), Counter()
+@known("a mirror that no request reaches cannot be known of")
+def test_mirrors_that_each_get_all_requests_for_some_files_give_no_mixed_model(tmp_path, web, plan):
+    releases = web.folder, release(tmp_path / "v2", 2)
 
     class Mirrors:
         def __truediv__(self, name):
-            """Each file's first two reads happen to reach one mirror."""
-            return releases["model-0" in name if reads[name] < 2 else reads[name] % 2] / name
+            """As behind a balancer that hashes the path."""
+            return releases["model-0" in name] / name
 
-    def count(request):
-        is_a_look = request.command == "HEAD" or request.headers["Range"] == "bytes=0-0"
-        reads[request.path.lstrip("/")] += not is_a_look
-        return True
-
-    web.folder, web.admits = Mirrors(), count
+    web.folder = Mirrors()
     whole = [read_plan(plan(folder))[1].bare for folder in releases]
     assert pin_unless_refused(plan(web.url)) in [None, *whole]
 
 
-@known("a bucket that may not be listed also answers 403 for a file that it lacks")
-def test_a_manifest_is_stale_once_a_file_is_added_that_may_not_be_read(web, plan):
+@known("such a source answers alike whether or not it has the file")
+def test_a_forbidden_new_file_is_noticed_where_missing_files_are_forbidden_too(web, plan):
     (web.folder / TEMPLATE).unlink(missing_ok=True)
     (web.folder / MANIFEST).write_text(make_manifest(plan(web.folder)).encode())
+    readable = {f"/{each.name}" for each in web.folder.iterdir()}
+    web.admits, web.refusal = lambda request: request.path in readable, 403
     given(pin_unless_refused(plan(web.url)))
     (web.folder / TEMPLATE).write_text("{{ messages }}")
-    web.admits, web.refusal = lambda request: TEMPLATE not in request.path, 403
     assert not pin_unless_refused(plan(web.url))
-
-
-@known("it cannot tell that file from a newer release")
-def test_a_fresh_manifest_of_0_8_0_passes_beside_an_unused_file_of_weights(web, plan):
-    safetensors = pytest.importorskip("safetensors.numpy")
-    shards = map(safetensors.load_file, web.folder.glob("model-*.safetensors"))
-    safetensors.save_file(dict(ChainMap(*shards)), web.folder / WEIGHTS)
-    manifest = make_manifest(plan(web.folder))
-    (web.folder / MANIFEST).write_text(manifest.encode())
-    given(pin_unless_refused(plan(web.url)))
-    (web.folder / MANIFEST).write_text(replace(manifest, traits={}).encode())
-    assert pin_unless_refused(plan(web.url))

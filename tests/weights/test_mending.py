@@ -7,6 +7,7 @@ import shutil
 import socket
 import subprocess
 import threading
+import time
 from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
@@ -14,9 +15,11 @@ from types import SimpleNamespace
 import pytest
 
 from ringserve.backends.folder import CONFIG, INDEX, WEIGHTS
+from ringserve.backends.freshness import Look
 from ringserve.backends.pieces import MANIFEST, lacks
 from ringserve.backends.registry import backend_for
 from ringserve.backends.stand_in import write_model
+from ringserve.cli.client import Client, RefusedError
 from ringserve.loader.shell import LoaderNode
 from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.plans import ring
@@ -24,7 +27,8 @@ from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
-from ringserve.protocol.plan.file import make_manifest
+from ringserve.protocol.operator import CheckManifest, Compared
+from ringserve.protocol.plan.file import make_manifest, read_plan
 from ringserve.protocol.weights import Route, Share, Shares
 from ringserve.weights.arrival import Arrival
 from ringserve.weights.choices import Choices, Search, Stored, Supplier, to_prune
@@ -272,6 +276,48 @@ def test_a_stale_manifest_of_a_folder_that_only_a_host_has_is_refused(cluster, t
     hasty = cluster.plan(EAST, model=tmp_path / "v2", stand_in=BRISK, reload={"place_s": 1})
     done = cluster.run("load", hasty.path, "--manifest", manifest, check=False)
     assert done.returncode == 1 and "h5 did not compare it" in done.stderr
+
+
+def test_a_stale_manifest_is_refused_while_another_host_has_its_weights(cluster, tmp_path):
+    apart(cluster, tmp_path)
+    write_model(tmp_path / "v2", 12, 2)
+    plan = cluster.plan(EAST, model=tmp_path / "v2", stand_in=BRISK)
+    (manifest := tmp_path / "v2.json").write_text(make_manifest(plan.path).encode())
+    plan.model.rename(tmp_path / "h1" / "v2")
+    write_model(tmp_path / "h5" / "v2", 12, 3)
+    done = cluster.run("load", plan.path, "--manifest", manifest, check=False)
+    assert done.returncode == 1 and "as host h5 sees the model" in done.stderr
+    shutil.rmtree(tmp_path / "h5" / "v2")
+    cluster.kill("h5")
+    done = cluster.run("load", plan.path, "--manifest", manifest)
+    assert "was not compared with any copy on host h5" in done.stderr
+
+
+def test_the_loader_s_hung_disk_ends_a_manifest_s_load_with_its_cause(cluster, tmp_path):
+    cluster.up(cluster.plan(EAST, stand_in=BRISK))
+    write_model(folder := tmp_path / "v2", 12, 2)
+    plan = cluster.plan(EAST, model=folder, stand_in=BRISK, reload={"place_s": 1})
+    written, pin = read_plan(plan.path)
+    (folder / WEIGHTS).unlink()
+    os.mkfifo(folder / WEIGHTS)  # Whoever opens it hangs.
+    request = CheckManifest(written, pin.bare, Look(str(folder), pin.inventory, {}, 1))
+    with pytest.raises(RefusedError, match="the loader's disk does not answer"):
+        Client(cluster.folder, patient=True).call(request, Compared)
+
+
+def test_a_half_upload_over_the_running_release_is_refused_whatever_its_times(cluster, tmp_path):
+    folder, new = (tiny_model(tmp_path / f"v{seed}", seed=seed, shards=3) for seed in (1, 2))
+    for path in *folder.iterdir(), *new.iterdir():
+        os.utime(path, (10**9, 10**9))
+    plan = cluster.plan(ring("east", "h1", 3), model=folder)
+    cluster.up(plan)
+    shutil.copy2(new / "model-0.safetensors", folder)
+    for command in ("load",), ("check", "--hosts"):
+        done = cluster.run(*command, plan.path, check=False)
+        assert done.returncode == 1 and "only partly uploaded" in done.stderr
+    for path in folder.iterdir():  # As a whole upload of a release that changes one shard does.
+        os.utime(path, (time.time() + 1,) * 2)
+    assert "generation 2" in cluster.run("load", plan.path).stdout.lower()
 
 
 def test_nodes_compare_a_manifest_with_a_url_that_the_command_cannot_read(cluster, tmp_path):

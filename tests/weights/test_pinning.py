@@ -7,13 +7,14 @@ import shutil
 import socket
 import subprocess
 import threading
-from collections import defaultdict
+from collections import ChainMap, Counter, defaultdict
 from itertools import count
 
 import pytest
 from huggingface_hub import constants
 from msgspec.structs import replace
 from obstore.store import S3Store
+from safetensors.numpy import load_file, save_file
 
 from ringserve.backends import download, remote
 from ringserve.backends.folder import WEIGHTS
@@ -204,6 +205,37 @@ def test_equal_mirrors_of_different_ages_are_no_half_upload(tmp_path, web, plan,
     assert read_plan(plan(web.url))[1].bare == read_plan(plan(first))[1].bare
 
 
+@pytest.mark.parametrize("balanced", ["request", "connection"])
+def test_mirrors_with_equal_etags_and_times_give_no_mixed_model(tmp_path, web, plan, balanced):
+    releases, reads = [release(tmp_path / f"v{seed}", seed) for seed in (1, 2)], Counter()
+    connection = threading.local()
+
+    class Mirrors:
+        def __truediv__(self, name):
+            """Each file's first two reads happen to reach one mirror."""
+            stays = reads[name] < 2 or getattr(connection, "is_tied", False)
+            connection.is_tied = balanced == "connection"
+            return releases["model-0" in name if stays else reads[name] % 2] / name
+
+    def count_reads(request):
+        is_a_look = request.command == "HEAD" or request.headers["Range"] == "bytes=0-0"
+        reads[request.path.lstrip("/")] += not is_a_look
+        return True
+
+    web.folder, web.admits = Mirrors(), count_reads
+    with pytest.raises(PlanError, match="changed while the model was being read"):
+        read_plan(plan(web.url))
+
+
+def test_a_server_that_ignores_ranges_can_be_pinned(tmp_path, web, plan):
+    def drop_range(request):
+        del request.headers["Range"]
+        return True
+
+    web.folder, web.admits = release(tmp_path / "v1"), drop_range
+    assert read_plan(plan(web.url))[1].bare == read_plan(plan(web.folder))[1].bare
+
+
 def test_a_manifest_s_comparison_outlasts_an_outage(tmp_path, web, plan, caplog):
     write_model(folder := tmp_path / "v1", 3, 1)
     (given := tmp_path / "m.json").write_text(make_manifest(plan(folder)).encode())
@@ -317,6 +349,30 @@ def test_a_manifest_is_stale_once_a_template_is_added(tmp_path, web, plan, more)
     (folder / MANIFEST).write_text(replace(make_manifest(plan(folder)), **more).encode())
     (folder / "chat_template.jinja").write_text("{{ messages }}")
     with pytest.raises(PlanError, match=r"chat_template\.jinja has changed since"):
+        read_plan(plan(web.url))
+
+
+def test_a_manifest_is_stale_once_a_file_is_added_that_may_not_be_read(tmp_path, web, plan):
+    folder = web.folder = release(tmp_path / "v1")
+    (folder / "chat_template.jinja").unlink(missing_ok=True)
+    (folder / MANIFEST).write_text(make_manifest(plan(folder)).encode())
+    web.admits, web.refusal = lambda request: not request.path.endswith(".jinja"), 403
+    read_plan(plan(web.url))  # A rule against all such names shows no file.
+    (folder / "chat_template.jinja").write_text("{{ messages }}")
+    web.admits = lambda request: request.path != "/chat_template.jinja"
+    with pytest.raises(PlanError, match=r"chat_template\.jinja, which is there but cannot be read"):
+        read_plan(plan(web.url))
+
+
+def test_a_fresh_manifest_of_0_8_0_passes_beside_an_unused_file_of_weights(tmp_path, web, plan):
+    folder = web.folder = release(tmp_path / "v1")
+    save_file(dict(ChainMap(*map(load_file, folder.glob("model-*")))), folder / WEIGHTS)
+    made = make_manifest(plan(folder))
+    (folder / MANIFEST).write_text(replace(made, traits={}).encode())
+    assert read_plan(plan(web.url))[1] == made.pin
+    for shard in folder.glob("model-*"):  # Now the single file is the model.
+        shard.unlink()
+    with pytest.raises(PlanError, match="has changed since"):
         read_plan(plan(web.url))
 
 

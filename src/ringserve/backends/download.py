@@ -4,6 +4,7 @@
 - Once the last file is in, the source must still have every one. So it had them all at one moment.
 - Only an ETag that names content shows that. Any other file is read a second time.
 - Mirrors behind one name may have different releases. So a file is read from each that shows.
+  Those that give a file one time and ETag do not show, so it is also sampled.
 """
 
 import fcntl
@@ -21,12 +22,14 @@ from ringserve.backends.folder import CONFIG, INDEX, USUAL_FILES, WEIGHTS, Chang
 from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Inventory
 from ringserve.backends.pieces import read_range
-from ringserve.backends.remote import MissingError, Source, Version
+from ringserve.backends.remote import MissingError, RefusedError, Source, Version
 
 UPLOAD_PART_BYTES = 8 << 20
 """The AWS tools upload in such parts, and S3 makes an ETag from the parts' hashes."""
 LOOKS = 16
 """A file outside a bucket is asked about this often, to find mirrors that give it other times."""
+SAMPLES = 32
+SAMPLE_BYTES = 4096
 _md5 = partial(hashlib.md5, usedforsecurity=False)
 _OTHER_FORMATS = ".bin", ".gguf", ".pt", ".pth", ".onnx"
 
@@ -171,7 +174,21 @@ class _Download:
             return is_agreed
         read: set[Version] = set()
         tries = range(LOOKS if len(seen) > 1 else 1)
-        return all(self._reads_alike(name, receipt, read) for _ in tries)
+        is_alike = all(self._reads_alike(name, receipt, read) for _ in tries)
+        if is_alike and not self._samples_alike(name, receipt.size):
+            self._reused.discard(name)
+            return False
+        return is_alike
+
+    def _samples_alike(self, name: str, size: int) -> bool:
+        starts = range(0, size, SAMPLE_BYTES)
+        with suppress(RefusedError):  # With no ranges, a loader here can still pass the copy on.
+            for at in range(SAMPLES if size else 0):
+                start = starts[at * len(starts) // SAMPLES]
+                own = b"".join(read_range(self._files / name, start, SAMPLE_BYTES))
+                if self._source.sample(name, start, len(own)) != own:
+                    return False
+        return True
 
     def _reads_alike(self, name: str, receipt: Receipt, read: set[Version]) -> bool:
         """Read a file again, unless the source answers with a version that has been read."""

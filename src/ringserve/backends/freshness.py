@@ -10,7 +10,7 @@ import hashlib
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 from typing import TypeVar
 
 from msgspec import Struct
@@ -18,11 +18,19 @@ from msgspec.structs import replace
 
 from ringserve.backends import hub
 from ringserve.backends.download import likely_etags, receipt_of
-from ringserve.backends.folder import CONFIG, USUAL_FILES, check_readable, is_present
+from ringserve.backends.folder import (
+    CONFIG,
+    INDEX,
+    USUAL_FILES,
+    WEIGHTS,
+    check_readable,
+    is_present,
+)
 from ringserve.backends.interface import ModelError
-from ringserve.backends.inventory import Inventory, Piece
+from ringserve.backends.inventory import Inventory
 from ringserve.backends.pieces import HASHING_THREADS, read_range
 from ringserve.backends.remote import MissingError, RefusedError, Source, Version, is_url
+from ringserve.system.files import stamp
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -43,6 +51,8 @@ class Look(Struct, frozen=True, tag=True):
     traits: dict[str, Traits | None]
     patience_s: float = 0
     """How long an outage may last, once the source has answered."""
+    stamps: dict[str, str] = {}
+    """Those of another node's `View`, so that hosts which share a disk read it only once."""
 
 
 class View(Struct, frozen=True):
@@ -55,6 +65,12 @@ class View(Struct, frozen=True):
     """Why some files are in neither."""
     missing: tuple[str, ...] = ()
     """Those that a folder with others lacks. They were deleted, unless another copy has them."""
+    stamps: dict[str, str] = {}
+    """By file of a folder that is the same, what knows that very file again."""
+    unheard: str = ""
+    """The hosts that were left out, once others had every file."""
+    stalled: bool = False
+    """The look was given up, since nothing more could be read."""
 
 
 class Folder:
@@ -71,7 +87,9 @@ class Folder:
         except ModelError as error:  # A Git LFS pointer is no other version of its file.
             raise RefusedError(str(error)) from error
         found = (self._path / name).stat()
-        return Version(found.st_size, int(found.st_mtime))
+        # A change time in whole seconds may be made up, as that of an image is.
+        etag = str(stamp(self._path / name)) if found.st_ctime_ns % 10**9 else ""
+        return Version(found.st_size, int(found.st_mtime), etag)
 
     def chunks(self, name: str, offset: int, size: int) -> Iterator[bytes]:
         return read_range(self._path / name, offset, size)
@@ -102,71 +120,93 @@ def take_traits(folder: Path, inventory: Inventory) -> dict[str, Traits | None]:
     return absent | Folder(folder).each(traits, dict.fromkeys([*pinned, CONFIG]))
 
 
-def view(look: Look) -> View:
-    """A machine need have no access to the model."""
+def view(look: Look, read: Callable[[], None] = lambda: None) -> View:
+    """A machine need have no access to the model. `read` is called as a sign of progress."""
     model, inventory = look.model, look.inventory
     try:
         if is_url(model):
             with suppress(MissingError, RefusedError):  # Either is an answer.
                 Source(model, probing=True).peek(CONFIG)
-            return compare(Source(model, look.patience_s), inventory, look.traits)
+            return compare(Source(model, look.patience_s), look, read)
         if inventory.hub:
             has_moved = hub.has_moved(model, inventory.hub)
             files = frozenset(dict(inventory.files))
             return View(changed={model: model}) if has_moved else View(files)
         if not Path(model).is_dir():
             return View(unread=f"there is no {model}")
-        return compare(Folder(Path(model)), inventory, look.traits)
+        return compare(Folder(Path(model)), look, read)
     except (ModelError, OSError) as error:
         return View(unread=str(error))
 
 
-def compare(
-    source: Source | Folder, inventory: Inventory, traits: dict[str, Traits | None]
-) -> View:
+def compare(source: Source | Folder, look: Look, read: Callable[[], None] = lambda: None) -> View:
     def version_of(name: str) -> Version | ModelError:
+        read()
         try:
             return source.peek(name)
         # To a caller who may not list a bucket, S3 refuses what it does not have.
         except (MissingError, RefusedError) as error:
             return error
 
+    def is_withheld(name: str) -> bool:
+        """A refusal shows that a file is there, if a like name that no model has is not refused."""
+        if not isinstance(asked[name], RefusedError):
+            return False
+        path = PurePosixPath(name)
+        return isinstance(version_of(str(path.with_name(f"no-such-{path.name}"))), MissingError)
+
     def hashed(name: str, offset: int, size: int) -> str:
         state = hashlib.sha256()
         for data in source.chunks(name, offset, size):
             state.update(data)
+            read()
         return state.hexdigest()
 
-    def differs(piece: Piece) -> bool:
+    def check(rank: int) -> None:
+        if differing and rank > min(differing):  # The first difference decides.
+            return
+        piece = due[rank]
         # Safeguard: a published manifest is compared with its files
-        return hashed(inventory.path(piece), piece.offset, piece.size)[:32] != piece.digest
+        if hashed(inventory.path(piece), piece.offset, piece.size)[:32] != piece.digest:
+            differing.append(rank)
 
     def is_vouched_for(name: str) -> bool:
-        known = traits.get(name)
-        return bool(known and versions[name].etag in known.etags)
+        known, etag = traits.get(name), versions[name].etag
+        return etag == look.stamps.get(name) or bool(known and etag in known.etags)
 
     def has_other_outline(name: str) -> bool:
         if name not in sizes and (known := traits.get(name)):  # Only the command reads it.
             return hashed(name, 0, versions[name].size) not in known.etags
         return versions[name].size != sizes.get(name)
 
+    inventory, traits = look.inventory, look.traits
     sizes = dict(inventory.files)
     if not traits:  # A manifest from before 0.9.0 does not say which files the model lacked.
-        traits = dict.fromkeys(name for name in USUAL_FILES if name not in (*sizes, CONFIG))
+        # A back end that takes its tensors from an index never reads the single file.
+        is_sharded = INDEX in sizes and any(piece.tensor for piece in inventory.pieces)
+        passed_over = (CONFIG, WEIGHTS) if is_sharded else (CONFIG,)
+        traits = dict.fromkeys(name for name in USUAL_FILES if name not in (*sizes, *passed_over))
     filled = [name for name in sizes if sizes[name]]
     asked = source.each(version_of, [*filled, *(name for name in traits if name not in sizes)])
     versions = {name: found for name, found in asked.items() if isinstance(found, Version)}
     missing = tuple(n for n in filled if versions and isinstance(asked[n], MissingError))
     changed = {name: name for name in versions if has_other_outline(name)}
+    absent = [name for name in traits if versions and not traits[name]]
+    for name in filter(source.each(is_withheld, absent).get, absent):
+        changed[name] = f"{name}, which is there but cannot be read,"
     if isinstance(source, Source):  # There is no other copy of a URL.
         changed |= {name: name for name in missing}
     if changed:
         return View(changed=changed)
     unsettled = {name for name in versions if not is_vouched_for(name)}
     due = [piece for piece in inventory.pieces if inventory.path(piece) in unsettled]
-    for piece in filter(source.each(differs, due).get, due):
-        changed.setdefault(inventory.path(piece), inventory.described(piece))
+    differing: list[int] = []
+    source.each(check, range(len(due)))
+    if differing:
+        piece = due[min(differing)]
+        return View(changed={inventory.path(piece): inventory.described(piece)})
     unread = next((str(asked[name]) for name in filled if name not in versions), "")
     # Only a whole copy shows that the model lacks a file.
     seen = versions if unread else asked
-    return View(frozenset(seen.keys() - changed.keys()), changed, unread, missing)
+    stamps = {n: v.etag for n, v in versions.items() if v.etag and isinstance(source, Folder)}
+    return View(frozenset(seen), unread=unread, missing=missing, stamps=stamps)

@@ -14,6 +14,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from functools import cache, partial
 from typing import Any, TypeVar
 from urllib.parse import SplitResult, unquote, urlsplit
 
@@ -128,6 +129,7 @@ class Source:
         self._secrets = [url.query, url.password or url.username or ""]
         with self._naming(""):
             self._store = _open(url, self.url, probing)
+        self._open_unpooled = cache(partial(_open, url, self.url, probing, pooled=False))
 
     @contextmanager
     def _naming(self, name: str) -> Iterator[None]:
@@ -214,6 +216,13 @@ class Source:
         [said] = self._patiently(name, lambda: [self._store.get(name, options=options).meta])
         return self._version(said)
 
+    def sample(self, name: str, offset: int, size: int) -> bytes:
+        """Ask on a new connection, since one that is kept may lead to only one mirror."""
+        [data] = self._patiently(
+            name, lambda: [self._open_unpooled().get_range(name, start=offset, length=size)]
+        )
+        return bytes(data)
+
     def names(self) -> set[str]:
         listed = self._patiently("", lambda: self._store.list().collect())
         return {each["path"] for each in listed if each["size"]}
@@ -271,11 +280,13 @@ def _cause(error: str) -> str:
     return ": ".join([summary, *(" ".join(re.findall(r"\w+", each)) for each in innermost)])
 
 
-def _open(url: SplitResult, plain: str, probing: bool) -> Any:
+def _open(url: SplitResult, plain: str, probing: bool, *, pooled: bool = True) -> Any:
     from obstore.store import GCSStore, HTTPStore, S3Store
 
     client: Any = {"timeout": timedelta(days=1), "read_timeout": timedelta(seconds=SILENT_S)}
     how: Any = {"client_options": client, "retry_config": {"max_retries": 3}}
+    if not pooled:
+        client["pool_max_idle_per_host"] = "0"
     if probing:
         client["timeout"] = how["retry_config"]["retry_timeout"] = timedelta(seconds=PROBE_S)
     user, password = unquote(url.username or ""), unquote(url.password or "")

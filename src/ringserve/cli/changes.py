@@ -7,6 +7,7 @@ from typing import Literal, TypedDict
 
 from ringserve.backends.freshness import Look, View
 from ringserve.backends.interface import Pin
+from ringserve.backends.uploads import Release
 from ringserve.cli import options
 from ringserve.cli.client import Client, RefusedError, whoami
 from ringserve.cli.terminal import listed, say, show_result
@@ -92,13 +93,24 @@ def add_model(parser: argparse.ArgumentParser) -> None:
 def given_plan(
     args: argparse.Namespace, *, asks_nodes: bool, patient: bool = False, amends: bool = False
 ) -> tuple[Plan, Pin]:
-    """`asks_nodes`: they compare a manifest with the model, if this machine cannot."""
+    """`asks_nodes`: they help to judge whether the model's files are one fresh release."""
 
     def on_nodes(plan: Plan, pin: Pin, look: Look) -> View:
         client = Client(args.cluster, patient=patient)
-        return client.call(CheckManifest(plan, pin.bare, look), Compared).view
+        placed = on_given_hosts(args, plan, patient=patient)
+        return client.call(CheckManifest(placed, pin.bare, look), Compared).view
 
-    plan, pin = read_plan(args.plan, args.manifest, on_nodes if asks_nodes else None)
+    def loaded_before(plan: Plan) -> Release | None:
+        client = Client(args.cluster, patient=patient)
+        load = running_load(client, plan, "newest", replace=args.replace).load
+        if not (load and load.pin.inventory and load.plan.model == plan.model):
+            return None
+        return Release(load.pin.inventory, load.saved_at)
+
+    if asks_nodes:
+        plan, pin = read_plan(args.plan, args.manifest, on_nodes, loaded_before)
+    else:
+        plan, pin = read_plan(args.plan, args.manifest)
     return on_given_hosts(args, plan, patient=patient, amends=amends), pin
 
 

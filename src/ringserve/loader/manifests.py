@@ -1,8 +1,9 @@
 """Has the nodes compare a manifest with a model that the command cannot reach.
 
-- A change in the loader's folder decides, as one in the command's does. Otherwise a file is fresh
-  if any host has it, since another host's copy may be damaged or old.
-- Hosts are asked a few at a time, because each may read the whole model from one shared disk.
+- The loader's folder decides, as the command's does. If it lacks files, every host is asked. Any
+  copy that differs refuses the manifest: it may be old or damaged, but it may as well be newer.
+- Until each file has been found, hosts are asked a few at a time, because each may read the whole
+  model from one shared disk.
 - A manifest passes uncompared only if no node has such a folder, so that the plan can mean no
   other weights.
 """
@@ -10,7 +11,7 @@
 from msgspec.structs import replace
 
 from ringserve.backends.freshness import View
-from ringserve.backends.remote import is_url
+from ringserve.backends.remote import has_credentials, is_url
 from ringserve.loader.review import Review, listed, placement_s
 from ringserve.protocol.control import Verify
 from ringserve.protocol.operator import CheckManifest, Compared, Progress
@@ -22,60 +23,77 @@ SLOWEST_BYTES_PER_S = 10_000_000
 
 
 def check(review: Review, request: CheckManifest, link: int) -> Compared | Progress:
-    look, agents, waited_s = request.look, review.fleet.agents, review.waited("request", link)
+    look, waited_s = request.look, review.waited("request", link)
     sizes = {name: size for name, size in look.inventory.files if size}
     is_shared = is_url(look.model) or bool(look.inventory.hub)
-    question = Verify(0, replace(request.plan, rings=()), request.pin.bare, look=look)
-    findings = _Findings(set(sizes), is_shared)
-    findings.add("the loader", request.own)
-    if request.own.changed:
-        return Compared(View(changed=findings.changed))
-    answers, unanswered = 0, review.fleet.silent(review.state.agents)
-    for rank, host in enumerate(sorted(agents)):
+    if request.own.stalled and not is_shared:  # Its copy may be the only new one.
+        raise RingserveError(
+            f"the manifest may be stale: the loader's disk does not answer for {look.model}; "
+            "mend that, or run the command where it can read the model"
+        )
+    findings = _Findings(set(sizes))
+    findings.add("the loader", request.own, decides=True)
+
+    def question() -> Verify:
+        asked = replace(look, stamps=dict(findings.stamps))
+        return Verify(0, replace(request.plan, rings=()), request.pin.bare, look=asked)
+
+    hosts = _hosts(review, request)
+    answers, silent, awaited = 0, review.fleet.silent(sorted(hosts)), []
+    for rank, host in enumerate(sorted(hosts.difference(silent))):
         if findings.are_final:
             break
-        is_due = rank <= 2 * answers + waited_s / NEXT_HOST_S
-        answer = review.verify(link, agents[host], lambda: question) if is_due else None
+        is_due = not findings.due or rank <= 2 * answers + waited_s / NEXT_HOST_S
+        answer = review.verify(link, review.fleet.agents[host], question) if is_due else None
         if answer and answer.view:
             answers += 1
-            findings.add(f"host {host}", answer.view)
+            findings.add(f"host {host}", answer.view, decides=is_shared)
         else:
-            unanswered.append(host)
-    if unanswered and not findings.are_final:
-        hosts = listed("host", unanswered)
+            awaited.append(host)
+    if findings.are_final:
+        return Compared(View(changed=findings.changed))
+    unheard = listed("host", silent + awaited) if silent or awaited else ""
+    waiting = Progress(f"waiting for {unheard} to compare the manifest with the model")
+    if not findings.due:  # A host that is lost or hung must not stop every load.
+        limit_s = 2 * review.first(("manifest found", link), waited_s) + NEXT_HOST_S
+        return waiting if awaited and waited_s < limit_s else Compared(View(unheard=unheard))
+    deleted = {name: what for name, what in findings.missing.items() if name in findings.due}
+    if unheard:
         limit_s = placement_s(request.plan, request.pin) + sum(sizes.values()) / SLOWEST_BYTES_PER_S
         if waited_s < limit_s:
-            return Progress(f"waiting for {hosts} to compare the manifest with the model")
-        if not findings.changed:
+            return waiting
+        if not deleted:
             raise RingserveError(
-                f"the manifest may be stale: {hosts} did not compare it with the model within "
+                f"the manifest may be stale: {unheard} did not compare it with the model within "
                 f"{limit_s:.0f} s, and no other node can"
             )
-    if is_shared and not findings.are_final:
+    if is_shared:
         raise RingserveError(f"no node can compare the manifest with the model: {findings.unread}")
-    unread = "no node has all of its files" if findings.due else ""
-    return Compared(View(changed=findings.changed, unread=unread))
+    return Compared(View(changed=deleted, unread="no node has all of its files"))
+
+
+def _hosts(review: Review, request: CheckManifest) -> set[str]:
+    """Those to ask. A URL's credentials go only to hosts that would get them in order to fetch."""
+    if is_url(request.look.model) and has_credentials(request.look.model):
+        return {host for ring in request.plan.rings for host in (*ring.hosts, *ring.standby)}
+    return {*review.fleet.agents, *review.fleet.silent(review.state.agents)}
 
 
 class _Findings:
-    def __init__(self, files: set[str], is_shared: bool) -> None:
-        """`is_shared`: all nodes look at one source, so the first that reaches it decides."""
+    def __init__(self, files: set[str]) -> None:
         self.due = files
         self.changed: dict[str, str] = {}
+        self.missing: dict[str, str] = {}
+        self.stamps: dict[str, str] = {}
         self.unread = ""
-        self._same: set[str] = set()
-        self._is_shared = is_shared
+        self.are_final = False
 
-    def add(self, node: str, view: View) -> None:
-        self._same |= view.same
+    def add(self, node: str, view: View, *, decides: bool) -> None:
+        """`decides`: no other copy counts, if every file has now been found."""
+        where = f"as {node} sees the model, "
         self.due -= view.same
+        self.changed |= {name: where + what for name, what in view.changed.items()}
+        self.missing = {name: where + name for name in view.missing} | self.missing
+        self.stamps = view.stamps | self.stamps
         self.unread = f"{node}: {view.unread}"
-        changed = view.changed | {name: name for name in view.missing}
-        found = {name: f"as {node} sees the model, {what}" for name, what in changed.items()}
-        self.changed = {
-            n: what for n, what in (found | self.changed).items() if n not in self._same
-        }
-
-    @property
-    def are_final(self) -> bool:
-        return self._is_shared if self.changed else not self.due
+        self.are_final = bool(self.changed) or (decides and not self.due)

@@ -13,7 +13,7 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from ringserve.backends.freshness import view
+from ringserve.backends.freshness import View, view
 from ringserve.loader import records
 from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
 from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
@@ -45,6 +45,8 @@ from ringserve.system.sql_worker import Worker
 from ringserve.weights.courier import Courier, localized
 
 LOAD_ENDED = "the load ended"
+STALLED_LOOK_S = 10.0
+"""A look at a model is given up once it has read nothing for `place_s`, and at least this long."""
 RESIGN_S = 1.0
 REPLAY_S = 600.0
 REREAD_S = 0.5
@@ -333,11 +335,20 @@ async def _until_one_ends(*jobs: Coroutine[Any, Any, object]) -> None:
 
 
 async def _with_own_view(request: CheckManifest, link: Link) -> CheckManifest:
+    idle_s = 0.0
+
+    def note_read() -> None:
+        nonlocal idle_s
+        idle_s = 0
+
     with closing(Worker(lambda: None)) as worker:
         look = partial(localized, request.look, request.plan, None)
-        looking = asyncio.ensure_future(worker.call(lambda: view(look()), within_s=None))
+        looking = asyncio.ensure_future(worker.call(lambda: view(look(), note_read), within_s=None))
         try:
             while not (await asyncio.wait([looking], timeout=STATUS_S))[0]:
+                if (idle_s := idle_s + STATUS_S) > max(request.look.patience_s, STALLED_LOOK_S):
+                    stalled = View(unread="it could read no further", stalled=True)
+                    return msgspec.structs.replace(request, own=stalled)
                 link.send(Progress("the loader is comparing the manifest with the model"))
         finally:
             looking.cancel()

@@ -26,8 +26,8 @@ from ringserve.backends.registry import (
     renewed,
     resolve_model,
 )
-from ringserve.backends.remote import MissingError, Source, is_url, public
-from ringserve.backends.uploads import uneven
+from ringserve.backends.remote import MissingError, Source, Version, is_url, public
+from ringserve.backends.uploads import Release, partly_replaced, shards_of, uneven
 from ringserve.protocol.plan import manifest
 from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.manifest import Manifest
@@ -41,6 +41,8 @@ log = logging.getLogger(__name__)
 
 Elsewhere = Callable[[Plan, Pin, Look], View]
 """Has other machines compare a manifest with a model that this one cannot reach."""
+Earlier = Callable[[Plan], Release | None]
+"""Gives what the cluster last loaded from this plan's source."""
 
 
 @contextmanager
@@ -67,17 +69,25 @@ def read_file(path: Path) -> str:
 
 def make_manifest(path: Path) -> Manifest:
     with naming(path):
-        return _pin_model(path, parse_plan(parse_toml(read_file(path))), with_traits=True)
+        made, files = _pin_model(path, parse_plan(parse_toml(read_file(path))), with_traits=True)
+    if doubt := uneven(files):
+        log.warning("%s; this manifest says that the shards belong together", doubt)
+    return made
 
 
-def _pin_model(path: Path, written: Plan, *, with_traits: bool = False) -> Manifest:
+def _pin_model(
+    path: Path, written: Plan, *, with_traits: bool = False
+) -> tuple[Manifest, dict[str, Version]]:
+    """Also give the files' versions, unless something says that they belong together."""
     base = path.absolute().parent
     with ExitStack() as held:
         folder = resolve_model(written.model, base, written.reload.place_s, held)
         return _pin_folder(folder, written, base, with_traits)
 
 
-def _pin_folder(folder: Path, written: Plan, base: Path, with_traits: bool) -> Manifest:
+def _pin_folder(
+    folder: Path, written: Plan, base: Path, with_traits: bool
+) -> tuple[Manifest, dict[str, Version]]:
     backend, model = backend_for(folder), public(written.model)
     settings = own_settings(written.settings, backend.settings_table)
     with unchanging(folder) as read:
@@ -90,16 +100,19 @@ def _pin_folder(folder: Path, written: Plan, base: Path, with_traits: bool) -> M
             inventory = replace(inventory, hub=hub.commit_url(model, folder.name))
         traits = take_traits(folder, inventory) if with_traits else {}
         files = {name: version_at_source(folder, inventory, name) for name, _ in inventory.files}
-    if (doubt := uneven(files)) and not _is_vouched_for(folder, inventory):
-        if not with_traits:
-            raise PlanError(
-                f"{doubt}; let the upload end, or if these shards belong together, give them one "
-                f"time or put the output of `ringserve plan manifest` beside them as {MANIFEST}"
-            )
-        log.warning("%s; this manifest says that the shards belong together", doubt)
     where = model if is_url(model) else str(folder)
     pin = replace(pin, inventory=inventory)
-    return Manifest(model=model, folder=where, settings=settings, pin=pin, traits=traits)
+    made = Manifest(model=model, folder=where, settings=settings, pin=pin, traits=traits)
+    return made, {} if len(shards_of(files)) < 2 or _is_vouched_for(folder, inventory) else files
+
+
+def _refuse_half_upload(files: dict[str, Version], pin: Pin, before: Release | None) -> None:
+    assert pin.inventory
+    if doubt := uneven(files) or (before and partly_replaced(files, pin.inventory, before)):
+        raise PlanError(
+            f"{doubt}; let the upload end, or if these shards belong together, `touch` them all "
+            f"or put the output of `ringserve plan manifest` beside them as {MANIFEST}"
+        )
 
 
 def _is_vouched_for(folder: Path, inventory: Inventory) -> bool:
@@ -126,7 +139,7 @@ def _published_manifest(written: Plan) -> Manifest | None:
     found = _for_plan(found, name, written)
     inventory = found.pin.inventory
     assert inventory
-    _refuse_stale(name, seen := compare(source, inventory, found.traits))
+    _refuse_stale(name, seen := compare(source, Look(source.url, inventory, found.traits)))
     if seen.unread:
         raise ModelError(seen.unread)
     # Whoever publishes a model names its bytes, but no folder or other URL for nodes to read.
@@ -162,16 +175,21 @@ def _check_fresh(
     _refuse_stale(path, seen := view(here), where)
     if seen.unread and ask_others:
         deleted = View(changed={name: name for name in seen.missing})
-        _refuse_stale(path, seen := ask_others(look))
+        _refuse_stale(path, seen := ask_others(look), of_a_copy=bool(where))
+        if seen.unheard:
+            log.warning("%s was not compared with any copy on %s", path, seen.unheard)
         if seen.unread:
             _refuse_stale(path, deleted, where)
     if seen.unread:
         log.warning("%s was not compared with the model: %s", path, seen.unread)
 
 
-def _refuse_stale(name: Path | str, seen: View, where: str = "") -> None:
+def _refuse_stale(
+    name: Path | str, seen: View, where: str = "", *, of_a_copy: bool = False
+) -> None:
+    cure = "make that again" + ", or move that copy away if it is old or damaged" * of_a_copy
     for change in seen.changed.values():
-        raise PlanError(f"{where}{change} has changed since {name} was made; make that again")
+        raise PlanError(f"{where}{change} has changed since {name} was made; {cure}")
 
 
 def _for_plan(found: Manifest, path: Path | str, written: Plan) -> Manifest:
@@ -198,15 +216,22 @@ def private_url(path: Path) -> str:
 
 
 def read_plan(
-    path: Path, manifest_path: Path | None = None, elsewhere: Elsewhere | None = None
+    path: Path,
+    manifest_path: Path | None = None,
+    elsewhere: Elsewhere | None = None,
+    earlier: Earlier = lambda _: None,
 ) -> tuple[Plan, Pin]:
     """The model's digests come from the manifest if there is one, and else from its folder."""
     with naming(path):
         document = parse_toml(read_file(path))
         written = parse_plan(document)
         if not manifest_path:
-            model = _published_manifest(written) or _pin_model(path, written)
-            return _completed(document, written, model), model.pin
+            published = _published_manifest(written)
+            model, files = (published, {}) if published else _pin_model(path, written)
+            plan = _completed(document, written, model)
+            if files:
+                _refuse_half_upload(files, model.pin, earlier(plan))
+            return plan, model.pin
         model = _read_manifest(manifest_path, written)
         plan = _completed(document, written, model)
         ask_others = partial(elsewhere, plan, model.pin) if elsewhere else None
