@@ -612,10 +612,12 @@ and not all of those have an entry.
 - [What a failed load had fetched was deleted](weights/failed-fetch-is-pruned.md)
 - [A standby that was still fetching was chosen over a ready one](weights/fetching-standby-is-chosen.md)
 - [A corrected netrc file was never read](weights/first-password.md)
+- [A manifest passed beside a new file that answered 403](weights/forbidden-file-passes.md)
 - [A gateway could not get a file that no host had fetched](weights/gateway-could-not-get-a-template.md)
 - [A grown file or a stray index was never mended](weights/grown-file.md)
 - [A model that was republished during `load` served half old and half new](weights/half-old-half-new.md)
 - [A source that sat half uploaded was loaded as it was](weights/half-uploaded-source.md)
+- [The loader's hung disk stalled `load --manifest`](weights/hung-disk-stalls-a-manifest.md)
 - [A folder that was put back was never offered](weights/late-folder.md)
 - [A supplier that had not heard of a load denied having its weights](weights/leader-offers-an-older-generation.md)
 - [`--manifest` missed that the model's link had been switched](weights/manifest-behind-a-link.md)
@@ -623,9 +625,12 @@ and not all of those have an entry.
 - [A manifest served a file that had been deleted](weights/manifest-missed-a-deleted-file.md)
 - [`--manifest` waited 44 s in silence for a source behind a firewall](weights/manifest-waits-for-a-firewall.md)
 - [Mirrors with different releases were served as one model](weights/mirrors-gave-a-mixed-model.md)
+- [Mirrors with one ETag and time were mixed](weights/mirrors-with-one-etag.md)
 - [A bucket that answers 403 for missing keys failed a load](weights/missing-key-is-refused.md)
+- [A source with no hashes is read again by every command](weights/model-is-read-again.md)
 - [A manifest of 0.8.0 missed files that had been added](weights/old-manifest-missed-new-files.md)
 - [A source's short outage failed `load`, and the file started over](weights/outage-ends-a-download.md)
+- [One host's outdated copy vouched for a stale manifest](weights/outdated-copy-vouches.md)
 - [A power cut after a load lost the fetched weights](weights/power-cut-lost-fetched-weights.md)
 - [A load failed in 3 s while the host with the folder restarted](weights/restarting-holder.md)
 - [After `check`, a `load` during an upload served half of each release](weights/second-try-mixes-releases.md)

@@ -11,3 +11,6 @@
 **Tests.** `test_a_refused_load_leaves_the_password_alone` in `tests/loader/test_same_load.py`.
 
 **Cost.** None known.
+
+**Its script** now exits 2: the old password cannot compare the manifest, so the load is refused earlier, in other words.
+`reviews/finds-of-0.10.0/replaced-weights/refused-load-replaces-the-password-strict.py` tries both refusals, and passes.

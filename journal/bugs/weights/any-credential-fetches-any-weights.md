@@ -17,3 +17,6 @@ would strand the load. `test_a_host_is_not_told_the_password_in_a_plan_s_url` st
 
 **Cost.** One signature for each node and model, and one check for each peer. A supplier that has not heard of a
 generation no longer gives pieces for it.
+
+**Narrowed in 0.10.0.** Any host that compared a manifest was told the credentials too. Now only the plan's hosts and standbys are asked, as
+`--keep-hosts` places them: `test_only_a_plan_s_own_hosts_are_told_its_password_to_compare_a_manifest`.

@@ -10,7 +10,12 @@
 a shard follows the one before by more than a minute plus the time to send the largest at 1 MB/s. `plan manifest` only warns, since
 a release that changed one shard needs some way in. A commit of the hub is whole.
 
-**Still open.** Shards with equal or close times, as from `rsync -a` of a build with fixed times, and a new `config.json` or tokenizer
+**Second fix, in 0.10.0.** A half upload overwrites an earlier release, which the cluster has often loaded. So `load` and `check --hosts` compare
+with the model's last load, if that had the same source. They refuse if one shard has changed, while another has the same bytes and a time
+before that load. Bytes alone would not do: a merged adapter can leave a whole shard as it was. The test, on real processes, is
+`test_a_half_upload_over_the_running_release_is_refused_whatever_its_times`. `up` and `recover` do not compare.
+
+**Impossible for the rest.** With no such load, shards with equal or close times, as from `rsync -a` of a build with fixed times, and a new `config.json` or tokenizer
 beside old shards. No reader can mend those: the same bytes and times are also a whole release that changed only that file. Refusing
 every source with no manifest would, but it would refuse every plain folder too.
 

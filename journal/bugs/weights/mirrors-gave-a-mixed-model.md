@@ -8,7 +8,7 @@ Found by an independent tester, a model: part `clients`, script `mirrors-give-a-
 
 **Fix.** A file with no hash is asked about 16 more times. If its ETag or time varies, it is asked for 16 times, and each version
 that comes is read and compared. `If-Match` was suggested, but a source whose ETag differs in every answer could never pass.
-Mirrors that give different bytes the same ETag and time can still be missed, unless there is a manifest.
+Mirrors that give different bytes the same ETag and time have [their own entry](mirrors-with-one-etag.md).
 
 **Tests.** `test_mirrors_are_one_source_only_if_they_have_one_release`.
 

@@ -20,7 +20,7 @@ for, and then the load is refused. This comes before the load is judged a repeat
 manifest that the command cannot compare breaks the promise that it needs no weights. Refusing when any host's copy differs would
 let one damaged copy block a load that a peer can mend.
 
-**What no check can settle.** If two nodes have different releases at the plan's path, the manifest chooses between them. A source
+**What no check can settle.** If two nodes have different releases at the plan's path, the manifest chose between them, [until 0.10.0](outdated-copy-vouches.md). A source
 whose ETag is a hash of other bytes than it sends is found out only by a host that fetches.
 
 **Tests.** In `tests/weights/`: `test_a_manifest_is_stale_once_one_tensor_changes`,
