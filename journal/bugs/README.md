@@ -492,6 +492,8 @@ and not all of those have an entry.
 - [A step or a bound led a model into zeros without end](models/number-led-into-endless-zeros.md)
 - [A number near a bound gained a digit](models/number-near-a-bound-gains-a-digit.md)
 - [A schema let a number run to `max_tokens`](models/number-ran-on.md)
+- [A very intricate schema ended in `model_error`](models/intricate-schema-ends-in-an-error.md)
+- [A continued message did not go on thinking](models/continued-thinking-stopped.md)
 - [Numbers that a mask still mishandles (open)](models/numbers-that-a-mask-mishandles.md)
 - [An overlapping oneOf was taken for anyOf in keys](models/one-of-in-keys.md)
 - [A past `thought</think>answer` kept its thought in the prompt](models/past-thought-with-no-opening-tag.md)

@@ -1,5 +1,7 @@
 """Thinking holds no call, also where it comes late, is continued, or meets a grammar."""
 
+import json
+import re
 from random import Random
 
 import pytest
@@ -7,15 +9,17 @@ import pytest
 pytest.importorskip("llguidance")
 pytest.importorskip("ml_dtypes")
 
+from ringserve.gateway.api.anthropic.request import parse
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.events import Arguments
+from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.reading import Style
 from ringserve.gateway.api.thinking import Thinking
 from ringserve.gateway.api.tool_calls import Calling
-from tests.api.answers import CALLS, TOOL, by_chat, read, sent
+from tests.api.answers import CALLS, TOOL, by_chat, by_messages, read, sent
 from tests.api.conversations import NAMES, TEMPLATES, prepared, tokenizer_of
 from tests.api.grammars import compiled, takes
-from tests.api.turns import HI, THINKS, scripted
+from tests.api.turns import HI, THINKS, say, scripted
 
 MARKED = ["hermes", "mistral", "mistral_args"]
 CONTINUES = {"continue_final_message": True, "separate_reasoning": False}
@@ -103,3 +107,61 @@ def test_continued_thinking_keeps_the_line_breaks_at_its_cut(tmp_path):
         tokenizer_of(tmp_path, "own_hermes"), "chat", chat, continue_final_message=True
     )
     assert by_chat(*sent(*asked, [b"\n\nTwo.</think>\n\n3"]))[:2] == ("\n\nTwo.", "3")
+
+
+def test_a_message_that_was_cut_right_after_a_late_tag_goes_on_thinking(tmp_path):
+    def continued(said, rest):
+        chat = [*HI, say("assistant", said)]
+        asked = prepared(tokenizer, "chat", chat, continue_final_message=True)
+        return by_chat(*sent(*asked, [rest]))[:2]
+
+    tokenizer = tokenizer_of(tmp_path, "own_hermes")
+    assert continued("Well.<think>So", b"on.</think>12") == ("on.", "12")
+    assert continued("Well.<think>", b"Soon.</think>12") == ("Soon.", "12")
+
+
+@pytest.mark.parametrize("apart", [False, True])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Well.<think>So a </b.</think>12",
+        "Well. <think>\nSo.</think>12",
+        "<think>So.</think></12",
+        "Well.<think> is a tag.",
+        "Well.<thin>",
+    ],
+)
+def test_a_message_that_is_cut_within_a_tag_goes_on_with_nothing_lost_or_repeated(
+    tmp_path, text, apart
+):
+    def answer(cut):
+        chat = [*HI, {"role": "assistant", "content": text[:cut]}]
+        asked = prepared(tokenizer, "chat", chat, **CONTINUES | {"separate_reasoning": apart})
+        return by_chat(*sent(*asked, [each.encode() for each in text[cut:]]))[:2]
+
+    tokenizer = tokenizer_of(tmp_path, "own_hermes")
+    block = re.search(r"<think>\n?(.*)</think>", text) if apart else None
+    for cut in range(1, len(text)):
+        rest = "", text[cut:]
+        if block:
+            said = text[cut : block.start()] + text[max(cut, block.end()) :]
+            rest = text[max(cut, block.start(1)) : block.end(1)], said
+        assert answer(cut) == rest, text[:cut]
+
+
+@pytest.mark.parametrize(
+    "name", sorted({"qwen3", "qwen3_thinking_2507", "own_hermes"} & TEMPLATES.keys())
+)
+def test_a_message_that_was_cut_in_its_thinking_block_goes_on_thinking(tmp_path, name):
+    def asked(*blocks, kind="adaptive"):
+        begun = [{"role": "assistant", "content": blocks}] * bool(blocks)
+        body = {"messages": HI + begun, "max_tokens": 9, "thinking": {"type": kind}}
+        ask = parse(json.dumps(body).encode())
+        return ask, prepare(ask, tokenizer, 8192, bytes(16))
+
+    tokenizer, block = tokenizer_of(tmp_path, name), {"type": "thinking", "thinking": "So"}
+    first, again = (tokenizer.decode(asked(*b)[1].tokens.tolist()) for b in ([], [block]))
+    assert again.removeprefix(first) in ("So", "<think>So", "<think>\nSo")
+    assert by_messages(*sent(*asked(block), [b"on.</think>12"]))[:2] == ("on.", "12")
+    assert not asked(block, {"type": "text", "text": "1"})[1].style.thinking.opened
+    assert not asked(block, kind="disabled")[1].style.thinking.opened

@@ -530,9 +530,15 @@ def meets_a_dead_end(start, text):
     return matcher.is_error()
 
 
-@pytest.mark.xfail(strict=True, reason="the search for such parts is bounded")
 def test_a_part_that_nothing_fits_is_left_out_after_hundreds_that_need_a_check():
     sound = {f"k{n}": TEXT | {"pattern": "^x+$", "maxLength": n + 1} for n in range(400)}
+    properties = sound | {"abc": TEXT | {"pattern": "^x$", "minLength": 2}}
+    assert not meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the search for such is bounded")
+def test_a_part_that_nothing_fits_is_left_out_after_thousands_that_need_a_check():
+    sound = {f"k{n}": TEXT | {"pattern": "^x+$", "maxLength": n + 1} for n in range(2500)}
     properties = sound | {"abc": TEXT | {"pattern": "^x$", "minLength": 2}}
     assert not meets_a_dead_end(compiled({"properties": properties}), '{"abc":')
 

@@ -132,6 +132,10 @@ def test_a_step_that_cannot_be_enforced_is_refused_unless_a_tool_is_not_strict(s
         (NUMBER | {"minimum": 5e-324}, ["0.001", "1e-99"], ["0", "0.0"]),
         (NUMBER | {"maximum": 10**30 - 1}, ["9.9e29"], ["1e30"]),
         (NUMBER | {"minimum": 1e50}, ["1e50"], ["9e49"]),
+        (NUMBER | {"minimum": 0}, ["1e100", "2.5e-300"], ["-1e100"]),
+        (NUMBER | {"maximum": 1e150}, ["1e150", "9e149"], ["2e150"]),
+        (NUMBER | {"minimum": -20, "multipleOf": 5}, ["5e3", "15E+03"], ["5e-1", "-5e3", "7e0"]),
+        (NUMBER | {"minimum": 1e7, "multipleOf": 5}, ["10000000"], ["5e3"]),
     ],
 )
 def test_how_a_number_may_be_spelled(schema, right, wrong):
@@ -193,8 +197,6 @@ each_spelling = pytest.mark.parametrize(
     ("schema", "rare", "usual"),
     [
         ({"minimum": 1, "maximum": 1000}, "0.5e2", "50"),
-        ({"minimum": 0}, "1e100", "10e99"),
-        ({"multipleOf": 5}, "5e3", "5000"),
         ({"multipleOf": 97}, "97.0", "97"),
         ({"maximum": 0.5}, "0.50", "0.5"),
         ({"maximum": 15}, "1.50e1", "15"),
@@ -253,13 +255,7 @@ def test_a_step_with_many_digits_over_a_wide_range_is_refused_by_name(schema):
         text_of(schema)
 
 
-@pytest.mark.parametrize(
-    "has_long_tokens",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="its masks cost too much")),
-    ],
-)
+@pytest.mark.parametrize("has_long_tokens", [False, True])
 def test_a_step_that_is_let_in_works_with_any_vocabulary(has_long_tokens):
     texts = [bytes([byte]) for byte in range(256)]
     texts += [b"%0*d" % (n, i) for n in (2, 3) for i in range(10**n) if has_long_tokens]

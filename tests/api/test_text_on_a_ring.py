@@ -202,3 +202,13 @@ def test_the_stream_helper_for_node_gathers_all_the_thinking(gateway, cue, more)
     argv = ["node", "--input-type=module", "-e", GATHER, f"{gateway}/v1", json.dumps(body)]
     gathered = json.loads(subprocess.check_output(argv, cwd=sys.prefix))
     assert thought and gathered == [thought, thought, said]
+
+
+@pytest.mark.parametrize("said", [[], [{"type": "text", "text": "Well."}]])
+def test_thinking_goes_on_from_the_block_in_which_it_was_cut(gateway, said):
+    begun = {"role": "assistant", "content": [*said, {"type": "thinking", "thinking": "I could@"}]}
+    body = {"messages": [*HI, begun], "max_tokens": 30, "temperature": 0}
+    body["thinking"] = {"type": "adaptive"}
+    blocks = httpx.post(f"{gateway}/v1/messages", json=body, timeout=None).json()["content"]
+    found = [(block["type"], block[block["type"]]) for block in blocks]
+    assert found == [("thinking", f"{CALL} No."), ("text", "I will not.")]

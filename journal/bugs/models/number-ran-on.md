@@ -1,6 +1,6 @@
 # A schema let a number run to `max_tokens`
 
-Known bug K75.
+Tried for every spelling, and fixed in part. Known bug K75.
 
 **How it showed.** After `8.5` under a maximum of 1, any number of zeros was allowed, since an exponent could still follow.
 
@@ -11,7 +11,15 @@ Known bug K75.
 **Still open.** Some valid spellings are barred, such as `0.5e2` under a minimum of 1, so a model may be steered to another valid
 value. No grammar mends both halves: one that takes every spelling must let `0.000...` go on for ever. Allowing zeros after a
 bound, as in `0.50`, was tried and undone. It leads a model that wants a further digit into zeros, as
-`test_a_model_that_wants_another_digit_is_not_led_into_zeros` shows. Wider exponents and `1.0` for an integer were not tried.
+`test_a_model_that_wants_another_digit_is_not_led_into_zeros` shows.
+
+**Narrowed.** A bounded number's exponent may reach 307, where `1e100` used to stop at `1e10`. A listed multiple with no bound on its
+side may have an exponent up to 9, so `5e3` no longer stops at `5` (`test_how_a_number_may_be_spelled`).
+
+**Tried.** [A patch](../../experiments/every_spelling.patch) took `0.5e2`, `0.50`, `1.0` for an integer, and unnamed keys first.
+A scripted model that wanted `0.5` under a minimum of 1 then wrote zeros until `max_tokens`, and one that left out a required key
+wrote other keys until then. Both give valid JSON without the patch. At `0.`, a model that means `0.5e2` and one that means `0.5` look
+the same to a mask. `1.0` would reach clients as a float where they asked for an integer.
 
 **Tests.** `test_a_number_cannot_run_on_for_ever`. `test_a_valid_number_may_be_spelled_in_any_way` and
 `test_a_valid_value_may_be_spelled_in_any_way` are expected to fail.

@@ -1,6 +1,6 @@
 # Thinking that followed some text came back as content
 
-Known bug K29, which the model that wrote the reader had recorded as a cost.
+Impossible in general, and fixed in part. Known bug K29, which the model that wrote the reader had recorded as a cost.
 
 **How it showed.** `Well.<think>Hm.</think>12` was all content, also with thinking hidden.
 
@@ -25,3 +25,9 @@ expected to fail.
 
 **A bug that this caused.** A Chinese sentence that named both tags lost the words between them (a model's
 `chinese-mention-loses-text.py`). Listing what marks a mention was the wrong way round. Now a new line, a capital, a digit or a call must follow the tag.
+
+**Tried: the token's id.** [A patch](../../experiments/think_tags_by_token.patch) let the tag's own token open a block anywhere, with
+no rule about wording. The expected failure passed, but `Put it between <think> and </think>.` came back as `Put it between .`, and a
+block in backticks vanished. A tokenizer gives a mention the same id as a real tag, so that is also how a model has learnt to write one.
+The template cannot judge either: those that drop thinking cut at any closing tag. Taking such a block for thinking loses an answer's
+text, and leaving it loses nothing, so it stays. All models here were scripted, since no trained thinking model was available.

@@ -10,7 +10,7 @@ from ringserve.rows import TokenIds
 CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 """How a model writes a tool call. `api.tool_calls` describes each."""
 
-RULES = 7
+RULES = 8
 """The version of the rules for prompts, grammars and calls, which a generation pins. Raise it with
 any change to `api` or `backends.llama` that changes an answer: see `registry.renewed`."""
 
@@ -47,11 +47,17 @@ class Chat(Struct, frozen=True, omit_defaults=True):
     inline_thinking: bool = False
     """The client keeps thinking in `content`, with no opening tag if the prompt had that."""
     continue_final_message: bool = False
+    continues_thinking: bool = False
+    """The continued message ends in its block of thinking."""
 
     @property
     def begun(self) -> str:
         """The text that the answer continues."""
         return self.messages[-1]["content"] if self.continue_final_message else ""
+
+    @property
+    def begun_thought(self) -> str:
+        return self.messages[-1].get("reasoning_content", "") if self.continues_thinking else ""
 
     @staticmethod
     def of(messages: Sequence[tuple[str, str]]) -> "Chat":

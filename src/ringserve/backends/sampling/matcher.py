@@ -5,13 +5,15 @@ mask depends on the tokens so far and on nothing else, and an answer that the mo
 right by itself does not change.
 """
 
+import functools
+
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
 from ringserve.system.confined import renew_time
 
-_LIMITS = LLParserLimits(verbose_errors=False, step_lexer_fuel=1_000_000)
+_LIMITS = LLParserLimits(verbose_errors=False, step_lexer_fuel=4_000_000)
 """Bounds on the work of compiling, and of one token's mask. A choice among a thousand keys, each
-in every spelling, needs more than llguidance's default."""
+in every spelling, needs more than llguidance's default, and a step with many digits more still."""
 _OPTIONS = '%llguidance {"no_forcing": true}\n'
 
 _tokenizer: LLTokenizer
@@ -30,16 +32,21 @@ def compiled(
     return matcher
 
 
+@functools.cache
+def _bytes() -> LLTokenizer:
+    return LLTokenizer("byte")
+
+
 def problem_of(grammar: str) -> str:
     """Return why a grammar does not compile, or nothing if it does."""
-    matcher = compiled(LLTokenizer("byte"), grammar)
+    matcher = compiled(_bytes(), grammar)
     return _problem(matcher) if matcher.is_error() else ""
 
 
 def is_empty(grammar: str, fuel: int) -> bool | None:
     """Whether no byte can begin a match, or None if so much work cannot tell."""
     limits = LLParserLimits(verbose_errors=False, initial_lexer_fuel=fuel, step_lexer_fuel=fuel)
-    matcher = compiled(LLTokenizer("byte"), grammar, limits)
+    matcher = compiled(_bytes(), grammar, limits)
     if not matcher.is_error():
         return False
     return True if _problem(matcher).startswith("NoExtension") else None

@@ -171,7 +171,7 @@ class ChatTemplate:
         *earlier, last = chat.messages
         if "tool_calls" in last:
             raise PromptError("a message with calls cannot be continued", "continue_final_message")
-        if (thinking := self._render_thinking(chat)) is not None:
+        if thinking := self._render_thinking_block(chat) or self._render_thinking(chat):
             return thinking
         tagged = last | {"content": f"{last['content']}{_CONTINUE} "}
         text, tag, rest = self._render_whole(replace(chat, messages=[*earlier, tagged])).rpartition(
@@ -184,6 +184,19 @@ class ChatTemplate:
             raise PromptError(message, "continue_final_message", unsupported=True)
         # A template that trims the space after the tag would have trimmed the message's end too.
         return text if rest.startswith(" ") else text.rstrip()
+
+    def _render_thinking_block(self, chat: Chat) -> str | None:
+        """Leave open the block in which the last message ends, unless thinking is turned off."""
+        think, thought = self._think_tags
+        earlier, begun = chat.messages[:-1], chat.begun_thought
+        if not (begun and earlier and chat.may_think) or chat.at_once or thought in begun:
+            return None
+        asked = self._render_whole(replace(chat, messages=earlier, add_generation_prompt=True))
+        if asked.rstrip().endswith(think) and not chat.begun:
+            return asked + begun
+        if asked.rstrip().endswith(self._think_tags):
+            return None
+        return asked + chat.begun + think + "\n" * (f"{think}\n" in self.literals) + begun
 
     def _render_thinking(self, chat: Chat) -> str | None:
         """If the last message was cut off in its thinking, put it after the prompt that it had.

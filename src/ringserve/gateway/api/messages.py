@@ -5,6 +5,7 @@ over it in silence. Whatever a client makes of an answer is taken back, also if 
 empty, or was cut off in its thinking or in a call.
 """
 
+from itertools import dropwhile
 from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Raw, Struct
@@ -84,6 +85,13 @@ def read_message(message: Message, field: str) -> tuple[str, dict[str, Any]]:
             raise invalid(f"{field}.tool_calls", "belongs in a message of the assistant")
         read["tool_calls"] = list(map(_read_call, message.tool_calls))
     return "".join(texts), read
+
+
+def ends_in_thinking(message: Message) -> bool:
+    """Whether it has a part of thinking that no text follows."""
+    parts = message.content if isinstance(message.content, list) else []
+    last = list(dropwhile(lambda part: part.type not in _THOUGHTS, parts))
+    return bool(last) and all(part.type in _THOUGHTS for part in last)
 
 
 def _texts(message: Message, field: str) -> list[str]:

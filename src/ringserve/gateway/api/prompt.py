@@ -279,7 +279,8 @@ def _plain_prompt(ask: Ask, tokenizer: Tokenizer, context_tokens: int, request: 
     if ask.chat and not ask.extras.constraint.from_first_token:
         with blaming("messages"):
             extras = ask.extras
-            thinking = thinking_after(tokens, tokenizer.features, extras.thinking, extras.begun)
+            begun = extras.begun, extras.chat.begun_thought if extras.chat else ""
+            thinking = thinking_after(tokens, tokenizer.features, extras.thinking, *begun)
     return Prompt(tokens, options, drawn, Style(thinking), ask.endpoint)
 
 
@@ -342,7 +343,7 @@ def _budget(
         thinking.tags,
         thinking.opened,
         tuple(closing),
-        thinking.preamble or "",
+        thinking.preamble + thinking.lead,
     )
 
 

@@ -30,7 +30,7 @@ from ringserve.gateway.api.fields import (
     unsupported,
 )
 from ringserve.gateway.api.ids import Endpoint, digest
-from ringserve.gateway.api.messages import Message, read_message
+from ringserve.gateway.api.messages import Message, ends_in_thinking, read_message
 from ringserve.gateway.api.results import in_order_of_calls
 from ringserve.gateway.api.thinking import Shown
 from ringserve.rows import MAX_CHOICES
@@ -387,6 +387,7 @@ def _chat(body: ChatBody) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
         variables=body.chat_template_kwargs or {},
         add_generation_prompt=body.add_generation_prompt is not False and not continues,
         continue_final_message=continues,
+        continues_thinking=continues and ends_in_thinking(body.messages[-1]),
         add_special_tokens=bool(body.add_special_tokens),
         may_think=body.reasoning_effort != "none",
         effort="" if body.reasoning_effort == "none" else body.reasoning_effort or "",

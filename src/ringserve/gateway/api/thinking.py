@@ -37,33 +37,61 @@ class Thinking(Struct, frozen=True):
     """The text that the answer continues, or None if no thinking can follow that."""
     midway: bool = False
     """The thinking that it continues has text, so line breaks that come next belong to no tag."""
+    lead: str = ""
+    """What it continues ends in this tag, or part of one, which only the answer can settle."""
 
 
 def thinking_after(
-    prompt: TokenIds, features: Features | None, shown: Shown = "apart", begun: str = ""
+    prompt: TokenIds,
+    features: Features | None,
+    shown: Shown = "apart",
+    begun: str = "",
+    begun_thought: str = "",
 ) -> Thinking:
-    """How to read the answer to this chat. `begun` is the text that it continues."""
+    """How to read the answer to this chat, given the text and the thinking that it continues."""
     # A plug-in need not have these.
     opener, closer = tags = getattr(features, "think_tags", (THINK, THOUGHT))
-    padded = getattr(features, "pads_text", False) and not begun
-    ending = features.decode(prompt[-16 - len(begun.encode()) :].tolist()) if features else ""
-    has_opened = think_tags.opens_thinking(begun, opener)
-    preamble: str | None = begun if begun.strip(think_tags.SPACE) else ""
-    if opener[0] in begun or len(preamble or "") > think_tags.MAX_PREAMBLE:
-        preamble = None
-    # The tokenizer may have normalized the text, and the template may have trimmed it.
-    ending, begun = ("".join(normalize("NFKC", text).split()) for text in (ending, begun))
+    padded = getattr(features, "pads_text", False) and not (begun or begun_thought)
+    most = 16 + len((begun + begun_thought).encode())
+    ending = _folded(features.decode(prompt[-most:].tolist())) if features else ""
+    if begun_thought and ending.endswith(opener + _folded(begun_thought)):
+        begun = begun_thought
     # Safeguard: a prompt can open thinking
-    opened = ending.removesuffix(begun).endswith(opener) or has_opened
-    if opened and closer not in begun:
-        midway = bool(begun) and not begun.endswith(opener)
-        return Thinking(tags, True, shown, padded, midway=midway)
-    return Thinking(tags, False, shown, padded, preamble)
+    opened = ending.removesuffix(_folded(begun)).endswith(opener)
+    if (opened or think_tags.opens_thinking(begun, opener)) and closer not in _folded(begun):
+        midway = bool(begun.strip()) and not _folded(begun).endswith(opener)
+        return Thinking(tags, True, shown, padded, "", midway, _start_of(closer, begun))
+    preamble = begun.partition(opener[0])[0]
+    lead = begun[len(preamble) :]
+    preamble *= bool(preamble.strip(think_tags.SPACE))
+    if not _is_undecided(preamble, lead, opener):
+        return Thinking(tags, False, shown, padded, None)
+    return Thinking(tags, False, shown, padded, preamble, lead=lead)
+
+
+def _folded(text: str) -> str:
+    """The tokenizer may have normalized a text, and the template may have trimmed it."""
+    return "".join(normalize("NFKC", text).split())
+
+
+def _start_of(tag: str, text: str) -> str:
+    """The end of the text, if the tag begins so. Its first character occurs only once in it."""
+    _, first, rest = text.rpartition(tag[0])
+    return first + rest if first and tag.startswith(first + rest) else ""
+
+
+def _is_undecided(preamble: str, rest: str, opener: str) -> bool:
+    """Whether only more text can show if `rest` opens thinking."""
+    if len(preamble) > think_tags.MAX_PREAMBLE or not opener.startswith(rest[: len(opener)]):
+        return False
+    is_early = len(rest) < len(opener) + think_tags.LOOKAHEAD * bool(preamble)
+    return is_early and (not (preamble and rest) or think_tags.is_preamble(preamble))
 
 
 class ThoughtParser:
     __slots__ = (
-        "_after_tag", "_breaks", "_held", "_keeps_tags", "_padded", "_place", "_preamble", "_tags",
+        "_after_tag", "_breaks", "_held", "_keeps_tags", "_lead", "_padded", "_place", "_preamble",
+        "_tags",
     )  # fmt: skip
 
     def __init__(self, thinking: Thinking) -> None:
@@ -78,8 +106,10 @@ class ThoughtParser:
         """The text that has been released at the start."""
         self._after_tag = thinking.opened and not thinking.midway
         """Only line breaks have come since a tag."""
-        self._held = ""
+        self._held = thinking.lead
         """Text that may yet turn out to belong to a tag."""
+        self._lead = thinking.lead
+        """The client has this start of the text that is released next."""
 
     @property
     def is_past(self) -> bool:
@@ -101,6 +131,12 @@ class ThoughtParser:
         if self._place == "inside":
             more, text = self._inside(self._held + text, finish != 0)
             thought += more
+        if self._lead and (thought or text):
+            lead, self._lead = self._lead, ""
+            if thought:
+                thought = thought.removeprefix(lead)
+            else:
+                text = text.removeprefix(lead)
         return before, thought, self._trimmed(text) if self._after_tag else text
 
     def _at_start(self, text: str, last: bool) -> tuple[str, str]:
@@ -109,12 +145,8 @@ class ThoughtParser:
         preamble, rest = self._preamble + before, text[len(before) :]
         if not preamble.strip(think_tags.SPACE):
             before = preamble = ""  # White space belongs to a tag that comes first.
-        may_open = opener.startswith(rest[: len(opener)])
-        if preamble and rest:
-            may_open &= think_tags.is_preamble(preamble)
-        is_early = len(rest) < len(opener) + think_tags.LOOKAHEAD * bool(preamble)
         self._preamble, text = preamble, text[len(before) :]
-        if may_open and is_early and len(preamble) <= think_tags.MAX_PREAMBLE and not last:
+        if _is_undecided(preamble, rest, opener) and not last:
             self._held = text
             return before, ""
         # Safeguard: a tag that is mentioned opens no thinking
@@ -133,22 +165,21 @@ class ThoughtParser:
                 return "", text
         self._place, self._after_tag = "inside", True
         space, _, rest = text.partition(opener)
+        if not self._keeps_tags:
+            self._lead = self._lead[len(opener) :].lstrip(_BREAKS)
         return space + opener if self._keeps_tags else "", rest
 
     def _inside(self, text: str, last: bool) -> tuple[str, str]:
         closer = self._tags[1]
         thought, closed, rest = self._trimmed(text).partition(closer)
         if closed:
+            self._lead *= bool(thought) or self._keeps_tags
             # Line breaks stay where nothing else parts two texts.
             self._place, self._after_tag = "past", not self._preamble[-1:].strip()
             return thought + closer if self._keeps_tags else thought.rstrip(_BREAKS), rest
         if last:
             return thought, ""
-        # The tag's first character occurs only once in it.
-        start = thought.rfind(closer[0])
-        if start < 0 or not closer.startswith(thought[start:]):
-            start = len(thought)
-        sure = thought[:start].rstrip(self._breaks)
+        sure = thought.removesuffix(_start_of(closer, thought)).rstrip(self._breaks)
         self._held = thought[len(sure) :]
         return sure, ""
 

@@ -156,6 +156,8 @@ class CallParser:
     def pause(self) -> list[Event]:
         """Thinking comes next, and only white space can be held before it."""
         held, self._held = self._held, ""
+        # Any tag so far was the end of a continued text, and has opened this thinking.
+        self._recent, self._after_tag, self._may_think = "", False, False
         return [Content(held)] if held else []
 
     def _close_unbraced(self) -> None:

@@ -193,6 +193,9 @@ def _add_blocks(turns: Turns, role: str, blocks: list[_Block], index: int) -> No
         param = f"messages[{index}].content[{at}]"
         match role, block.type:
             case "assistant", "thinking" | "redacted_thinking":
+                if texts and block.thinking:  # A continued message goes on from its last block.
+                    turns.say(role, texts)
+                    texts = []
                 turns.think(block.thinking or "")
             case "assistant", "tool_use":
                 if not (block.id and block.name):

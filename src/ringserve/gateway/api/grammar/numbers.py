@@ -26,7 +26,8 @@ _MAX_BEYOND_TENS = 2**18
 """Past this, without a step's factors 2 and 5, llguidance runs out of time."""
 _MANY_REMAINDERS = 2**16
 """With so many remainders, between two bounds, it runs out of fuel in the answer."""
-_EXPONENTS = range(-99, 100)
+_EXPONENTS = range(-307, 308)
+"""Those with which any first part gives a normal 64-bit float."""
 _ANY_WHOLE = f"-?(0|[1-9]{MORE_DIGITS})"
 _ANY_NUMBER = rf"/{_ANY_WHOLE}(\.{DIGITS})?([eE][+-]?{DIGITS})?/"
 _INFINITY = Decimal("Infinity")
@@ -95,7 +96,7 @@ def number_rule(rules: Rules, span: Span, whole: bool) -> str | None:
         return _integers(rules, span)
     if span == Span():
         return rules.terminal(_ANY_NUMBER)
-    rules.spend(len(_EXPONENTS))
+    rules.spend(len(_EXPONENTS) // 4)
     with localcontext(prec=MAX_PREC):
         found = [sign + each for sign, size in span.sides() for each in _sized(rules, size)]
     return rules.terminal("|".join(found)) if found else None
@@ -190,7 +191,13 @@ def _multiples(rules: Rules, span: Span, step: Fraction, whole: bool) -> str | N
         if not runs and longest == _LONGEST_WHOLE:
             return None
         if runs and all(decimals.can_list(step, first, last) for _, first, last in runs):
-            options = (sign + decimals.multiples(rules, step, a, b) for sign, a, b in runs)
+            options = [sign + decimals.multiples(rules, step, a, b) for sign, a, b in runs]
+            # With no bound, ten times a multiple is one too. So few digits keep a float exact.
+            options += [
+                f"({each} & /-?[0-9]{{1,6}}/) /[eE][+]?0?[0-9]/"
+                for each, (sign, _, _) in zip(options, runs, strict=True)
+                if not whole and (span.low if sign else span.high).is_infinite()
+            ]
             return rules.terminal("|".join(options))
     if not _llguidance_can_divide(step, span):
         raise SchemaError("a `multipleOf` has too many digits for so wide a range")

@@ -6,9 +6,9 @@ from ringserve.backends.interface import PromptError
 
 MAX_STEPS = 400_000
 """Bounds the work for one grammar, since a small schema can have very many combinations."""
-MAX_CHECKED = 1_000_000
+MAX_CHECKED = 3_000_000
 """How many characters of rules one grammar has checked for emptiness. That is a second or two."""
-CHECK_CHARACTERS = 3000
+CHECK_CHARACTERS = 1000
 """A check costs as much as so many more."""
 CHECK_FUEL = 50_000
 """Bounds a check's search, in llguidance's units of work. No clock does, so gateways agree."""
