@@ -3,6 +3,8 @@
 import shutil
 import subprocess
 
+import pytest
+
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 
@@ -39,17 +41,29 @@ def test_a_recovery_can_be_repeated_and_a_later_halt_asks_for_nothing_that_it_re
     assert cluster.problems() == ["halted"]
 
 
-def test_no_number_is_used_twice_after_every_folder_is_put_back(cluster):
+def put_back_as_a_snapshot(copy, folder):
+    """The lock keeps its inode and its blocks, so nothing shows."""
+    [lock] = copy.glob("*/journal.lock")
+    with (kept := folder / lock.relative_to(copy)).open("r+b") as file:
+        file.write(lock.read_bytes())
+    shutil.copystat(lock, kept)
+    kept.replace(lock)
+
+
+@pytest.mark.parametrize("is_snapshot", [False, True])
+def test_no_number_is_used_twice_after_every_folder_is_put_back(cluster, is_snapshot):
     cluster.up(plan := cluster.plan(EAST))
     cluster.down()
     shutil.copytree(cluster.folder, copy := cluster.root / "copy")
     cluster.up(plan)
-    assert cluster.json("load", cluster.plan(EAST, model=cluster.model(2)))["generation"] == 2
+    lost = cluster.json("load", cluster.plan(EAST, model=cluster.model(2)))["generation"]
     cluster.down()
+    if is_snapshot:
+        put_back_as_a_snapshot(copy, cluster.folder)
     shutil.rmtree(cluster.folder)
     copy.rename(cluster.folder)
     cluster.up(plan)
-    assert cluster.json("load", cluster.plan(EAST, model=cluster.model(3)))["generation"] > 2
+    assert cluster.json("load", cluster.plan(EAST, model=cluster.model(3)))["generation"] > lost
 
 
 def halt(cluster):

@@ -293,6 +293,13 @@ def test_keys_from_before_an_upgrade_count_for_more_than_an_empty_store(location
             assert keys.commits == 1
 
 
+def test_an_unknown_key_waits_for_the_logs_after_an_upgrade_that_no_mark_vouches_for(location):
+    change(location, *FORMAT_1, *CLOCK, *FORMAT_2)
+    for _ in range(2):
+        with opened(location, AT) as keys:
+            assert keys.lacks_logs(["g1"], AT) == ["g1"]
+
+
 def test_a_store_of_a_later_format_is_refused(tmp_path):
     with opened(tmp_path):
         pass

@@ -2,8 +2,10 @@
 
 import json
 import shutil
+import sqlite3
 import time
 from collections import Counter
+from contextlib import closing
 
 import pytest
 
@@ -125,9 +127,9 @@ def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(cluster, release
     cluster.run("promote", 4)
     assert ask(cluster, seed=3)[0] == 4
     cluster.run("rollback")
-    assert ask(cluster, seed=1)[0] == 5
+    assert (first := ask(cluster, seed=1)[0]) > 4
     cluster.run("rollback", 2)
-    assert ask(cluster, seed=2)[0] == 6
+    assert ask(cluster, seed=2)[0] == first + 1
 
 
 @pytest.mark.parametrize("release", ["0.5.0", "0.7.0", "c23142a"])
@@ -142,6 +144,17 @@ def test_a_store_that_is_lost_in_the_upgrade_is_recovered_from_the_old_gateways(
     status = cluster.json("status")
     assert (rings(status), stages(status)) == (rings(seen["status"]), stages(seen["status"]))
     assert ask(cluster, seed=1)[0] == 3
+    resend_all(cluster, seen)
+
+
+def test_keys_that_were_put_back_just_before_the_upgrade_return_from_the_logs(cluster):
+    seen = folders.unpack("0.7.0", cluster.root)
+    with closing(sqlite3.connect(cluster.folder / "loader-loader/keys.sqlite")) as keys, keys:
+        assert keys.execute("DELETE FROM keys").rowcount
+    folders.start(cluster)
+    sent = [f"gateway {name} has sent its log" for name in ("gw1", "gw2")]
+    wait_for(lambda: all(each in cluster.logs(lines=1000) for each in sent), "both logs")
+    folders.wait_until_sound(cluster)
     resend_all(cluster, seen)
 
 

@@ -10,4 +10,12 @@ Found by an independent tester, a model: part `operator`, script `upgrade-hides-
 
 **Test.** `test_keys_from_before_an_upgrade_count_for_more_than_an_empty_store`.
 
-**Cost.** None. Keys that are lost before the upgrade's first start still go unnoticed, since no mark has counted them.
+**Cost.** None.
+
+## An older copy, put back before the upgrade
+
+That still went unnoticed, since no mark of 0.7.0 counts keys. So the migration of such a store now asks for every gateway's log,
+as a recovery does. The tests are `test_keys_that_were_put_back_just_before_the_upgrade_return_from_the_logs` and
+`test_an_unknown_key_waits_for_the_logs_after_an_upgrade_that_no_mark_vouches_for`.
+
+**Cost.** After an upgrade from 0.7.0, new keys get a 503 until each gateway has started or is forgotten, for at most a day.

@@ -30,6 +30,7 @@ from ringserve.system import clock
 from ringserve.system.sql import LOSES_COMMITS, Database, StoreError
 
 FORMAT = 4
+FIRST_COUNTED_FORMAT = 3
 TABLES = (
     "CREATE TABLE keys (request BYTEA PRIMARY KEY, input_hash BYTEA NOT NULL,"
     " generation BIGINT NOT NULL, bound_at DOUBLE PRECISION NOT NULL, load_id BIGINT NOT NULL,"
@@ -227,6 +228,8 @@ class Keys:
             from ringserve.migrate.keys import upgrade_store
 
             upgrade_store(database, version, unix_time)
+        if version < FIRST_COUNTED_FORMAT:  # No mark can show that it is an old copy.
+            database.execute(AWAIT_LOGS, (unix_time, unix_time + RETENTION_S))
         # Each key from before commits were counted stands for one, or no mark would miss it.
         sql = "SELECT 1 FROM keys_clock WHERE commits = 0 AND EXISTS (SELECT 1 FROM keys)"
         if database.execute(sql):

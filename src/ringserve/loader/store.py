@@ -203,12 +203,8 @@ class Store:
             self._note_whereabouts()
         if database.lock_path and sql_seal.counted(database.lock_path) > self._beat:
             database.execute("DELETE FROM whereabouts")  # The next commit lowers that count.
-        here = database.whereabouts("leader")
-        noted = dict(database.execute("SELECT place, start FROM whereabouts"))
-        if here[0] not in noted:
-            self.origin = "copied"
-        else:
-            self.origin = "same" if here in noted.items() else "restarted"
+        noted = dict(database.execute("SELECT * FROM whereabouts"))
+        self.origin = "same" if database.whereabouts("leader") in noted else "copied"
 
     def trust(self) -> None:
         """The nodes have shown their marks, and the precautions for `origin` are journaled."""
@@ -220,7 +216,7 @@ class Store:
         if database.lock_path:
             sql_seal.seal(database.lock_path, self._beat)
         database.execute("DELETE FROM whereabouts")
-        database.execute("INSERT INTO whereabouts VALUES (?, ?)", database.whereabouts("leader"))
+        database.execute("INSERT INTO whereabouts VALUES (?, '')", [database.whereabouts("leader")])
 
     def _old_rows(self) -> list[tuple[int, bytes]]:
         """The entries in an earlier format that have yet to be read."""

@@ -143,9 +143,9 @@ def memory_file(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
 
 
-def reserve_beyond_end(descriptor: int) -> None:
-    """Give an empty file one block, and leave it empty."""
-    _checked(_libc.fallocate(descriptor, _FALLOC_FL_KEEP_SIZE, ctypes.c_long(0), ctypes.c_long(1)))
+def reserve_beyond_end(descriptor: int, size: int) -> None:
+    """Give a file blocks for that many bytes, and leave its length as it is."""
+    _checked(_libc.fallocate(descriptor, _FALLOC_FL_KEEP_SIZE, *map(ctypes.c_long, (0, size))))
 
 
 def advise(view: memoryview, advice: int) -> None:
