@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 import psutil
 import pytest
 
-from ringserve.loader.replicated import old_primary, promotion
+from ringserve.loader.replicated import etcd, old_primary, promotion
 from ringserve.proof.local import wait_for
 from ringserve.proof.processes import alive, send_signal, title
 from ringserve.system.sql import Database, StoreError
@@ -165,7 +165,8 @@ def test_a_server_that_cannot_start_may_have_the_only_other_copy(store):
     assert commit(store, 2) == {1, 2}
 
 
-def test_a_replica_on_an_old_disk_does_not_outvote_a_primary_that_is_late(store):
+@pytest.mark.parametrize("is_noted", [True, False])
+def test_a_replica_on_an_old_disk_does_not_outvote_a_primary_that_is_late(store, is_noted):
     primary, behind, old = servers(store)
     stop(behind)
     stop(old)
@@ -180,6 +181,8 @@ def test_a_replica_on_an_old_disk_does_not_outvote_a_primary_that_is_late(store)
     place = promotion.look_at(copy.with_name("store") / old.address, old.address).place
     wait_for(lambda: noted() >= place, "the primary to note its place")
     kill(primary, old)
+    if not is_noted:  # As if the primary had died right after the commit.
+        etcd.put(store._asker, [old.address], f"{old_primary.KEYS}status", '{"optime": 1}', 3600)
     shutil.rmtree(data)
     copy.rename(data)
     for node in old, behind:

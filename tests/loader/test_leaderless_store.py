@@ -57,8 +57,8 @@ def test_a_server_shows_no_log_until_it_has_replayed_all_of_its_own(follows):
         replica.start()
         assert not replica.execute(promotion.SOURCES)
         set_on(replica, "recovery_min_apply_delay", "0")
-        [(*_, has_caught_up)] = wait_for(lambda: replica.execute(promotion.SOURCES), "the replay")
-        assert replica.execute("SELECT * FROM late") == [] and not has_caught_up
+        wait_for(lambda: replica.execute(promotion.SOURCES), "the replay")
+        assert replica.execute("SELECT * FROM late") == []
 
 
 @pytest.mark.parametrize("keys", [{}, {"sync": '{"leader": "last", "sync_standby": "heir"}'}])
@@ -80,15 +80,40 @@ def test_an_heir_and_its_own_copy_do_not_second_each_other(monkeypatch, keys, ho
     assert not promotion.may_promote(None, None, host, [other, "fresh"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the note is up to a second old")
 def test_an_old_disk_does_not_hide_a_commit_that_the_primary_had_yet_to_note(monkeypatch):
     """The primary is late, and the replica that had the commit has gone back."""
     keys = {"sync": '{"leader": "last"}', "status": '{"optime": 5}'}
     ends = {"heir": 5, "old": 2, "last": 6}
     logs = {host: promotion.Replica((1, end), frozenset()) for host, end in ends.items()}
     late = logs.pop("last")
+    monkeypatch.setattr(promotion, "PATIENCE_S", 0.5)
     monkeypatch.setattr(promotion, "tell", lambda _: logs.update(last=late))
     monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
     monkeypatch.setattr(disk.etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
     monkeypatch.setattr(promotion, "_is_untouched", lambda *_: False)
     assert not promotion.may_promote(None, None, "heir", ["old", "last"])
+
+
+@pytest.mark.parametrize("restarted", ["heir", "other"])
+@pytest.mark.parametrize(("joined_at", "counts"), [((1, 5), True), ((1, 6), False)])
+def test_a_member_counts_once_the_heir_has_all_from_before_its_start(
+    monkeypatch, restarted, joined_at, counts
+):
+    places = {"heir": (1, 1), "other": (1, 1), restarted: joined_at}
+    said = {host: json.encode(disk.Report(joined_at=at)) for host, at in places.items()}
+    logs = dict.fromkeys(places, promotion.Replica((1, 5), frozenset()))
+    late = {} if counts else {"last": promotion.Replica((1, 6), frozenset())}
+    monkeypatch.setattr(promotion, "PATIENCE_S", 0.5)
+    monkeypatch.setattr(promotion, "tell", lambda _: logs.update(late))
+    monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
+    monkeypatch.setattr(disk.etcd, "read", lambda *_: said)
+    assert promotion.is_seconded(None, None, "heir", ["other", "last"], {}) == counts
+
+
+def test_after_a_blackout_the_last_primary_seconds_a_replica_without_the_third(monkeypatch):
+    keys = {"sync": '{"leader": "last"}', "status": '{"optime": 5}'}
+    logs = dict.fromkeys(("heir", "last"), promotion.Replica((1, 5), frozenset()))
+    monkeypatch.setattr(promotion, "tell", pytest.fail)
+    monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
+    monkeypatch.setattr(disk.etcd, "read", lambda *_: {})
+    assert promotion.is_seconded(None, None, "heir", ["gone", "last"], keys)

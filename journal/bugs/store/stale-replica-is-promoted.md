@@ -29,5 +29,11 @@ The first tests took Patroni's `/primary` for a promotion. It answers 200 for wh
 **Cost.** If the primary stays away and a restarted replica falls short of its note, the store waits for it, or for an empty replacement.
 Each member makes two writes to etcd a second.
 
-**What is left.** The note is up to a second old. So a commit of the last second can still be lost if its primary is away, the replica
-that had it returns on an old disk, and the third has all before it. A mount point with nothing mounted is an empty folder.
+**The last second.** The note is up to a second old. So a commit could still be lost if its primary was away, the replica that had it
+returned on an old disk, and the third had all before it. The note no longer counts, nor does catching up, which compared two clocks.
+Each member asks the primary once, after its own start, where the log ends. It counts only for an heir that reaches that place.
+The tests are `test_an_old_disk_does_not_hide_a_commit_that_the_primary_had_yet_to_note`, the one after it, and a second case of the one
+on real servers. The cost is a wait: if the primary is gone and another member restarts before the promotion, as in a blackout,
+the store needs that primary or an empty replacement. A sound disk that lagged cannot be told from an old one there.
+
+**What is left.** A mount point with nothing mounted is an empty folder.

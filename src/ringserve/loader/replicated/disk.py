@@ -18,9 +18,11 @@ from pathlib import Path
 from typing import NoReturn
 
 from msgspec import Struct, json
+from msgspec.structs import replace
 
-from ringserve.loader.replicated import etcd
+from ringserve.loader.replicated import etcd, old_primary
 from ringserve.loader.replicated.asking import Asker, NoAnswerError
+from ringserve.loader.replicated.folders import PATRONI_PORT
 
 PROBE_S = 1.0
 REPORT_LASTS_S = 8
@@ -40,6 +42,9 @@ class Report(Struct, frozen=True):
 
     health: Health = Health.FAILED
     is_empty: bool = False
+    joined_at: tuple[int, int] | None = None
+    """The primary's timeline and end of log, once this member had started. Its disk may be an old
+    one, and lack what it had confirmed up to there, but it has all that it confirmed since."""
 
 
 def reports(asker: Asker, hosts: Sequence[str]) -> Mapping[str, Report]:
@@ -57,6 +62,14 @@ def look(state_dir: Path) -> Report:
     return Report(Health.SOUND if has_room else Health.NEARLY_FULL, is_empty)
 
 
+def _primary_place(asker: Asker, hosts: Sequence[str]) -> tuple[int, int] | None:
+    with suppress(NoAnswerError, KeyError):
+        said = asker.ask(old_primary.read_keys(asker, hosts)["leader"], PATRONI_PORT, "/patroni")
+        if said["role"] == "primary":  # One that only has the lock is not promoted yet.
+            return said["timeline"], said["xlog"]["location"]
+    return None
+
+
 def probe(asker: Asker, host: str, hosts: Sequence[str], state_dir: Path) -> threading.Event:
     """The event is set whenever the disk is found sound. A stalled disk blocks only one thread."""
     written = threading.Event()
@@ -71,8 +84,11 @@ def probe(asker: Asker, host: str, hosts: Sequence[str], state_dir: Path) -> thr
             time.sleep(PROBE_S)
 
     def keep_telling() -> NoReturn:
+        joined_at = None
         while True:
-            text = json.encode(found.get()).decode()
+            report = found.get()
+            joined_at = joined_at or _primary_place(asker, hosts)
+            text = json.encode(replace(report, joined_at=joined_at)).decode()
             with suppress(NoAnswerError):
                 etcd.put(asker, hosts, KEYS + host, text, REPORT_LASTS_S)
 

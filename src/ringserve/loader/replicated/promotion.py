@@ -4,8 +4,8 @@ Patroni compares the replicas before one takes the lock. But an old primary that
 can still have commits confirmed by the other replica. So Patroni runs this module once it has the
 lock, and promotes only when a second server has turned away from all others and is not ahead.
 
-A server that has restarted may have an old disk, and so lack commits that it once confirmed. Its
-word counts only if the new primary's log reaches the place that the last one noted in etcd.
+A member may have started on an old disk, and so lack commits that it once confirmed. Its word
+counts only if it has since met a primary, and the new one's log reaches as far as that one's did.
 Otherwise the store waits for the third member, unless that says that its folder is empty.
 """
 
@@ -29,9 +29,7 @@ PATIENCE_S = 10.0
 COPIED_FROM = "SELECT COALESCE(pg_read_file('backup_label.old', 0, 4096, true), '')"
 SOURCES = (
     "SELECT current_setting('primary_conninfo'),"
-    " (SELECT COALESCE(sender_host, '') FROM pg_stat_wal_receiver),"
-    " pg_last_wal_replay_lsn() <= pg_last_wal_receive_lsn()"
-    " AND pg_last_xact_replay_timestamp() > pg_postmaster_start_time() WHERE pg_is_in_recovery()"
+    " (SELECT COALESCE(sender_host, '') FROM pg_stat_wal_receiver) WHERE pg_is_in_recovery()"
     " AND (pg_last_wal_receive_lsn() IS NOT NULL OR EXISTS (SELECT 1 FROM pg_stat_activity"
     " WHERE backend_type = 'startup' AND wait_event = 'RecoveryRetrieveRetryInterval'))"
 )
@@ -43,8 +41,6 @@ class Replica(NamedTuple):
     """Its timeline, and the end of its log."""
     sources: frozenset[str]
     """The hosts from which it may get more."""
-    has_caught_up: bool = False
-    """Whether it has been sent a commit that was made after its own start."""
     is_new: bool = False
     """It copied a server that has not been promoted since, so it knows only what that one does."""
 
@@ -65,7 +61,7 @@ def look_at(folder: Path, host: str) -> Replica | None:
                 [(_, timeline, end, _)] = log.execute("IDENTIFY_SYSTEM").fetchall()
             place = int(timeline), old_primary.position(end)
             is_new = "FROM: standby" in label and f"START TIMELINE: {timeline}\n" in label
-            return Replica(place, frozenset(map(str, sources)), bool(row[2]), is_new)
+            return Replica(place, frozenset(map(str, sources)), is_new)
     return None
 
 
@@ -84,6 +80,10 @@ def most_advanced(replicas: Mapping[str, Replica | None]) -> str | None:
     return max(places)[1] if len(places) > 1 else None
 
 
+def _last_primary(keys: Mapping[str, str]) -> object:
+    return json.loads(keys.get("sync") or "{}").get("leader")
+
+
 def is_seconded(
     asker: Asker, folder: Path, host: str, others: Sequence[str], keys: Mapping[str, str]
 ) -> bool:
@@ -91,7 +91,14 @@ def is_seconded(
     seconded = threading.Event()
     ahead: dict[str, bool] = {}
     followers: set[str] = set()
-    noted = old_primary.noted_place(keys)
+
+    def makes_up_for_old_disks(own: Replica, other: str) -> bool:
+        if other == _last_primary(keys) and own.place >= old_primary.noted_place(keys):
+            return True  # It could itself have led with no second.
+        with suppress(NoAnswerError):
+            disks = disk.reports(asker, [host, *others])
+            return all(at and at <= own.place for at in (disks[m].joined_at for m in (host, other)))
+        return False
 
     def follow(other: str) -> None:
         while not seconded.wait(RETRY_S):
@@ -99,8 +106,7 @@ def is_seconded(
                 ahead[other] = theirs.place > own.place
                 if theirs.sources <= {host} and not ahead[other]:
                     followers.add(other)
-                    is_current = own.place >= noted or (own.has_caught_up and theirs.has_caught_up)
-                    if is_current and not (own.is_new or theirs.is_new):
+                    if not (own.is_new or theirs.is_new) and makes_up_for_old_disks(own, other):
                         seconded.set()
 
     for other in others:  # Each by itself, since one of them is most likely silent.
@@ -122,10 +128,9 @@ def may_promote(asker: Asker, folder: Path, host: str, others: Sequence[str]) ->
     while not _is_untouched(folder, host):
         with suppress(NoAnswerError):
             keys = old_primary.read_keys(asker, [host, *others])
-            was_last = json.loads(keys.get("sync") or "{}").get("leader") == host
             if own := look_at(folder, host):
                 # The last primary has none to shut out, unless only its name is left of it.
-                needs_second = own.is_new or not was_last
+                needs_second = own.is_new or host != _last_primary(keys)
                 return not needs_second or is_seconded(asker, folder, host, others, keys)
         time.sleep(RETRY_S)
     return True
