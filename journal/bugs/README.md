@@ -181,6 +181,7 @@ and not all of those have an entry.
 - [`recover` judged a store other than the one that mattered](store/recover-judges-the-wrong-store.md)
 - [`recover` called off a move that had only begun](store/recovery-calls-off-a-move.md)
 - [`recover` took down a ring whose host only the loader could not reach](store/recovery-drops-an-address.md)
+- [`recover` could not keep a load that only hosts had heard](store/recovery-drops-what-only-hosts-heard.md)
 - [A recovery made a spare of a host that the operator had replaced](store/recovery-undoes-a-replace.md)
 - [A repeated `recover` ignored its options](store/repeated-recover-ignores-options.md)
 - [Other writers could use up the journal's reserve](store/reserve-taken.md)

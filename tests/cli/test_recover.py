@@ -7,6 +7,7 @@ import pytest
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from tests.cli.clients import ask, placed
 
 EAST = ring("east", "h1", 12)
 
@@ -64,6 +65,20 @@ def test_no_number_is_used_twice_after_every_folder_is_put_back(cluster, is_snap
     copy.rename(cluster.folder)
     cluster.up(plan)
     assert cluster.json("load", cluster.plan(EAST, model=cluster.model(3)))["generation"] > lost
+
+
+def test_a_load_is_recovered_from_its_hosts_when_the_gateway_is_lost_with_the_store(cluster):
+    cluster.up(cluster.plan(EAST, ring("west", "h2", 12)))
+    stages, answer = placed(cluster), ask(cluster).json()["choices"]
+    for name in "loader", "gw1":
+        cluster.wipe(name)
+    cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
+    for name in "loader", "gw1":
+        cluster.restart(name)
+    wait_for(lambda: len(cluster.json("status")["nodes"]) == 3, "every node")
+    assert cluster.recover()["generations"] == [1]
+    wait_for(lambda: ask(cluster).is_success, "an answer")
+    assert (placed(cluster), ask(cluster).json()["choices"]) == (stages, answer)
 
 
 def halt(cluster):

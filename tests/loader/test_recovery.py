@@ -5,7 +5,6 @@ from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import Leave
-from tests.known.marks import known
 from tests.loader.losses import LOSSES, ON_H1, loaded
 from tests.loader.scenes import never_starts, serving
 from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, why
@@ -141,15 +140,57 @@ def test_the_operator_is_shown_who_is_absent_and_confirms_only_what_was_shown(be
     assert behind.routes() == {(2, "east")}
 
 
-def test_a_load_that_only_hosts_know_is_not_stopped_unless_the_operator_says_so(behind):
+def test_a_load_that_only_hosts_know_is_not_stopped_unless_the_operator_says_so(lose):
+    world = only_hosts_know(lose, lambda world: world.set_up(False, "h3"))
+    assert "hosts hold generation 2" in why(world.recover())
+    assert world["h2"].running()
+    assert world.recover(start_empty=True) == op.Done()
+    assert not world["h2"].running()
+
+
+def only_hosts_know(lose, then=lambda _: None, **options):
+    """The gateway's disk goes back with the store's."""
+    world, copy = loaded(ON_H1)
+    disk = world["g1"].known, world["g1"].mark
+    world.load(plan("b", {"east": "h2", "west": "h3"}), **options)
+    then(world)
+    world.run(5)
+    world["g1"].known, world["g1"].mark = disk
+    lose(world, copy)
+    return world
+
+
+@pytest.mark.parametrize(
+    ("change", "share"),
+    [(op.GetStatus(), None), (op.GetStatus(), 0.25), (op.Replace("h2", "h4"), None)],
+)
+def test_a_recovery_pieces_a_load_together_from_its_hosts(lose, change, share):
+    world = only_hosts_know(lose, lambda world: world.ask(change), share=share)
+    placed = world.placed()
+    assert world.recover() == op.Done()
+    world.restart()
+    world.run(5)
+    assert world.placed() == placed and world.routes() == {each[:2] for each in placed}
+    assert world.core.state.live[2].load.share == share
+    generation = world.load(plan("c", {"east": "h1"})).generation
+    assert world.routes() == {(generation, "east")}
+
+
+def test_hosts_alone_recover_nothing_until_the_gateways_are_named():
+    world, _ = loaded()
+    world["g1"].up = False
+    world.lose_journal()
+    assert "--gateways" in why(world.recover())
+    assert world.recover(gateways=("g1",)) == op.Done()
+    assert world.states() == {1: "serving"}
+
+
+def test_a_load_from_hosts_that_joined_since_the_offer_is_shown_first(behind):
+    offer = behind.ask(op.GetOffer())
     behind["h2"].up = True
-    assert "hosts hold generation 2" in why(behind.recover())
-    assert behind.placed() == {(2, "east", "h2")}
-    assert behind.recover(start_empty=True) == op.Done()
-    assert behind.placed() == set()
+    assert "have changed" in why(behind.ask(op.Recover(offer.version)))
 
 
-@known("`recover` takes loads only from gateways")
 def test_a_load_that_only_hosts_have_heard_survives_a_recovery(behind):
     behind["h2"].up = True
     assert behind.recover() == op.Done()

@@ -212,7 +212,7 @@ def _shown(offer: Offer) -> list[str]:
     source = f"Gateway {offer.source} has the newest assignment"
     if not offer.source:
         source = "No gateway in contact knows more than the journal"
-    lines = [f"The loader is halted, since {offer.halted}.", f"{source}:"]
+    lines = [f"The loader is halted, since {offer.halted}.", f"{source}. With what hosts know:"]
     for load in offer.loads:
         held = "" if load.share is None else f", held at {load.share:.0%}"
         lines.append(

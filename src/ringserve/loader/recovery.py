@@ -1,21 +1,34 @@
 """What a loader does while it cannot trust its store: `unload`, `forget`, and `recover`.
 
 Recovery asks the operator, and merges nothing but tombstones. It takes one signed assignment whole,
-and moves every number past the Unix time, where no lost commit can have used it.
+adds the later loads that only hosts know, and moves every number past the Unix time, where no lost
+commit can have used it.
 """
 
+import zlib
 from itertools import takewhile
 
+from msgspec import msgpack
 from msgspec.structs import replace
 
-from ringserve.loader import adoption, generations, loads, marks, models, moves, records, standbys
+from ringserve.loader import (
+    adoption,
+    generations,
+    host_loads,
+    loads,
+    marks,
+    models,
+    moves,
+    records,
+    standbys,
+)
 from ringserve.loader.fleet import Node
 from ringserve.loader.live import LiveRing
 from ringserve.loader.records import NodeRole
 from ringserve.loader.review import Review, listed
 from ringserve.loader.state import State
 from ringserve.protocol import operator
-from ringserve.protocol.control import Assignment, Load
+from ringserve.protocol.control import AssignedLoad, Assignment, Load
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.keys import RETENTION_S
 from ringserve.protocol.marks import Mark
@@ -126,6 +139,15 @@ def _newest(review: Review) -> tuple[str, Assignment] | None:
     return None
 
 
+def _known_to_hosts(review: Review) -> list[AssignedLoad]:
+    """The loads that were saved after all that the journal and the gateways know."""
+    state, newest = review.state, _newest(review)
+    after = max(state.highest_generation, newest[1].highest_generation if newest else 0)
+    memories = (node.known for node in review.fleet.agents.values() if node.known)
+    lost = (each for each in memories if marks.lacking(state, Mark(each.term, each.sequence)))
+    return list(host_loads.pieced_together(lost, after, state.tombstones))
+
+
 def _roster(review: Review, role: NodeRole) -> tuple[str, ...]:
     """The journal's and the newest gateway's, but for those forgotten during the halt."""
     state = review.state
@@ -153,6 +175,9 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
         source, known = newest
         found = [live.load for live in adoption.standing_of(known).live]
         version = known.term, known.sequence
+    if of_hosts := _known_to_hosts(review):
+        found += map(host_loads.planned, of_hosts)
+        version = version[0], -1 - zlib.crc32(msgpack.encode((version, found)))
     named: dict[NodeRole, tuple[str, ...]] = {}
     absent = []
     choices: tuple[tuple[NodeRole, tuple[str, ...] | None], ...] = (
@@ -189,15 +214,21 @@ def recover(
     if not request.start_empty:
         # Safeguard: recovery takes only what the operator was shown
         if offered.version != request.version:
-            raise RingserveError("the gateways in contact have changed; run `recover` again")
+            raise RingserveError("the nodes in contact have changed; run `recover` again")
         # Safeguard: recovery stops no later load unasked
         if offered.later:
             numbers = listed("generation", list(map(str, offered.later)))
             raise RingserveError(
                 f"nothing was changed, since hosts hold {numbers}, which it would "
-                "stop: start a gateway that knows more, unload that, or name a plan with --plan"
+                "stop: start a node that knows more, unload that, or name a plan with --plan"
             )
     newest = _newest(review)
+    of_hosts = [] if request.start_empty else _known_to_hosts(review)
+    if of_hosts and not offered.gateways:
+        raise RingserveError(
+            "nothing was changed, since hosts do not know which gateways use their loads: start "
+            "one, or name them all with --gateways"
+        )
     known = [node.known for node in review.fleet.joined() if node.known]
     is_stale = bool(offered.absent) or hosts_know_more
     addresses = _addresses(state, known)
@@ -221,6 +252,8 @@ def recover(
         adoption.adopt(journal, newest[1])
         for name in sorted(set(newest[1].gateways) - set(offered.gateways)):
             journal.write(records.NodeLeft("gateway", name, former=True))  # For the adopted rings.
+    for whole in of_hosts:
+        host_loads.adopt(journal, whole)
     adoption.drop_doubts(journal, start_empty=request.start_empty)
     _end_moves_to_absent_hosts(review)
     if is_stale:  # The operator may since have replaced these hosts, to switch them off.
@@ -233,6 +266,7 @@ def recover(
         if name in absent and state.agents.get(name, address) != address:
             journal.write(records.NodeJoined("agent", name, address, source=UNKNOWN_SOURCE))
     source = f"gateway {offered.source}" if offered.source else "the journal"
+    source += " and the hosts" if of_hosts else ""
     what = f"kept {listed('generation', list(map(str, kept)))} from {source}" if kept else ""
     detail = (what or KEPT_NOTHING) + condition(request.if_generation)
     generations.note(review, request, "recover", None, detail)

@@ -291,7 +291,7 @@ class Offer(Struct, frozen=True, tag=True):
     source: str
     """The gateway with the newest assignment. Empty if the journal is at least as new."""
     version: tuple[int, int]
-    """That assignment's term and sequence, or zeros."""
+    """That assignment's term and sequence, or zeros. With hosts' loads, a checksum is second."""
     loads: tuple[Load, ...]
     gateways: tuple[str, ...]
     agents: tuple[str, ...]

@@ -76,7 +76,7 @@ class Recoveries:
     def _expect_drains(self) -> None:
         """Those of the assignment that was confirmed. With a plan named, any gateway's may come."""
         limits = self._cluster.site.limits
-        if self._request.start_empty:
+        if self._request.start_empty or self._request.version[1] < 0:  # A checksum names none.
             held = (gateway.core.rings.known for gateway in self._cluster.gateways.values())
             drains = (self._drained_at[known.term, known.sequence] for known in held if known)
             limits.drained_in_copy = limits.drained_in_copy.union(*drains)

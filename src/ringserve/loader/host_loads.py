@@ -1,0 +1,88 @@
+"""Pieces together, for `recover`, the loads that only hosts have heard of.
+
+A host's signed assignment has all of a load but the rings that do not use that host. It does not
+have the model's intent, which is read from the states of the rings.
+"""
+
+from collections.abc import Iterable, Iterator
+from copy import deepcopy
+
+from msgspec.structs import replace
+
+from ringserve.loader import intent as intents
+from ringserve.loader import models, records
+from ringserve.loader.intent import Intent, Target
+from ringserve.loader.journal import Journal
+from ringserve.loader.live import LiveLoad, LiveRing
+from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
+from ringserve.protocol.fence import Tombstones, written_name
+
+
+def pieced_together(
+    memories: Iterable[Assignment], after: int, retired: Tombstones
+) -> Iterator[AssignedLoad]:
+    """The live loads after that generation, oldest first, but for any with an unknown ring."""
+    pieces: dict[int, list[AssignedLoad]] = {}
+    for known in sorted(memories, key=lambda each: (each.term, each.sequence)):
+        for piece in known.loads:
+            pieces.setdefault(piece.load.generation, []).append(piece)
+    for generation, found in sorted(pieces.items()):
+        if generation <= after or retired.covers_generation(generation):
+            continue
+        newest = found[-1]
+        every_ring = (ring for each in found for ring in each.load.plan.rings)
+        rings = {r.name: r for r in every_ring if not retired.covers_ring(generation, r.name)}
+        names = tuple(n for n in newest.ring_names if not retired.covers_ring(generation, n))
+        if names and rings.keys() >= set(names):
+            states = {name: state for each in found for name, state in each.states.items()}
+            placements = {name: n for each in found for name, n in each.load.placements.items()}
+            plan = replace(newest.load.plan, rings=tuple(rings.values()))
+            load = replace(newest.load, plan=plan, placements=placements)
+            yield AssignedLoad(load, states, names, rolled_back=newest.rolled_back)
+
+
+def planned(whole: AssignedLoad) -> Load:
+    """As the journal has a load: without the rings that have left its plan."""
+    rings = {ring.name: ring for ring in whole.load.plan.rings}
+    written = tuple(replace(rings[name], name=written_name(name)) for name in whole.ring_names)
+    return replace(whole.load, plan=replace(whole.load.plan, rings=written), placements={})
+
+
+def adopt(journal: Journal, whole: AssignedLoad) -> None:
+    state, load = journal.state, planned(whole)
+    followed, restored = state.load(load.follows), state.load(load.rolls_back)
+    lineage = models.live(state).get(load.plan.name)
+    lineage = lineage or (followed.lineage if followed else load.generation)
+    release = restored.target.release if restored else load.generation
+    live = LiveLoad(load, Target(load.generation, release, load.plan, load.plan), lineage)
+    live.was_held = live.held
+    for ring in whole.load.plan.rings:
+        ring_id = whole.load.ring_id(ring.name)
+        served = whole.states[ring.name] >= RingState.SERVING
+        live.rings[ring.name] = LiveRing(
+            ring_id, ring, ring.hosts, live.model, lineage, whole.states[ring.name],
+            moved_at=journal.unix_time, lease_s=load.plan.lease_s(ring), served=served,
+            idle=not served, first_hosts=ring.stage_hosts,
+            newcomers=ring.hosts if ring_id.placement else (),
+        )  # fmt: skip
+    intent = _intent(state.intent(live), live, whole)
+    standing = replace(
+        state.standing(), intents=state.intents | {lineage: intent},
+        live=(*state.live.values(), live), gateway_places=state.adopted_places,
+    )  # fmt: skip
+    journal.write(records.Adopted(deepcopy(standing)))  # The state changes before it is stored.
+    for moved in list(state.rings(lineage)):
+        if moved.id.generation == load.generation and moved.id.placement:
+            journal.retire_placements(moved.id, moved.ring.stage_hosts)
+
+
+def _intent(intent: Intent, live: LiveLoad, whole: AssignedLoad) -> Intent:
+    if whole.rolled_back:
+        return replace(intent, floor=live.generation + 1, rollback=live.generation + 1)
+    if not live.standing():
+        return intent
+    if live.load.share is not None:
+        return intents.hold(intent, live.target, live.load.share)
+    intent = (intents.roll_back if live.load.rolls_back else intents.load)(intent, live.target)
+    # One that has served whole must not fail now for a host that is away.
+    return intents.settle(intent) if all(ring.served for ring in live.planned()) else intent
