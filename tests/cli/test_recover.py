@@ -1,5 +1,6 @@
 """`recover` and old copies of the store, on real processes."""
 
+import json
 import shutil
 import subprocess
 
@@ -7,9 +8,12 @@ import pytest
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.protocol import credentials
+from ringserve.protocol.cluster import Cluster
 from tests.cli.clients import ask, placed
 
 EAST = ring("east", "h1", 12)
+NO_SOCKETS = shutil.ignore_patterns("*.sock")
 
 
 def test_restored_halts_only_a_journal_that_a_loader_has_used(cluster, tmp_path):
@@ -79,6 +83,33 @@ def test_a_load_is_recovered_from_its_hosts_when_the_gateway_is_lost_with_the_st
     assert cluster.recover()["generations"] == [1]
     wait_for(lambda: ask(cluster).is_success, "an answer")
     assert (placed(cluster), ask(cluster).json()["choices"]) == (stages, answer)
+
+
+def test_a_witness_that_missed_two_rotations_keeps_a_snapshot_from_undoing_an_unload(cluster):
+    cluster.up(cluster.plan(ring("east", "h1 h2", 12)))
+    store = cluster.node("loader").state_dir
+    for name in "loader", "h1", "h2":
+        cluster.kill(name, whole_host=True)
+    copy = shutil.copytree(store, cluster.root / "copy" / store.name, ignore=NO_SOCKETS)
+    cluster.restart("loader")
+    cluster.run("unload", 1)
+    memo = cluster.node("gw1").state_dir / "assignment.json"
+    wait_for(lambda: json.loads(memo.read_text())["known"]["notices"], "the witness to store it")
+    for name in "loader", "gw1":
+        cluster.kill(name)
+    for _ in range(6):
+        credentials.rotate(Cluster(cluster.folder))
+    put_back_as_a_snapshot(copy.parent, cluster.folder)
+    shutil.rmtree(store)
+    copy.rename(store)
+    for name in "gw1", "loader":
+        cluster.restart(name)
+    wait_for(lambda: "unsigned_news" in cluster.problems(), "the witness")
+    assert "halted" in cluster.problems()
+    for name in "h1", "h2":
+        cluster.restart(name)
+    assert "generation 1 was retired" in cluster.run("recover", "--yes", check=False).stderr
+    assert cluster.stages() == []
 
 
 def halt(cluster):

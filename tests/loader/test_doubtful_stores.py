@@ -134,3 +134,20 @@ def test_a_recovery_keeps_the_address_of_a_host_that_only_the_loader_cannot_reac
     assert world.recover() == op.Done()
     world.run(1)
     assert addresses() == before
+
+
+@pytest.mark.parametrize("cure", [op.Unload(1), op.Forget("gateway", "g1"), None])
+def test_one_unproven_witness_counts_only_against_a_store_that_missed_the_rotations(world, cure):
+    copy = world.backup()
+    world.set_up(False, "h1", "h2", "h3", "h4")
+    world.ask(op.Unload(1))
+    world.signer = Signer(Ed25519PrivateKey.generate())
+    world.put_back(copy)
+    world.core.marks.missed_rotations = bool(cure)
+    world.set_up(True, *world.nodes)
+    world.run(6)
+    if cure:
+        assert "g1 says that generation 1 was retired" in why(world.recover())
+        world.ask(cure)
+        assert world.recover() == op.Done()
+    assert world.core.sure and bool(world.placed()) != isinstance(cure, op.Unload)

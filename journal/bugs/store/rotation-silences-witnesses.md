@@ -20,4 +20,20 @@ journal which nodes have had the new key leaves a thief one try for each node th
 **Cost.** A leaked loader's key, with a current node's credential, can again halt the loader and retire loads until
 the second rotation. Two tests are expected failures again.
 
-**What remains.** A lone witness that has had no assignment during two rotations cannot be told from a forger.
+## After two rotations
+
+A lone witness that has had no assignment during two rotations cannot be told from a forger, so an old store undid its `unload`.
+
+**Fix.** Such a store is older than the witness's memory, so it has missed both rotations too. A sure loader now notes its public key in
+`whereabouts`. If a new leader has dropped that key, one known node's unproven news halts it. `recover` then keeps no generation that
+the node says was retired, until the operator unloads it or forgets the node.
+
+**Rejected.** Believing the noted key: the witness may have the next one, and a thief could retire everything. Taking the store for
+a copy: that waits for every node, so a dead host would [block its takeover](two-rotations-drop-marks.md) again.
+
+**Tests.** `test_one_unproven_witness_counts_only_against_a_store_that_missed_the_rotations`, and on real processes
+`test_a_witness_that_missed_two_rotations_keeps_a_snapshot_from_undoing_an_unload`. They replace an expected failure, which also wanted
+running stages to stop on that word alone. Any stolen host credential could then stop them.
+
+**Cost.** After two rotations with no loader running, one node with a current credential can halt the first leader.
+A copy from before 0.10.0 has no key noted.

@@ -377,6 +377,7 @@ class Loader:
         # Safeguard: a node with unsigned news is turned away
         if join.known and self._has_unsigned_news(join.known, known):
             self.fleet.unsigned[key] = now
+            self.marks.weigh_news(join.known, key)
             return self._close(now, node.link)
         if join.mark and join.mark not in presented:
             self.marks.weigh(join.mark, key)
@@ -601,6 +602,7 @@ class Loader:
     def _recover(self, request: operator.Recover, begun: bool) -> operator.Done | Progress:
         if begun:
             return operator.Done()
+        recovery.check_unproven(self._review, request, self.marks.said_retired)
         term, know_more = self.marks.term_of_recovery(), self.marks.hosts_know_more()
         recovery.recover(self._review, request, self._name, term, hosts_know_more=know_more)
         adoption.note_strangers(self._journal, self.fleet)

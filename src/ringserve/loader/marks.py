@@ -19,6 +19,8 @@ from ringserve.loader.journal import Journal
 from ringserve.loader.records import NodeRole
 from ringserve.loader.review import listed
 from ringserve.loader.state import State
+from ringserve.protocol.control import Assignment
+from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.marks import TERM_STEP, Mark, Part, next_term
 from ringserve.protocol.operator import Event, Problem
 
@@ -75,7 +77,11 @@ class Marks:
         """The term and sequence of the last lost entry that each witness has seen."""
         self._earlier_runs = set(journal.state.runs)
         self._unverified: dict[tuple[NodeRole, str], Mark] = {}
+        self.said_retired: dict[tuple[NodeRole, str], Tombstones] = {}
+        """What `weigh_news` was told. It retires nothing, but `recover` does not go against it."""
         self.origin: Origin = "same"
+        self.missed_rotations = False
+        """The store is from before two rotations, so no witness of a loss could prove it."""
         self.chance: random.Random = random.SystemRandom()
         """For the term of a recovery. The simulator seeds it."""
 
@@ -105,11 +111,18 @@ class Marks:
             self._unverified[node] = mark
             self._count_doubters()
 
+    def weigh_news(self, known: Assignment, node: tuple[NodeRole, str]) -> None:
+        """Take a memory that cannot be verified, and for which its node is turned away."""
+        if self.missed_rotations and node in self._enrolled and node not in self._fleet.heard:
+            self._halt("journal", " ".join(node))
+            self.said_retired[node] = known.tombstones
+
     def _count_doubters(self) -> None:
         parts = {node: lacking(self._journal.state, m) for node, m in self._unverified.items()}
         doubters = sorted(node for node, part in parts.items() if part)
+        is_suspect = self.origin == "copied" or self.missed_rotations
         # Safeguard: marks that cannot be verified still vote
-        if doubters and (self.origin == "copied" or 2 * len(doubters) >= len(self._enrolled)):
+        if doubters and (is_suspect or 2 * len(doubters) >= len(self._enrolled)):
             self._halt(parts[doubters[0]], " ".join(doubters[0]))
 
     def counted(self, part: Part, commits: int) -> None:
@@ -132,7 +145,7 @@ class Marks:
 
     def begin_again(self) -> None:
         """After a recovery, the parts owe only what they hold."""
-        self._enrolled, self._unverified = set(), {}
+        self._enrolled, self._unverified, self.said_retired = set(), {}, {}
         self._owed = {part: self._counts.get(part, 0) for part in PARTS}
         for part, commits in self._counts.items():
             self._journal.write(records.Counted(part, commits))

@@ -6,6 +6,7 @@ commit can have used it.
 """
 
 import zlib
+from collections.abc import Mapping
 from itertools import takewhile
 
 from msgspec import msgpack
@@ -29,7 +30,7 @@ from ringserve.loader.review import Review, listed
 from ringserve.loader.state import State
 from ringserve.protocol import operator
 from ringserve.protocol.control import AssignedLoad, Assignment, Load
-from ringserve.protocol.fence import RingId
+from ringserve.protocol.fence import RingId, Tombstones
 from ringserve.protocol.keys import RETENTION_S
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.plan.schema import Plan
@@ -201,6 +202,20 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
         state.halted, source, version, tuple(filter(is_live, found)),
         named["gateway"], named["agent"], tuple(absent), tuple(sorted(later)),
     )  # fmt: skip
+
+
+def check_unproven(
+    review: Review, request: operator.Recover, said: Mapping[tuple[NodeRole, str], Tombstones]
+) -> None:
+    """Only the operator can tell a witness whose key has been dropped from a forger."""
+    for load in () if request.start_empty else offer(review, request).loads:
+        for (role, name), retired in said.items():
+            if retired.covers_generation(load.generation) and name in review.state.roster(role):
+                raise RingserveError(
+                    f"nothing was changed, since {role} {name} says that generation "
+                    f"{load.generation} was retired, under a key that this loader lacks: unload "
+                    "that generation, or `forget` that node if it is wrong"
+                )
 
 
 def recover(

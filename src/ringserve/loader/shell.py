@@ -137,7 +137,7 @@ class Leadership:
             self._news.set()
 
     async def _commit(self, store: Store, worker: Worker) -> NoReturn:
-        inspect_at, is_trusted = clock.now(), False
+        inspect_at, is_trusted = clock.now(), store.origin == "same"
         while True:
             if clock.now() >= inspect_at:
                 inspect_at = clock.now() + INSPECT_STORE_S
@@ -146,8 +146,9 @@ class Leadership:
             # Safeguard: the core hears of a commit after the store
             weakness = await worker.call(partial(store.commit, commit))
             self._note_weakness(weakness)
-            if self.core.sure and self.core.marks.origin != "same" and not is_trusted:
-                await worker.call(store.trust)
+            key = self.core.signer.signers[0]
+            if self.core.sure and not (is_trusted and key == store.signed_with):
+                await worker.call(partial(store.trust, key))
                 is_trusted = True
             self.term = commit.term
             self.core.committed(clock.now())
@@ -287,6 +288,7 @@ class LoaderNode:
         replayed += await worker.call(partial(store.catch_up, state))
         core = Loader(name, self._signer, term, state, clock.now(), time.time(), replayed)
         core.marks.origin = store.origin
+        core.marks.missed_rotations = self._signer.has_dropped(store.signed_with)
         if self._mark:
             core.marks.check(self._mark, f"loader {name}")
         self._become(leadership := Leadership(core, term, self._location))

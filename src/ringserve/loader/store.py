@@ -130,6 +130,8 @@ class Store:
         self._old: Import | None = None
         self.origin: marks.Origin = "same"
         """As of the last claim."""
+        self.signed_with = b""
+        """The public key of the last loader that was sure of this store. 0.9.0 noted none."""
 
     def _room(self, payload_bytes: int = 0) -> AbstractContextManager[None]:
         """Put this around whatever may write to a SQLite journal. Opening one does."""
@@ -205,9 +207,11 @@ class Store:
             database.execute("DELETE FROM whereabouts")  # The next commit lowers that count.
         noted = dict(database.execute("SELECT * FROM whereabouts"))
         self.origin = "same" if database.whereabouts("leader") in noted else "copied"
+        self.signed_with = bytes.fromhex(noted.get("key", ""))
 
-    def trust(self) -> None:
+    def trust(self, signed_with: bytes = b"") -> None:
         """The nodes have shown their marks, and the precautions for `origin` are journaled."""
+        self.signed_with = signed_with
         with self._room(), self._database.transaction():
             self._note_whereabouts()
 
@@ -216,7 +220,8 @@ class Store:
         if database.lock_path:
             sql_seal.seal(database.lock_path, self._beat)
         database.execute("DELETE FROM whereabouts")
-        database.execute("INSERT INTO whereabouts VALUES (?, '')", [database.whereabouts("leader")])
+        rows = [(database.whereabouts("leader"), ""), ("key", self.signed_with.hex())]
+        database.execute_many("INSERT INTO whereabouts VALUES (?, ?)", rows)
 
     def _old_rows(self) -> list[tuple[int, bytes]]:
         """The entries in an earlier format that have yet to be read."""

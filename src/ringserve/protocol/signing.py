@@ -58,6 +58,9 @@ class Signer:
     def signers(self) -> tuple[bytes, ...]:
         return tuple(dict.fromkeys((self.key.public_key().public_bytes_raw(), *self.others)))
 
+    def has_dropped(self, public_key: bytes) -> bool:
+        return bool(public_key) and public_key not in self._believed_keys
+
     def sign(self, assignment: Assignment) -> Assignment:
         # The bytes travel too, since another release would not encode the same ones again.
         body = msgspec.msgpack.encode(assignment, order="deterministic")
