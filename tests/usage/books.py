@@ -39,6 +39,7 @@ class Books:
         self.positions, self.named = Counter(), ()
         self.generations, self.recovered, self.horizon = {1: ("m", 0)}, 0, 0
         self._logs, self._unsent = defaultdict(list), defaultdict(list)
+        self.delays = defaultdict(tuple)
         for node in nodes:
             self.begin(node)
             self.report(node, rings=tuple((ring_id(name), RINGS[name]) for name in RINGS))
@@ -77,7 +78,11 @@ class Books:
         self._logs[node].append(arrival)
         self._unsent[node].append(arrival)
         if node not in self.silent:
-            self.ledger.book([replace_time(each, self.now) for each in self._unsent.pop(node)])
+            unsent = [replace_time(each, self.now) for each in self._unsent.pop(node)]
+            if self.delays[node]:
+                self.ledger.positions([], self.delays[node])
+            for booked in self.ledger.book(unsent):
+                self.delays[node] += booked.delays
 
     def checkpoint(self, later_s=0, running=()):
         """The gateways have these requests under way, and confirm the horizon but for them."""
@@ -136,11 +141,14 @@ class Books:
             self.db.tables_seen.clear()  # As in a new loader.
         self.recovered += 1
         self.share()
+        for node in self.runs.keys() - self.silent:
+            self.ledger.positions([], self.delays[node])
         self.resend()
 
     def lose_logs(self):
         """Every node starts again on an empty disk."""
         self._logs.clear()
+        self.delays.clear()
         for node in list(self.runs):
             self.restart(node)
 
@@ -169,6 +177,11 @@ class Books:
                 self.db.execute("DELETE FROM usage_final")
         work = Search(self.db, Query(tuple(by.split()), **fields), Collected(self.now, is_sure))
         return [line for lines in work.steps() for line in lines], work.answer()
+
+    def witness(self):
+        """The nodes in touch store what goes with an export."""
+        for node in self.runs.keys() - self.silent:
+            self.delays[node] += self.ledger.positions([]).delays
 
     def export(self, by, **fields):
         lines, answer = self.ask(by, **fields)

@@ -130,7 +130,6 @@ def test_a_colder_hedge_that_ran_second_settles_nothing():
         assert bill(books) == (6, 4, 10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a token settles a count")
 def test_the_rows_of_a_hedge_that_overtook_and_got_no_token_are_not_cached():
     books = Books(InMemory())
     books.now += 10
@@ -138,6 +137,16 @@ def test_the_rows_of_a_hedge_that_overtook_and_got_no_token_are_not_cached():
     books.deliver(replace(word(0, (7,)), sending=Sending.FIRST))
     books.checkpoint(1)
     assert bill(books) == (0, 10, 0)
+
+
+def test_rows_that_a_request_ran_on_another_ring_take_nothing_off_its_count():
+    books = Books(InMemory())
+    books.now += 10
+    books.report("h1", part("east", 3, (1, 2, 0, 7, NOW + 0.5)))
+    books.report("h6", part("solo", 0, (1, 1, 7, 10, NOW + 0.8)))
+    books.deliver(replace(word(0, (7,)), sending=Sending.FIRST))
+    books.checkpoint(1)
+    assert bill(books) == (7, 3, 7)
 
 
 def post(cluster, body, key=None):

@@ -16,7 +16,9 @@ lets that sending settle whose count fits the starts of the earliest attempts.
 **Options that were not built.** Billing the least count would let a later hedge on a cold ring raise the bill
 (`test_a_colder_hedge_that_ran_second_settles_nothing`).
 
-**Left.** If a hedge overtakes, ends with no token, and the head then restarts before the first sending arrives, the hedge's
-rows pass for cached: `test_the_rows_of_a_hedge_that_overtook_and_got_no_token_are_not_cached`.
+**A second way, fixed in 0.10.0.** A hedge overtook and ended with no token, and the head restarted before the first sending arrived.
+The ledger took a first sending's count for net of its own rows. If the head was unsure, it now takes off what earlier attempts ran on
+that ring: `test_the_rows_of_a_hedge_that_overtook_and_got_no_token_are_not_cached`. What 0.9.0 booked keeps its count. The first
+attempt also took off the rows of a resend that a slow clock had dated too early.
 
 **Cost.** A request's details keep each different count that its racing sendings found.

@@ -16,4 +16,4 @@ details. Its tokens were dropped with a gap, but its rows were booked again.
 end the resuming of long streams during a loader's outage, and could not take back a resend that a full ledger has yet
 to book.
 
-**Cost.** The gap stays, since the resend may have got more tokens than the first sending.
+**Cost.** The gap stayed, since the resend may have got more tokens than the first sending. See [what became of that](late-resend-added-nothing.md).

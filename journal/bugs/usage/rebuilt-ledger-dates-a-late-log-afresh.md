@@ -1,6 +1,6 @@
 # A rebuilt ledger drops a late log from the next bill
 
-Open. A lead of an independent tester, a model, in the part `operator`.
+A lead of an independent tester, a model, in the part `operator`.
 
 **How it shows.** A period is exported with a node's gap accepted. The node's log then comes, and is billed in the next
 period. A ledger that is rebuilt from an earlier backup dates it in the exported period, so neither bill has it.
@@ -8,11 +8,20 @@ period. A ledger that is rebuilt from an earlier backup dates it in the exported
 **Cause.** Facts are dated no earlier than the end of the closed periods when they are booked. Only the lost ledger knew
 which stretch of which log came after which export.
 
-**Options that were not built.** No code was tried.
+**Fix.** The ledger notes a `Delay`, which is a stretch of a log and its earliest date. It does so when it books a stretch late,
+and at an export for the rest of each log that is away. Nodes store these from `Booked` and `Witness`, and offer them to every
+ledger. After a loss, a ledger reads no log until most nodes have offered, or 8 s have passed.
 
-- Dating all that is read again in the open period would bill a second time what the exports had.
-- Nodes log an export's hash, but the late node was away then, and a hash says nothing of positions in logs.
-- `Booked` could give the earliest date of each stretch, for the node to store and send with that stretch again. This
-  looks right. It changes the log's format and two messages, and the test's made-up nodes would have to do it too.
+**Wrong guesses.** The first design told only the late node. That misses a log which only the rebuilt ledger ever gets. A plain
+"from this position on" is wrong twice: what a killed run left is in the next run's log, and a fast clock's date can be taken back.
 
-**Test.** `test_a_late_log_stays_in_the_next_bill_when_the_ledger_is_rebuilt` is expected to fail.
+**Options that were not built.** Dating all that is read again in the open period would bill a second time what the exports had.
+
+**Tests.** `tests/usage/test_late_dates.py`, with `test_a_late_log_stays_in_the_next_bill_when_the_ledger_is_rebuilt` and one on
+real processes.
+
+**Left.** 0.9.0 noted nothing of the logs that it booked late. For those, or if every node that knew is away, the export's hash
+still shows that it cannot be repeated.
+
+**Cost.** The ledger has format 9 (780bd9d8 is the last with 8), and the wire version 6. Each booking reads one more table, which
+is usually empty. Speed was not measured. A stolen credential can offer false delays, which move usage but never past the present.

@@ -31,7 +31,7 @@ from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database, StoreError
 from ringserve.system.sql_worker import SharedWorker
-from ringserve.usage import final, gaps, tables
+from ringserve.usage import delays, final, gaps, tables
 from ringserve.usage.booking import Arrival
 from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.search import UNSURE, Collected, Search
@@ -111,6 +111,7 @@ class LedgerService:
         """By run."""
         self._waiting: list[_Waiting] = []
         self._offers: list[dict[int, int]] = []
+        self._offered_delays: wire.Delays = ()
         self._on_disk: dict[tuple[str, str], tuple[int, ...]] = {}
         """The runs that each node last offered."""
         self._answering_offers = asyncio.Lock()
@@ -308,8 +309,10 @@ class LedgerService:
         node.free_since = math.inf
         if isinstance(message, wire.Offer):
             self._on_disk[node.name] = message.runs
+            self._offered_delays = delays.merged({*self._offered_delays, *message.delays})
             booked = await self._positions(message.runs)
             self._send_collect(node)  # The ledger is open now, so this one has the horizon.
+            await self._await_delays()
         elif self._stopped:
             raise LinkError("this loader no longer leads")
         else:
@@ -335,6 +338,18 @@ class LedgerService:
         node.link.send(booked)
         node.free_since = clock.now()
 
+    async def _await_delays(self) -> None:
+        """After a loss, no log is read until a witness of each export has had time to offer."""
+        if self._shared is None or self._losses:
+            await self._wait_for(
+                lambda word: (
+                    (self._shared is not None and not self._losses)
+                    or len(self._on_disk) >= word.witnesses
+                )
+            )
+            if self._losses:  # The last offers may not be in the store yet.
+                await self._call(partial(self._ledger.positions, (), self._offered_delays))
+
     async def _positions(self, runs: tuple[int, ...]) -> wire.Booked:
         """All nodes ask at once after a change of leader, so they share transactions."""
         self._offers.append(offer := dict.fromkeys(runs, -1))
@@ -342,7 +357,9 @@ class LedgerService:
             if -1 in offer.values():
                 offers, self._offers = [offer, *self._offers], []
                 wanted = [run for each in offers for run in each]
-                found = await self._call(partial(self._ledger.positions, wanted))
+                found = await self._call(
+                    partial(self._ledger.positions, wanted, self._offered_delays)
+                )
                 for each in offers:
                     each.update({run: found.positions[run] for run in each})
         return wire.Booked(offer)
@@ -480,11 +497,12 @@ class LedgerService:
 
     async def _await_witnesses(self, mark: tuple[int, int], export: wire.Export) -> None:
         is_repeat = await self._call(partial(final.is_witnessed, self._db, export))
+        delayed = (await self._call(partial(self._ledger.positions, ()))).delays
         asked: set[_Node] = set()
 
         def is_stored(word: Word) -> bool:
             for node in set(self._nodes.values()) - asked:
-                node.link.send(wire.Witness(*mark, export))
+                node.link.send(wire.Witness(*mark, export, delayed))
                 asked.add(node)
             stored = {node.name for node in asked if node.witnessed >= mark}
             return is_repeat or len(stored) >= word.witnesses

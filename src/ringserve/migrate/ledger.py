@@ -1,4 +1,4 @@
-"""Brings a ledger of formats 1 to 7 to today's, inside the transaction that first opens it.
+"""Brings a ledger of formats 1 to 8 to today's, inside the transaction that first opens it.
 
 So a kill at any point leaves the ledger as it was. Totals and details are not touched: `details`
 converts those as they are read. Accepted gaps become fixed records.
@@ -37,7 +37,7 @@ KEPT = {
     "unproven": f"gap TEXT, until {TIME}",
 }
 """The tables that `exports` reads."""
-SINCE_FORMAT_8 = "final", "absences", "spared"
+SINCE_FORMAT = {"final": 8, "absences": 8, "spared": 8, "delays": 9}
 """These outlive the restore of an older dump, and then speak of counts that the ledger lacks."""
 
 
@@ -82,7 +82,7 @@ class OldAccount(msgspec.Struct, array_like=True):
 def upgrade(db: Database, version: int) -> Head:
     row = db.execute("SELECT * FROM usage_ledger")[0]
     db.execute("DROP TABLE usage_ledger")
-    for name in SINCE_FORMAT_8:
+    for name in (name for name, since in SINCE_FORMAT.items() if version < since):
         db.execute(f"DROP TABLE IF EXISTS usage_{name}")
         db.tables_seen.discard(f"usage_{name}")
     if version < tables.SAME_HEAD:
@@ -90,8 +90,9 @@ def upgrade(db: Database, version: int) -> Head:
     else:
         tables.create(db, Head(tables.VERSION, *row[1:]))
     head = tables.lock(db)
-    final.keep_unknown(db, max(head.closed, head.upgraded))
-    _note_absences(db, head)
+    if version < 8:
+        final.keep_unknown(db, max(head.closed, head.upgraded))
+        _note_absences(db, head)
     return head
 
 

@@ -184,10 +184,26 @@ class Entry(Struct, frozen=True, omit_defaults=True):
     """For a ledger that is rebuilt from the logs to check itself against."""
 
 
+class Delay(Struct, frozen=True, array_like=True):
+    """The entries that begin in this stretch of a run's log are dated no earlier than `to`."""
+
+    run: Number
+    start: Number
+    end: Number
+    to: Time
+
+
+LOG_END = 2**63 - 1
+"""As a `Delay.end`, it also covers what the run has left for the next one to log."""
+MAX_DELAYS = 1000
+Delays = Annotated[tuple[Delay, ...], Meta(max_length=MAX_DELAYS)]
+
+
 class Offer(Struct, frozen=True, tag=True):
     """A link's first message: the runs whose logs the node has. Answered with `Booked`."""
 
     runs: tuple[Number, ...]
+    delays: Delays = ()
 
 
 class Report(Struct, frozen=True, tag=True):
@@ -212,6 +228,8 @@ class Report(Struct, frozen=True, tag=True):
 class Booked(Struct, frozen=True, tag=True):
     positions: dict[int, int]
     """How much of each run's log the ledger holds durably."""
+    delays: Delays = ()
+    """For the node to keep."""
 
 
 class Collect(Struct, frozen=True, tag=True):
@@ -232,7 +250,8 @@ class Witness(Struct, frozen=True, tag=True):
     term: int
     commits: int
     export: Export
-    """The node logs this first."""
+    delays: Delays = ()
+    """The node stores these two first."""
 
 
 class Trouble(Struct, frozen=True, tag=True):

@@ -97,6 +97,8 @@ class Settlement(Struct, frozen=True, array_like=True, gc=False):
     """By choice."""
     is_exact: bool = False
     n: int = 1
+    minds_hedges: bool = False
+    """False if 0.9.0 booked it, whose totals must stand."""
 
     @property
     def is_final(self) -> bool:
@@ -249,11 +251,31 @@ class Request(_Added, array_like=True, gc=False):
         found = [min(older)] if older else settled.cached
         for choice in range(0, len(found), settled.n):
             cached = found[choice]
+            if settled.minds_hedges and is_net and not (older or settled.is_exact):
+                cached -= self._overtaken(choice, cached, before)
             start = (choice << CHOICE_SHIFT) + cached
             if any(each.start != start and each.choice == choice for each in self.attempts):
                 cached, free[choice] = self._divide(choice, cached, began, before)
             total += cached
         return total, free
+
+    def _overtaken(self, choice: int, found: int, before: float) -> int:
+        """How many of the rows that a first sending found had been run there by a later one."""
+        attempts = sorted((each for each in self.attempts if each.choice == choice), key=_order)
+        start = (choice << CHOICE_SHIFT) + found
+        finder = next((a for a in attempts if a.start == start and a.stretches(before)), None)
+        if finder is None:
+            return 0
+        # A gateway with a slow clock may date a resend before the token that it followed.
+        resends = (s for s in self.settlements if s.sending is Sending.RESENT and s.at < before)
+        resent_at = min((each.began for each in resends), default=NEVER)
+        last_layer, own = finder.stretches(before)[0][0], 0
+        for attempt in attempts[: attempts.index(finder)]:
+            is_there = attempt.ring.partition("@")[0] == finder.ring.partition("@")[0]
+            for layer, since, until in attempt.stretches(before):
+                if is_there and layer >= last_layer and attempt.began < resent_at:
+                    own |= attempt.bits(since, until)
+        return (own & (1 << found) - 1).bit_count()
 
     def _skipped(self, before: float) -> dict[int, Bits]:
         """By choice, the positions that all attempts had passed over by then."""

@@ -2,7 +2,7 @@
 
 - A position moves in the same commit as the counts, so no entry is skipped, whatever fails.
 - A fact is dated when its request arrived, or at its run's last checkpoint if that is later, and
-  never in a closed period.
+  never in a closed period. For those that a lost ledger had closed, see `delays`.
 - A request's details are read back and its old count taken back, so a repeat changes nothing.
 - Details outlast every run that could repeat them (see `expiry`), unless that run was written off.
   They are then `spared`. Without details a repeat cannot be told from news, so such a fact
@@ -24,25 +24,26 @@ from msgspec.structs import replace
 
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import (
+    LOG_END,
     NEVER,
     RANGE,
     SKEW_S,
     Booked,
     Closed,
+    Delay,
     Delivery,
     Entry,
     Part,
     Report,
-    Run,
 )
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage import final, spared
+from ringserve.usage import delays, final, spared
 from ringserve.usage.accounting import Claim, Counts, Request, Settlement, claim_of
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.gaps import add_gap
 from ringserve.usage.log import LENGTH
-from ringserve.usage.runs import Account, read_accounts, write_accounts
+from ringserve.usage.runs import Account, new_account, read_accounts, write_accounts
 from ringserve.usage.spared import Key
 from ringserve.usage.tables import (
     HOUR_S,
@@ -114,6 +115,11 @@ class Booking:
         self._expired = min(head.expired or -math.inf, now - LONG_S)
         self._requests = head.requests
         self._accounts: dict[int, Account] = {}
+        self._delays: defaultdict[int, list[Delay]] = defaultdict(list)
+        for delay in delays.read(db):
+            self._delays[delay.run].append(delay)
+        self._delayed: dict[int, Delay] = {}
+        """By run, the stretch that this transaction has dated late."""
         self._parts: defaultdict[RingId, list[tuple[Part, float, float]]] = defaultdict(list)
         """With the earliest and the latest date that each part's facts may have."""
         self._names: dict[RingId, str] = {}
@@ -141,18 +147,19 @@ class Booking:
             position = report.start
             for packed in report.entries:
                 if position >= account.position:
-                    has_hole = self._take_packed(arrival, account, packed, has_hole)
+                    has_hole = self._take_packed(arrival, account, position, packed, has_hole)
                 position += LENGTH.size + len(packed)
             if has_hole:
                 self._note_hole(account, arrival.at)
             account.position = report.end
-        return Booked({report.run: account.position})
+        delay = self._delayed.get(report.run)
+        return Booked({report.run: account.position}, (delay,) if delay else ())
 
     def _account(self, arrival: Arrival, number: int) -> Account:
         """The journal may have lost or dropped a run, or never have been reached by it."""
         if number not in self._accounts:
             stored = self._stored.get(number) or read_accounts(self._db, [number]).get(number)
-            account = stored or Account(Run(number, arrival.role, arrival.node, NEVER))
+            account = stored or new_account(number, arrival.role, arrival.node)
             account.seal(min(self._head.closed, arrival.at))
             self._accounts[number] = account
         return self._accounts[number]
@@ -164,7 +171,7 @@ class Booking:
         add_gap(self._db, account.run.name, cause, None, since, max(since, until))
 
     def _take_packed(
-        self, arrival: Arrival, account: Account, packed: bytes, has_hole: bool
+        self, arrival: Arrival, account: Account, position: int, packed: bytes, has_hole: bool
     ) -> bool:
         """Return whether a hole remains to be noted."""
         try:
@@ -186,10 +193,13 @@ class Booking:
             account.note_work(entry.at)
         if author is not account:
             author.note_work()
+            author.may_send_more = False
         # Safeguard: no fact is dated before its run's checkpoint
         earliest = 0 if is_old else author.through
         # Safeguard: nothing is booked into a closed period
         earliest = max(earliest, self._head.closed)
+        if has_facts:
+            earliest = max(earliest, self._delay(account.run.number, position, author, now))
         for ring_id, ring in entry.rings:
             put_ring(self._db, ring_id, ring)
         for number, name, since in entry.gateways if arrival.role == "agent" else ():
@@ -220,6 +230,18 @@ class Booking:
         for closed in entry.closed:
             self._close(arrival, closed, min(entry.at or now, now))
         return False
+
+    def _delay(self, run: int, position: int, author: Account, now: float) -> float:
+        """Return the time to which any ledger has delayed this entry, and note it if this does."""
+        known = [each for each in self._delays[run] if each.start <= position < each.end]
+        if author.run.number != run:
+            known += (each for each in self._delays[author.run.number] if each.end == LOG_END)
+        if (closed := self._head.closed) > author.booked_through:
+            so_far = [self._delayed[run]] if run in self._delayed else self._delays[run]
+            start = min([position, *(each.start for each in so_far if each.to == closed)])
+            self._delayed[run] = Delay(run, start, position + 1, closed)
+        # A node's word must not put usage off to a time that no bill reaches.
+        return max((each.to for each in known if each.to <= now + SKEW_S), default=0)
 
     def _old_entries(self) -> "OldEntries":
         from ringserve.migrate.usage_logs import OldEntries
@@ -271,7 +293,7 @@ class Booking:
         news.claims.append(claim_of(at, delivery))
         if delivery.prompt_tokens and delivery.cached_by_choice:
             found = delivery.cached_by_choice, delivery.is_exact, delivery.n
-            news.settlements.append(Settlement(at, delivery.sending, began, *found))
+            news.settlements.append(Settlement(at, delivery.sending, began, *found, True))
         news.completion_id, x, cached = delivery.completion_id.partition("x")
         if x:
             news.id_ending = min(news.id_ending, (at, x + cached))
@@ -339,6 +361,8 @@ class Booking:
             [(tenant, name.encode(), at) for name, (tenant, at) in self._tenants.items()],
         )
         write_accounts(self._db, self._accounts.values())
+        if self._delayed:
+            delays.add(self._db, self._delayed.values())
         update(self._db, requests=self._requests)
 
     def _write_requests(self) -> None:
@@ -360,10 +384,11 @@ class Booking:
             # Safeguard: repeats that were set aside are recalled
             if request.has_shed:
                 read_repeats(db, key, request, {each[0] for each in news.ranges})
+            is_paid = aside.get(key) == spared.COMPLETED
             if is_aged := news.born <= self._expired:
-                is_aged = news.born < spared_since or bool(row and key in aside)
+                is_aged = is_paid or news.born < spared_since or bool(row and key in aside)
             # Safeguard: a report that is older than its details is not booked
-            if is_aged and not self._drop_aged(key, request, news):
+            if is_aged and not self._drop_aged(key, request, news, is_paid):
                 continue
             if details and not row:
                 db.execute("DELETE FROM usage_spared WHERE request = ? AND generation = ?", key)
@@ -400,9 +425,9 @@ class Booking:
             {change[:3] for change in changes if change[-1] < 0},
         )
 
-    def _drop_aged(self, key: Key, request: Request, news: _News) -> bool:
+    def _drop_aged(self, key: Key, request: Request, news: _News, is_paid: bool) -> bool:
         """Keep only what can be told from a repeat. Return whether anything is left."""
-        before = len(news.ranges) + len(news.claims)
+        ranges, claims = len(news.ranges), len(news.claims)
         # Details that have been here since an attempt began have all that was booked of it.
         kept_since = min(self._expired, request.first - AHEAD_S)
         news.ranges = [r for r in news.ranges if r[3] > kept_since or request.attempt(r[0])]
@@ -411,7 +436,7 @@ class Booking:
         if request.outlived_at or (news.born <= kept_since and lacks_first):
             news.claims, news.settlements = [], []
             news.has_outlived = True
-        if len(news.ranges) + len(news.claims) < before:
+        if len(news.ranges) < ranges or (len(news.claims) < claims and not is_paid):
             cause = "a node reported requests after their details had expired"
             add_gap(self._db, "", cause, key[1], news.first, news.latest)
         return is_resend or bool(news.claims)

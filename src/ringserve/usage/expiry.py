@@ -33,8 +33,8 @@ def advance(
 ) -> float:
     """Take each step that can be taken, and return the horizon.
 
-    A full store can book no confirmation until details have gone. It goes without, and a resend
-    that comes too late for its details then makes a gap.
+    A full store can book no confirmation until details have gone. Until it has, what a resend
+    could need of them is `spared`.
 
     A stream that has been `running_since` must stay open to resuming, whatever the excess.
     """
@@ -42,6 +42,7 @@ def advance(
     spared.end_absences(db, head, math.inf if is_full else now - AWAITED_S)
     if head.confirmed_at > now + SKEW_S or head.horizon > max(now, head.expired):
         head = head._replace(horizon=0, confirmed=0, confirmed_at=0, cleared=0)  # A faster clock's.
+        spared.end_unconfirmed(db, NEVER)
     # A dead run's whole log is booked: the next run on its disk sends it before it says so.
     accounts = [a for a in awaited(db) if not a.is_dead and a.booked_through > now - AWAITED_S]
     silences = [gap for each in accounts if (gap := each.gap(now))]
@@ -52,6 +53,7 @@ def advance(
     if heard >= head.confirmed_at:
         # Safeguard: details wait for every gateway to confirm the horizon
         confirmed = [each.horizon for each in accounts if each.run.role == "gateway"]
+        spared.end_unconfirmed(db, head.confirmed)
         head = head._replace(
             cleared=max(head.cleared, head.confirmed),
             confirmed=min(head.horizon, now - RESEND_S, *confirmed),
@@ -61,6 +63,8 @@ def advance(
     if (latest := heard - RESEND_S) > horizon:
         horizon = max(horizon, min(latest, running_since, _past_the_excess(db, head)))
     cleared = max(head.cleared, min(horizon, latest)) if is_full else head.cleared
+    if cleared > head.cleared:
+        spared.note_unconfirmed(db, head, cleared)
     head = head._replace(horizon=horizon, cleared=cleared)
     update(db, **{name: new for name, new in head._asdict().items() if new != getattr(was, name)})
     return horizon

@@ -4,14 +4,14 @@ Nothing is cached between transactions, so a commit of unknown outcome, or a loa
 replaced while it was paused, cannot make a count wrong.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from ringserve.protocol.usage import NEVER, Booked, Gap, Run
+from ringserve.protocol.usage import NEVER, Booked, Delay, Gap, Run
 from ringserve.system.sql import Database
-from ringserve.usage import absent, expiry, gaps, rewind, tables
+from ringserve.usage import absent, delays, expiry, gaps, rewind, tables
 from ringserve.usage.booking import Arrival, Booking
-from ringserve.usage.runs import Account, read_accounts, write_accounts
+from ringserve.usage.runs import Account, new_account, read_accounts, write_accounts
 from ringserve.usage.tables import transaction, update
 
 
@@ -69,7 +69,7 @@ class Ledger:
             closed = min(head.closed, now)
             changed = []
             for number, run in journaled.runs.items():
-                account = accounts.setdefault(number, Account(Run(number, "", "", NEVER)))
+                account = accounts.setdefault(number, new_account(number))
                 if self._follow(account, run, closed):
                     changed.append(account)
             known = {number for (number,) in db.execute("SELECT generation FROM usage_generations")}
@@ -105,10 +105,13 @@ class Ledger:
             account.sealed = closed
         return True
 
-    def positions(self, runs: Sequence[int]) -> Booked:
-        with transaction(self._db):
-            known = read_accounts(self._db, runs)
-        return Booked({run: known[run].position if run in known else 0 for run in runs})
+    def positions(self, runs: Sequence[int], offered: Iterable[Delay] = ()) -> Booked:
+        db = self._db
+        with transaction(db):
+            if delays.add(db, offered):
+                update(db)
+            known, delayed = read_accounts(db, runs), delays.read(db)
+        return Booked({run: known[run].position if run in known else 0 for run in runs}, delayed)
 
     def book(self, arrivals: Sequence[Arrival]) -> list[Booked]:
         with transaction(self._db) as head:

@@ -26,6 +26,7 @@ from ringserve.protocol.redial import stay_with_loader
 from ringserve.protocol.usage import (
     NEVER,
     RESEND_S,
+    Booked,
     Collect,
     Delivery,
     LedgerToNode,
@@ -229,8 +230,9 @@ class Reporter:
             await asyncio.sleep(1)
 
     async def _converse(self, link: Link) -> None:
-        replies: asyncio.Queue[dict[int, int]] = asyncio.Queue()
-        link.send(Offer((*self._scribe.log.ends, self._identity.incarnation)))
+        replies: asyncio.Queue[Booked] = asyncio.Queue()
+        runs = *self._scribe.log.ends, self._identity.incarnation
+        link.send(Offer(runs, self._scribe.delays_file.delays))
         self._link = link
         sending = asyncio.create_task(self._send(link, replies))
         witnessing: set[asyncio.Task[None]] = set()
@@ -242,7 +244,7 @@ class Reporter:
                     task.add_done_callback(witnessing.discard)
                     continue
                 if not isinstance(message, Collect):
-                    replies.put_nowait(message.positions)
+                    replies.put_nowait(message)
                     continue
                 self._ahead_s = message.now - clock.now()
                 if message.horizon is not None:  # It falls only with the loader's clock.
@@ -262,14 +264,15 @@ class Reporter:
 
     async def _witness(self, link: Link, asked: Witness) -> None:
         await self._writer.call(partial(self._scribe.witness, asked.export))
+        await self._writer.call(partial(self._scribe.delays_file.add, asked.delays))
         await self.store_mark(asked.term, asked.commits)
         link.send(asked)
 
-    async def _send(self, link: Link, replies: asyncio.Queue[dict[int, int]]) -> NoReturn:
+    async def _send(self, link: Link, replies: asyncio.Queue[Booked]) -> NoReturn:
         """One report is under way at a time."""
         collected = 0.0
         while True:
-            await self._writer.call(partial(self._scribe.booked.update, await replies.get()))
+            await self._writer.call(partial(self._scribe.take, await replies.get()))
             while True:
                 self._news.clear()
                 report = await self._writer.call(self._scribe.report)

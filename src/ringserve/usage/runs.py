@@ -40,6 +40,8 @@ class Account(msgspec.Struct, array_like=True):
     """When a recovery last named its node."""
     first_at: float = 0
     """If the journal lacks it, the time of the first work that its log shows."""
+    may_send_more: bool = False
+    """It is known that no later run has yet logged what this one left."""
 
     def note_work(self, at: float = 0) -> None:
         """After a loss of the journal, a run's log is older than the journal's word of it."""
@@ -112,6 +114,10 @@ class Account(msgspec.Struct, array_like=True):
             before = make_gap((gap.id, rest_began), gap.cause, gap.since, rest_began)
             return [before, replace(gap, since=rest_ended)]
         return [gap]
+
+
+def new_account(number: int, role: str = "", name: str = "") -> Account:
+    return Account(Run(number, role, name, NEVER), may_send_more=True)
 
 
 def make_gap(key: object, cause: str, since: float, until: float) -> Gap:

@@ -24,8 +24,19 @@ from msgspec.structs import replace
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan.schema import Ring
-from ringserve.protocol.usage import SKEW_S, Closed, Delivery, Entry, Export, Report, Rings, Trouble
+from ringserve.protocol.usage import (
+    SKEW_S,
+    Booked,
+    Closed,
+    Delivery,
+    Entry,
+    Export,
+    Report,
+    Rings,
+    Trouble,
+)
 from ringserve.usage import record, returns, streams, witness
+from ringserve.usage.delays_file import DelaysFile
 from ringserve.usage.log import HARMLESS, Disk, Log
 from ringserve.usage.record import Label
 from ringserve.usage.record_reader import Ranges, RecordReader
@@ -56,6 +67,7 @@ class Scribe:
         self._run = run
         self._folder = state_dir / "usage"
         self.log = Log(self._folder / "log", name, run, disk)
+        self.delays_file = DelaysFile(self._folder / "delays.json")
         self._memory = disk.memory
         self._spares = Spares(self._folder, disk.fsync)
         self._records: dict[Path, RecordReader] = {}
@@ -365,6 +377,10 @@ class Scribe:
         self.log.close()
         for reader in self._records.values():
             reader.close()
+
+    def take(self, booked: Booked) -> None:
+        self.delays_file.add(booked.delays)
+        self.booked.update(booked.positions)
 
     def report(self) -> Report:
         """The next stretch that the ledger lacks. It is empty if there is none."""

@@ -21,7 +21,7 @@ from ringserve.protocol.fence import written_name
 from ringserve.protocol.usage import Answer, Export, Gap, Line, Query
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage import final, gaps
+from ringserve.usage import delays, final, gaps
 from ringserve.usage.accounting import (
     RANKED,
     REPEATED,
@@ -210,6 +210,7 @@ class Search:
             self._gaps += gaps.rewinds_about(db, query.since, query.until)
             if is_closed and self._collected.is_sure and all(gap.accepted for gap in self._gaps):
                 final.keep(db, query, self._gaps)
+                delays.note_export(db, until)
 
     def _read_range(self) -> Iterator[bool]:
         low = min(-_hour(-self._since), self._until)

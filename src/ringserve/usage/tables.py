@@ -12,7 +12,7 @@ from ringserve.rows import tenant_id
 from ringserve.system.sql import Database, StoreError
 from ringserve.usage.accounting import Attempt, Request
 
-VERSION = 8
+VERSION = 9
 SAME_HEAD = 7
 """The first format that counts its commits."""
 HOUR_S = 3600
@@ -85,6 +85,7 @@ TABLES = {
     "digests": "query BIGINT, lines BIGINT, is_witnessed BIGINT, PRIMARY KEY (query, lines)",
     "final": f"until {TIME}, since {TIME}, scope TEXT, gaps BYTEA, "
     "PRIMARY KEY (until, since, scope)",
+    "delays": f"run BIGINT, since_byte BIGINT, until_byte BIGINT, dated {TIME}",
     # The operator's limit, if there is one.
     "limits": "requests BIGINT",
 }

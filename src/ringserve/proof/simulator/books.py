@@ -280,11 +280,11 @@ class Books:
         ledger = Ledger(self._db)
         scribe = run.scribe
         if run.is_stale:
-            scribe.booked.update(ledger.positions([*scribe.log.ends, run.number]).positions)
+            scribe.take(ledger.positions([*scribe.log.ends, run.number], scribe.delays_file.delays))
             run.is_stale = False
         while scribe.log.owed(scribe.booked):
             (booked,) = ledger.book([Arrival(run.role, run.name, self._now, scribe.report())])
-            scribe.booked.update(booked.positions)
+            scribe.take(booked)
 
     def _search(self, query: Query) -> tuple[list[Line], list[Gap]]:
         search = Search(self._db, query, Collected(self._now))

@@ -1,0 +1,51 @@
+"""Remembers which stretches of logs are dated late, because their own period had closed.
+
+A ledger that is rebuilt must date them alike, or they would fall in a period that was exported
+without them. So nodes keep a copy of these `Delay`s, and offer it to every ledger.
+
+- Booking notes each stretch that it dates late. Its node hears of that in the answer.
+- An export notes the rest of each log that is still away. Its witnesses hear of that.
+
+Use the functions that take a database inside a `transaction`.
+"""
+
+from collections.abc import Iterable
+
+from msgspec.structs import astuple
+
+from ringserve.protocol.usage import LOG_END, MAX_DELAYS, Delay, Delays
+from ringserve.system.sql import Database
+from ringserve.usage.runs import read_accounts
+
+
+def merged(delays: Iterable[Delay]) -> Delays:
+    """The latest of those that no other implies."""
+    kept: list[Delay] = []
+    by_run: dict[int, list[Delay]] = {}
+    for delay in sorted(delays, key=lambda each: (-each.to, each.run, each.start, -each.end)):
+        later = by_run.setdefault(delay.run, [])
+        if not any(each.start <= delay.start and delay.end <= each.end for each in later):
+            later.append(delay)
+            kept.append(delay)
+    return tuple(kept[:MAX_DELAYS])
+
+
+def read(db: Database) -> Delays:
+    return merged(Delay(*row) for row in db.execute("SELECT * FROM usage_delays"))
+
+
+def add(db: Database, delays: Iterable[Delay]) -> bool:
+    """Return whether any was news."""
+    known = read(db)
+    if (now_known := merged([*known, *delays])) == known:
+        return False
+    db.execute("DELETE FROM usage_delays")
+    db.execute_many("INSERT INTO usage_delays VALUES (?, ?, ?, ?)", [*map(astuple, now_known)])
+    return True
+
+
+def note_export(db: Database, until: float) -> None:
+    away = read_accounts(db, (run for (run,) in db.execute("SELECT run FROM usage_absences")))
+    unfinished = (each for each in away.values() if each.may_send_more and not each.whole)
+    behind = (each for each in unfinished if each.booked_through < until)
+    add(db, (Delay(each.run.number, each.position, LOG_END, until) for each in behind))

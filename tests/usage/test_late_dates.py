@@ -1,0 +1,132 @@
+"""A log that came after an export stays in the next bill, also in a ledger that is rebuilt."""
+
+import time
+
+import pytest
+
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from ringserve.proof.simulator.books import InMemory
+from ringserve.protocol.usage import LOG_END, MAX_DELAYS, Closed, Delay
+from ringserve.usage.delays import merged
+from tests.usage.bills import ask
+from tests.usage.books import Books
+from tests.usage.model import part
+
+
+def export_without_a_request(books):
+    books.checkpoint(10)
+    backup = books.db.image()
+    books.silent = {"g", "h6"}
+    books.send(1)
+    books.checkpoint(600)
+    books.accept_all()
+    end = books.now
+    assert (books.bill(until=end), books.gaps(until=end)) == ([], "")
+    return backup, end
+
+
+def rebuild(books, backup):
+    books.lose_ledger(backup)
+    books.silent.clear()
+    books.checkpoint(10)
+    books.accept_all()
+
+
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_a_late_log_stays_in_the_next_bill_when_the_ledger_is_rebuilt(has_backup):
+    backup, end = export_without_a_request(books := Books(InMemory()))
+    books.silent.clear()
+    books.checkpoint(600)
+    assert books.bill(since=end) == [(10, 3, 1)]
+    rebuild(books, backup if has_backup else None)
+    assert (books.bill(until=end), books.bill(since=end)) == ([], [(10, 3, 1)])
+
+
+def test_a_log_that_only_the_rebuilt_ledger_gets_is_in_the_next_bill():
+    backup, end = export_without_a_request(books := Books(InMemory()))
+    books.witness()
+    rebuild(books, backup)
+    assert (books.bill(until=end), books.bill(since=end)) == ([], [(10, 3, 1)])
+
+
+@pytest.mark.parametrize("is_late", [True, False])
+def test_what_a_killed_run_left_keeps_its_side_of_an_export(is_late):
+    def log_what_was_left():
+        books.begin("h6")
+        books.silent.clear()
+        books.report("h6", part("solo", 0, (1, 1, 0, 10, began)), left_by=old)
+        books.report("h6", through=books.now, closed=(Closed(old, books.positions[old], False),))
+
+    books = Books(InMemory())
+    books.checkpoint(10)
+    backup, old, began = books.db.image(), books.runs["h6"], books.now
+    books.silent = {"h6"}
+    books.checkpoint(60)
+    if not is_late:
+        log_what_was_left()
+    books.checkpoint(60)
+    books.accept_all()
+    rows = books.rows(until=(end := books.now))
+    books.witness()
+    if is_late:
+        log_what_was_left()
+    rebuild(books, backup)
+    assert books.rows(until=end) == rows == 10 - books.rows(since=end) == (0 if is_late else 10)
+
+
+def test_a_node_cannot_put_usage_off_into_the_future(books):
+    books.ledger.positions([], [Delay(run, 0, LOG_END, 1e11) for run in books.runs.values()])
+    books.send(1)
+    books.checkpoint(1)
+    assert books.bill(until=books.now) == [(10, 3, 1)]
+
+
+def test_logs_that_are_on_time_leave_no_delay(books):
+    for session in 1, 2:
+        books.send(session)
+        books.checkpoint(60)
+        books.bill(until=books.now)
+    assert not books.size("delays")
+
+
+def test_only_the_latest_delays_that_no_other_implies_are_kept():
+    assert merged([Delay(1, 5, LOG_END, 1), later := Delay(1, 5, LOG_END, 2)]) == (later,)
+    kept = merged(Delay(run, 0, 1, run) for run in range(MAX_DELAYS + 1))
+    assert (len(kept), kept[-1].to) == (MAX_DELAYS, 1)
+
+
+def test_a_ledger_of_format_8_keeps_its_final_periods_and_absences():
+    _, end = export_without_a_request(books := Books(InMemory()))
+    before = books.export("tenant", until=end), books.size("final"), books.size("absences")
+    with books.db.transaction():
+        books.db.execute("DROP TABLE usage_delays")
+        books.db.execute("UPDATE usage_ledger SET version = 8")
+    after = books.export("tenant", until=end), books.size("final"), books.size("absences")
+    assert after == before
+
+
+def test_a_host_that_returns_as_the_ledger_is_rebuilt_is_in_the_next_bill(cluster):
+    def accept_all():
+        for gap in cluster.json("usage")["gap_details"]:
+            if not gap["accepted"]:
+                cluster.run("usage", "--accept", gap["id"], "--reason", "a test")
+
+    def rows(*period):
+        return sum(each["rows"] for each in cluster.json("usage", *period)["stages"])
+
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 2)
+    cluster.json("usage")
+    cluster.kill("loader")
+    ask(cluster, 3)
+    cluster.kill("h1")
+    cluster.restart("loader")
+    accept_all()
+    assert not rows("--until", end := time.time(), "--require-complete")
+    cluster.wipe("loader")
+    cluster.make_journal()
+    cluster.restart("h1")
+    cluster.restart("loader")
+    cluster.recover()
+    wait_for(rows, "the host's log")
+    assert not rows("--until", end) and rows("--since", end)
