@@ -305,19 +305,26 @@ def test_the_loader_s_hung_disk_ends_a_manifest_s_load_with_its_cause(cluster, t
         Client(cluster.folder, patient=True).call(request, Compared)
 
 
-def test_a_half_upload_over_the_running_release_is_refused_whatever_its_times(cluster, tmp_path):
+def test_a_half_upload_over_the_running_release_is_refused_whatever_its_times(
+    cluster, tmp_path, web
+):
     folder, new = (tiny_model(tmp_path / f"v{seed}", seed=seed, shards=3) for seed in (1, 2))
     for path in *folder.iterdir(), *new.iterdir():
         os.utime(path, (10**9, 10**9))
-    plan = cluster.plan(ring("east", "h1", 3), model=folder)
+    web.folder, web.etag = folder, by_content
+    plan = cluster.plan(ring("east", "h1", 3), model=web.url)
     cluster.up(plan)
     shutil.copy2(new / "model-0.safetensors", folder)
     for command in ("load",), ("check", "--hosts"):
         done = cluster.run(*command, plan.path, check=False)
         assert done.returncode == 1 and "only partly uploaded" in done.stderr
+    next_second = time.time() + 1
+    wait_for(lambda: time.time() > next_second, "a later second than the first load's")
     for path in folder.iterdir():  # As a whole upload of a release that changes one shard does.
-        os.utime(path, (time.time() + 1,) * 2)
+        os.utime(path, (next_second, next_second))
     assert "generation 2" in cluster.run("load", plan.path).stdout.lower()
+    cluster.run("rollback")
+    assert "generation 4" in cluster.run("load", plan.path).stdout.lower()
 
 
 def test_nodes_compare_a_manifest_with_a_url_that_the_command_cannot_read(cluster, tmp_path):

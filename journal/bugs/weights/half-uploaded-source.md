@@ -29,3 +29,4 @@ every source with no manifest would, but it would refuse every plain folder too.
 `test_equal_mirrors_of_different_ages_are_no_half_upload`.
 `recover` and `up` take no `--manifest`, so they could not load such a folder (`patched-shard-cannot-be-recovered.py`). A manifest
 in the folder now vouches for its shards.
+The second fix at first took a rollback's time for that of a read, and so refused a whole release that had been loaded and rolled back.
