@@ -3,17 +3,20 @@
 import os
 
 import pytest
+from huggingface_hub import constants, snapshot_download
 
 from ringserve.backends.pieces import MANIFEST
 from ringserve.proof.plans import ring, write_plan
 from ringserve.protocol.plan.file import make_manifest, read_plan
 from ringserve.protocol.plan.values import PlanError
+from tests.backends import mock_hub
 from tests.backends.models import tiny_model
 from tests.known.marks import given, known
 from tests.weights.conftest import no_cloud  # noqa: F401
 from tests.weights.sources import Web
 
 TEMPLATE = "chat_template.jinja"
+hub = mock_hub.hub
 
 
 def release(folder, seed):
@@ -64,3 +67,14 @@ def test_a_forbidden_new_file_is_noticed_where_missing_files_are_forbidden_too(w
     given(pin_unless_refused(plan(web.url)))
     (web.folder / TEMPLATE).write_text("{{ messages }}")
     assert not pin_unless_refused(plan(web.url))
+
+
+@known("offline, nothing says which files the commit has")
+def test_offline_a_model_that_only_another_tool_fetched_in_part_is_refused(
+    tmp_path, hub, plan, monkeypatch
+):
+    hub.folder = release(tmp_path / "v1", 1)
+    (hub.folder / TEMPLATE).write_text("{{ messages }}")
+    snapshot_download("team/tuned", ignore_patterns=TEMPLATE)
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
+    assert not pin_unless_refused(plan("team/tuned"))

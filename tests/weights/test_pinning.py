@@ -11,7 +11,7 @@ from collections import ChainMap, Counter, defaultdict
 from itertools import count
 
 import pytest
-from huggingface_hub import constants
+from huggingface_hub import constants, snapshot_download
 from msgspec.structs import replace
 from obstore.store import S3Store
 from safetensors.numpy import load_file, save_file
@@ -295,6 +295,56 @@ def test_offline_a_manifest_is_compared_with_the_last_fetch(tmp_path, hub, plan,
         read_plan(path, tmp_path / "1.json")
 
 
+def test_offline_a_name_does_not_follow_another_tool_s_fetch(tmp_path, hub, plan, monkeypatch):
+    hub.folder, path = release(tmp_path / "v1"), plan("team/tuned")
+    (given := tmp_path / "m.json").write_text((made := make_manifest(path)).encode())
+    hub.folder = release(tmp_path / "v2", 2)
+    snapshot_download("team/tuned")
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
+    assert read_plan(path)[1] == read_plan(path, given)[1] == made.pin
+
+
+@pytest.mark.parametrize("name", ["config.json", "model-0.safetensors", "tokenizer_config.json"])
+def test_a_folder_that_differs_from_its_own_manifest_is_refused(tmp_path, plan, name):
+    folder, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+    (new / "config.json").write_text((folder / "config.json").read_text() + " ")
+    (new / "tokenizer_config.json").write_text((folder / "tokenizer_config.json").read_text() + " ")
+    (folder / MANIFEST).write_text(make_manifest(plan(folder)).encode())
+    shutil.copy2(new / name, folder)
+    done = command("check", plan(folder))
+    assert done.returncode == 1 and f"{name} has changed since" in done.stderr
+    (folder / MANIFEST).write_text("")  # As a shell leaves it for the command's output.
+    (folder / MANIFEST).write_text((made := make_manifest(plan(folder))).encode())
+    assert read_plan(plan(folder))[1] == made.pin
+
+
+def test_a_relative_link_is_followed_where_its_manifest_was_made(tmp_path, plan):
+    for seed in 1, 2:
+        write_model(tmp_path / f"v{seed}", 3, seed)
+    (link := tmp_path / "current").symlink_to("v1")
+    (job := tmp_path / "job").mkdir()
+
+    def read(model, **more):
+        (job / "m.json").write_text(replace(made[model], **more).encode())
+        return read_plan(plan(model).rename(job / "p.toml"), job / "m.json", on_nodes)
+
+    def on_nodes(plan, pin, look):
+        return View(changed={look.model: look.model})
+
+    made = {model: make_manifest(plan(model)) for model in ("current", "./v1")}
+    assert read("current")[1] == read("./v1", link="")[1]
+    link.unlink()
+    link.symlink_to("v2")
+    with pytest.raises(PlanError, match="has changed since"):
+        read("current")
+    with pytest.raises(PlanError, match="does not say where the link current is"):
+        read("current", link="")
+    link.unlink()
+    shutil.rmtree(tmp_path / "v1")
+    with pytest.raises(PlanError, match=f"{link} has changed since"):
+        read("current")
+
+
 def test_a_manifest_of_an_earlier_commit_is_refused(tmp_path, hub, plan):
     hub.folder, path = release(tmp_path / "v1"), plan("team/tuned")
     (given := tmp_path / "m.json").write_text(make_manifest(path).encode())
@@ -370,8 +420,7 @@ def test_a_fresh_manifest_of_0_8_0_passes_beside_an_unused_file_of_weights(tmp_p
     made = make_manifest(plan(folder))
     (folder / MANIFEST).write_text(replace(made, traits={}).encode())
     assert read_plan(plan(web.url))[1] == made.pin
-    for shard in folder.glob("model-*"):  # Now the single file is the model.
-        shard.unlink()
+    shutil.copy(tiny_model(tmp_path / "v2", seed=2) / WEIGHTS, folder)
     with pytest.raises(PlanError, match="has changed since"):
         read_plan(plan(web.url))
 

@@ -4,7 +4,7 @@ import hashlib
 import json
 import os
 import stat
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, TypeVar
@@ -26,6 +26,7 @@ USUAL_FILES = (
 """All that the built-in back ends read, besides the shards that an index names."""
 
 _LENGTH_BYTES = 8
+_MAX_HEADER_BYTES = 100_000_000
 _LFS_POINTER = b"version https://git-lfs"
 _OTHER_WEIGHTS = (".bin", ".gguf", ".pt", ".pth", ".onnx", ".safetensors")
 
@@ -161,8 +162,13 @@ def open_tensors(path: Path, framework: str) -> Iterator[Any]:
 def read_header(path: Path) -> tuple[int, dict[str, Stored]]:
     """Return a header's size and entries. The library checks them, but tells no offsets."""
     with open_tensors(path, "numpy"), path.open("rb") as file:
-        length = int.from_bytes(file.read(_LENGTH_BYTES), "little")
-        header = parse_object(path, file.read(length))
+        return parse_header(path, lambda offset, size: os.pread(file.fileno(), size, offset))
+
+
+def parse_header(path: Path, read: Callable[[int, int], bytes]) -> tuple[int, dict[str, Stored]]:
+    """`read` takes an offset and a size."""
+    length = int.from_bytes(read(0, _LENGTH_BYTES), "little")
+    header = parse_object(path, read(_LENGTH_BYTES, min(length, _MAX_HEADER_BYTES)))
     header.pop("__metadata__", None)
     return _LENGTH_BYTES + length, convert(header, dict[str, Stored], str(path))
 

@@ -20,11 +20,11 @@ from ringserve.backends import hub
 from ringserve.backends.download import likely_etags, receipt_of
 from ringserve.backends.folder import (
     CONFIG,
-    INDEX,
     USUAL_FILES,
     WEIGHTS,
     check_readable,
     is_present,
+    parse_header,
 )
 from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Inventory
@@ -179,18 +179,30 @@ def compare(source: Source | Folder, look: Look, read: Callable[[], None] = lamb
             return hashed(name, 0, versions[name].size) not in known.etags
         return versions[name].size != sizes.get(name)
 
+    def tensors_of(name: str) -> Iterator[object]:
+        data, header = parse_header(Path(name), lambda *at: b"".join(source.chunks(name, *at)))
+        for tensor, stored in header.items():
+            start, end = stored.data_offsets
+            yield tensor, stored.dtype, stored.shape, hashed(name, data + start, end - start)
+
+    def repeats_the_shards(name: str) -> bool:
+        shards = (each for each in sizes if each.endswith(".safetensors"))
+        with suppress(ModelError):
+            return set(tensors_of(name)) == {each for n in shards for each in tensors_of(n)}
+        return False
+
     inventory, traits = look.inventory, look.traits
     sizes = dict(inventory.files)
     if not traits:  # A manifest from before 0.9.0 does not say which files the model lacked.
-        # A back end that takes its tensors from an index never reads the single file.
-        is_sharded = INDEX in sizes and any(piece.tensor for piece in inventory.pieces)
-        passed_over = (CONFIG, WEIGHTS) if is_sharded else (CONFIG,)
-        traits = dict.fromkeys(name for name in USUAL_FILES if name not in (*sizes, *passed_over))
+        traits = dict.fromkeys(name for name in USUAL_FILES if name not in (*sizes, CONFIG))
     filled = [name for name in sizes if sizes[name]]
     asked = source.each(version_of, [*filled, *(name for name in traits if name not in sizes)])
     versions = {name: found for name, found in asked.items() if isinstance(found, Version)}
     missing = tuple(n for n in filled if versions and isinstance(asked[n], MissingError))
     changed = {name: name for name in versions if has_other_outline(name)}
+    # An old manifest does not say that an unused copy of the shards lay beside them.
+    if not look.traits and WEIGHTS in changed.keys() - sizes.keys() and repeats_the_shards(WEIGHTS):
+        del changed[WEIGHTS]
     absent = [name for name in traits if versions and not traits[name]]
     for name in filter(source.each(is_withheld, absent).get, absent):
         changed[name] = f"{name}, which is there but cannot be read,"

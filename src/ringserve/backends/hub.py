@@ -7,6 +7,7 @@ what it has cached, so each file is compared with the hub's hash of it.
 
 import glob
 import hashlib
+import logging
 import os
 import re
 from collections.abc import Collection
@@ -25,6 +26,9 @@ NEEDS_EXTRA = 'install the llama or the torch extra: pip install ".[llama]"'
 _NAME = re.compile(r"(\w[\w.-]*)/\w[\w.-]*(@\S+)?", re.ASCII)
 _SMALL_FILES = ["*.json", "chat_template.jinja", "additional_chat_templates/*"]
 _NESTED = ["*/*.json"]
+_OWN = "ringserve/"
+"""Starts the references that only a whole fetch moves. Any tool's fetch moves the others."""
+log = logging.getLogger(__name__)
 
 
 def is_name(text: str, base: Path) -> bool:
@@ -67,7 +71,7 @@ def has_moved(text: str, url: str) -> bool:
         from huggingface_hub import constants, hf_hub_download, model_info
 
         if constants.HF_HUB_OFFLINE:  # The name means the revision that was last fetched here.
-            config = Path(hf_hub_download(name, "config.json", revision=revision or None))
+            config = Path(hf_hub_download(name, CONFIG, revision=_last_fetched(name, revision)))
             return commit_url(text, config.parent.name) != url
         found = model_info(name, revision=revision or None, timeout=PROBE_S)
         return commit_url(text, str(found.sha)) != url
@@ -103,7 +107,10 @@ def _snapshot(name: str, revision: str | None, config_only: bool) -> Path:
     if constants.HF_HUB_OFFLINE:
         folder = Path(
             snapshot_download(
-                name, revision=revision, allow_patterns=_SMALL_FILES, ignore_patterns=_NESTED
+                name,
+                revision=_last_fetched(name, revision),
+                allow_patterns=_SMALL_FILES,
+                ignore_patterns=_NESTED,
             )
         )
         kept = (str(path.relative_to(folder)) for path in folder.rglob("*") if path.is_file())
@@ -135,14 +142,39 @@ def _snapshot(name: str, revision: str | None, config_only: bool) -> Path:
         raise ModelError(lack_of_weights(listed))
     small = [f for f in listed if _matches(f, _SMALL_FILES) and not _matches(f, _NESTED)]
     folder = fetch(listed & {WEIGHTS, *read_index(fetch(small)).values()})
-    _record(folder, revision or constants.DEFAULT_REVISION)
+    if (revision := revision or constants.DEFAULT_REVISION) != folder.name:
+        _record(folder, revision)
     return folder
+
+
+def _last_fetched(name: str, revision: str | None) -> str:
+    """What a revision means offline. If only other tools have fetched it, their word stands."""
+    from huggingface_hub import constants, try_to_load_from_cache
+
+    revision = revision or constants.DEFAULT_REVISION
+    own, common = (
+        try_to_load_from_cache(name, CONFIG, revision=by + revision) for by in (_OWN, "")
+    )
+    if not isinstance(own, str):
+        return revision
+    commit = Path(own).parent.name
+    if own != common:
+        log.warning("%s means %s; to load what another tool fetched, name its commit", name, commit)
+    return commit
 
 
 def _record(snapshot: Path, revision: str) -> None:
     """Tell offline mode what the revision means. The hub's client would, before the download."""
-    reference = snapshot.parents[1] / "refs" / revision
-    recorded = reference.read_text() if reference.exists() else revision
-    if recorded != snapshot.name:  # A cache that has it all may be read-only.
-        reference.parent.mkdir(parents=True, exist_ok=True)
-        reference.write_text(snapshot.name)
+    common, own = (snapshot.parents[1] / "refs" / (by + revision) for by in ("", _OWN))
+
+    def point(reference: Path) -> None:
+        if not reference.exists() or reference.read_text() != snapshot.name:
+            reference.parent.mkdir(parents=True, exist_ok=True)
+            reference.write_text(snapshot.name)
+
+    point(common)
+    try:
+        point(own)
+    except OSError:
+        if own.exists():  # Otherwise none is out of date, and a whole cache may be read-only.
+            raise

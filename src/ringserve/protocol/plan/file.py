@@ -1,8 +1,9 @@
 """Reads a plan file, and pins the model that it names."""
 
 import logging
+import os
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime
 from functools import partial
 from pathlib import Path
@@ -13,7 +14,7 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from ringserve.backends import hub
-from ringserve.backends.folder import CONFIG
+from ringserve.backends.folder import CONFIG, is_present
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.freshness import Look, View, compare, take_traits, version_at_source, view
 from ringserve.backends.interface import ModelError, Pin
@@ -100,10 +101,13 @@ def _pin_folder(
             inventory = replace(inventory, hub=hub.commit_url(model, folder.name))
         traits = take_traits(folder, inventory) if with_traits else {}
         files = {name: version_at_source(folder, inventory, name) for name, _ in inventory.files}
+        # A commit is whole, and a manifest that is being made replaces the folder's.
+        is_whole = inventory.hub or (not with_traits and _check_own_manifest(folder, inventory))
     where = model if is_url(model) else str(folder)
     pin = replace(pin, inventory=inventory)
-    made = Manifest(model=model, folder=where, settings=settings, pin=pin, traits=traits)
-    return made, {} if len(shards_of(files)) < 2 or _is_vouched_for(folder, inventory) else files
+    link = "" if is_url(model) or inventory.hub else str(base / Path(model).expanduser())
+    made = Manifest(model=model, folder=where, link=link, settings=settings, pin=pin, traits=traits)
+    return made, {} if len(shards_of(files)) < 2 or is_whole else files
 
 
 def _refuse_half_upload(files: dict[str, Version], pin: Pin, before: Release | None) -> None:
@@ -115,13 +119,25 @@ def _refuse_half_upload(files: dict[str, Version], pin: Pin, before: Release | N
         )
 
 
-def _is_vouched_for(folder: Path, inventory: Inventory) -> bool:
-    """Whether a commit, or a manifest in the folder, says that these files belong together."""
-    with suppress(PlanError):
-        listed = manifest.decode(read_file(folder / MANIFEST)).pin.inventory
-        if listed and listed.digest() == inventory.digest():
+def _check_own_manifest(folder: Path, inventory: Inventory) -> bool:
+    """Whether the folder has one. It is refused if it differs from the files just pinned."""
+    if not is_present(path := folder / MANIFEST):
+        return False
+    with naming(path):
+        found = manifest.decode(read_file(path))
+    if not (listed := found.pin.inventory):
+        return False
+    if listed.digest() == inventory.digest():
+        if not found.traits:
             return True
-    return bool(inventory.hub)
+        listed = replace(listed, pieces=())  # They need no second read.
+    seen = view(Look(str(folder), listed, found.traits))
+    for change in *seen.changed.values(), *seen.missing:
+        raise PlanError(
+            f"{change} has changed since {path} was made, so the model may be only partly "
+            "uploaded; let the upload end, or make that again"
+        )
+    return not seen.unread
 
 
 def _published_manifest(written: Plan) -> Manifest | None:
@@ -165,12 +181,18 @@ def _check_fresh(
     look = here = Look(model, inventory, given.traits, patience_s)
     where = ""
     if not (is_url(model) or inventory.hub):
-        look = here = replace(look, model=given.folder)
         # A link may lead elsewhere than it did when the manifest was made.
+        link = model if Path(model).is_absolute() else given.link
+        look = replace(look, model=link or given.folder)
         if not hub.is_name(model, base) and (meant := resolve_model(model, base)).is_dir():
-            here = replace(look, model=str(meant))
-        if Path(model).is_absolute():
-            look = replace(look, model=model)
+            folder = str(meant)
+        elif os.path.isdir(link):
+            folder = os.path.realpath(link)
+        elif link or given.folder.endswith(os.path.normpath(model).lstrip("~./")):
+            folder = given.folder
+        else:
+            raise PlanError(f"{path} does not say where the link {model} is; make that again")
+        here = replace(look, model=folder)
         where = f"in {here.model} on this machine, "
     _refuse_stale(path, seen := view(here), where)
     if seen.unread and ask_others:

@@ -18,6 +18,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     """The plan's `model`, as it is written there but for credentials."""
     folder: str
     """The absolute path or the URL that it stood for."""
+    link: str = ""
+    """That path with no link followed. A manifest from before 0.10.0 has none."""
     settings: dict[str, Any]
     """The back end's table, on which the pin may depend."""
     pin: Pin
