@@ -616,6 +616,7 @@ and not all of those have an entry.
 - [What a failed load had fetched was deleted](weights/failed-fetch-is-pruned.md)
 - [A standby that was still fetching was chosen over a ready one](weights/fetching-standby-is-chosen.md)
 - [A corrected netrc file was never read](weights/first-password.md)
+- [A manifest that was published in a folder was ignored](weights/folder-ignores-its-manifest.md)
 - [A manifest passed beside a new file that answered 403](weights/forbidden-file-passes.md)
 - [A gateway could not get a file that no host had fetched](weights/gateway-could-not-get-a-template.md)
 - [A grown file or a stray index was never mended](weights/grown-file.md)
@@ -632,10 +633,12 @@ and not all of those have an entry.
 - [Mirrors with one ETag and time were mixed](weights/mirrors-with-one-etag.md)
 - [A bucket that answers 403 for missing keys failed a load](weights/missing-key-is-refused.md)
 - [A source with no hashes is read again by every command](weights/model-is-read-again.md)
+- [An offline load took another tool's partial fetch](weights/offline-follows-another-tool.md)
 - [A manifest of 0.8.0 missed files that had been added](weights/old-manifest-missed-new-files.md)
 - [A source's short outage failed `load`, and the file started over](weights/outage-ends-a-download.md)
 - [One host's outdated copy vouched for a stale manifest](weights/outdated-copy-vouches.md)
 - [A power cut after a load lost the fetched weights](weights/power-cut-lost-fetched-weights.md)
+- [A switched relative link passed a stale manifest](weights/relative-link-is-switched.md)
 - [A load failed in 3 s while the host with the folder restarted](weights/restarting-holder.md)
 - [After `check`, a `load` during an upload served half of each release](weights/second-try-mixes-releases.md)
 - [A whole prefix was downloaded, a token's newline failed hosts, and a 405 was a missing file](weights/small-faults-of-sources.md)

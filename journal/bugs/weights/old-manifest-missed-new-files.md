@@ -12,5 +12,5 @@ Found by an independent tester, a model: part `clients`, script `old-manifest-mi
 
 **Cost.** An old manifest beside such a file that was there but unread is refused, and must be made again.
 A tester showed that with an unused `model.safetensors` beside shards (`fresh-old-manifest-is-refused.py`). 0.9.0 kept the refusal, for fear of
-a one-file release that was synced over the shards. That guess was wrong: the back end reads the shards while any is there, so a new manifest, or
-none, pins the same weights. Since 0.10.0 it passes: `test_a_fresh_manifest_of_0_8_0_passes_beside_an_unused_file_of_weights`.
+a one-file release that was synced over the shards. The first fix for 0.10.0 ignored that file, on the wrong guess that the back end
+does too, and so let that release pass. Now its tensors must be those of the shards, which costs two more reads of the model: `test_a_fresh_manifest_of_0_8_0_passes_beside_an_unused_file_of_weights`.
