@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from huggingface_hub import constants, snapshot_download
+from huggingface_hub import constants, hf_hub_download, model_info
 
 from ringserve.backends.pieces import MANIFEST
 from ringserve.proof.plans import ring, write_plan
@@ -75,6 +75,8 @@ def test_offline_a_model_that_only_another_tool_fetched_in_part_is_refused(
 ):
     hub.folder = release(tmp_path / "v1", 1)
     (hub.folder / TEMPLATE).write_text("{{ messages }}")
-    snapshot_download("team/tuned", ignore_patterns=TEMPLATE)
+    commit = model_info("team/tuned").sha
+    for name in {each.name for each in hub.folder.iterdir()} - {TEMPLATE}:
+        hf_hub_download("team/tuned", name, revision=commit)
     monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
-    assert not pin_unless_refused(plan("team/tuned"))
+    assert not pin_unless_refused(plan(f"team/tuned@{commit}"))

@@ -8,7 +8,7 @@
 
 **Fix.** A whole fetch also writes `refs/ringserve/REVISION`, and that decides offline.
 
-**Still open.** With no such record the common one stands, and may name a partial fetch. Offline, that looks like a commit without the
+**Still open.** With no such record the common one stands, and may name a commit of which single files were fetched. Offline, that looks like a commit without the
 file. Refusing would stop every cache that `hf download` or 0.9.0 filled.
 
 **Tests.** `test_offline_a_name_does_not_follow_another_tool_s_fetch`.
