@@ -18,7 +18,7 @@ from safetensors.numpy import load_file, save_file
 
 from ringserve.backends import download, remote
 from ringserve.backends.folder import WEIGHTS
-from ringserve.backends.freshness import View
+from ringserve.backends.freshness import Look, View, view
 from ringserve.backends.llama import checkpoint
 from ringserve.backends.pieces import MANIFEST
 from ringserve.backends.registry import backend_for
@@ -343,6 +343,29 @@ def test_a_relative_link_is_followed_where_its_manifest_was_made(tmp_path, plan)
     shutil.rmtree(tmp_path / "v1")
     with pytest.raises(PlanError, match=f"{link} has changed since"):
         read("current")
+
+
+@pytest.mark.parametrize("where", ["url", "folder"])
+def test_a_manifest_is_stale_once_an_empty_file_is_filled(tmp_path, web, plan, where):
+    """A plug-in's inventory has every file of its folder."""
+    folder = web.folder = release(tmp_path / "v1")
+    (folder / "stop-words.txt").touch()
+    inventory = (made := make_manifest(plan(folder))).pin.inventory
+    inventory = replace(inventory, files=(*inventory.files, ("stop-words.txt", 0)))
+    look = Look(str(folder) if where == "folder" else web.url, inventory, made.traits)
+    assert not (view(look).changed or view(look).unread)
+    (folder / "stop-words.txt").write_text("end")
+    assert "stop-words.txt" in view(look).changed
+
+
+def test_a_hub_s_manifest_is_stale_once_its_name_means_another_folder(tmp_path, hub, plan):
+    hub.folder, path = release(tmp_path / "v1"), plan("team/tuned")
+    (given := tmp_path / "m.json").write_text(make_manifest(path).encode())
+    (tmp_path / "team").mkdir()
+    read_plan(path, given)
+    release(tmp_path / "team" / "tuned", 2)
+    with pytest.raises(PlanError, match="has changed since"):
+        read_plan(path, given)
 
 
 def test_a_manifest_of_an_earlier_commit_is_refused(tmp_path, hub, plan):

@@ -37,3 +37,7 @@ host is silent, a manifest whose folder no other machine has cannot be loaded.
 out an outage as a download does: `test_a_manifest_s_comparison_outlasts_an_outage`.
 A manifest of the hub was refused offline (`offline-manifest-is-refused.py`). It is now compared with the named commit, or the last
 fetch: `test_offline_a_manifest_is_compared_with_the_last_fetch`.
+
+**Two more holes** were leads of an independent tester, a model (`clients`, for 0.10.0). A file that had been empty was never asked about
+(`test_a_manifest_is_stale_once_an_empty_file_is_filled`). A hub's manifest was not compared with a folder that had since taken its name
+(`test_a_hub_s_manifest_is_stale_once_its_name_means_another_folder`). Both are now compared.

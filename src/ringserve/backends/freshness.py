@@ -196,7 +196,7 @@ def compare(source: Source | Folder, look: Look, read: Callable[[], None] = lamb
     if not traits:  # A manifest from before 0.9.0 does not say which files the model lacked.
         traits = dict.fromkeys(name for name in USUAL_FILES if name not in (*sizes, CONFIG))
     filled = [name for name in sizes if sizes[name]]
-    asked = source.each(version_of, [*filled, *(name for name in traits if name not in sizes)])
+    asked = source.each(version_of, [*sizes, *(name for name in traits if name not in sizes)])
     versions = {name: found for name, found in asked.items() if isinstance(found, Version)}
     missing = tuple(n for n in filled if versions and isinstance(asked[n], MissingError))
     changed = {name: name for name in versions if has_other_outline(name)}

@@ -180,6 +180,9 @@ def _check_fresh(
     model, patience_s = written.model, written.reload.place_s
     look = here = Look(model, inventory, given.traits, patience_s)
     where = ""
+    if inventory.hub and (local := base / model).is_dir():  # The name now means that folder.
+        as_folder = replace(look, model=str(local), inventory=replace(inventory, hub=""))
+        _refuse_stale(path, view(as_folder), f"in {local} on this machine, ")
     if not (is_url(model) or inventory.hub):
         # A link may lead elsewhere than it did when the manifest was made.
         link = model if Path(model).is_absolute() else given.link
