@@ -10,12 +10,15 @@ export function resuming(gateways, silentMs = 10_000) {
   let turn = 0;
   return async (url, init) => {
     let headers = new Headers(init.headers);
-    let at = turn++, stop, failedAt, begun;
+    let at = turn++, stop, failedAt, begun, isLeft = init.signal.aborted;
+    // The connection must close when the caller leaves, or the answer runs on and is billed.
+    const hangUp = () => ((isLeft = true), stop?.abort(init.signal.reason));
+    init.signal.addEventListener("abort", hangUp);
     async function send() {
       for (let tries = 1; ; tries++) {
         const gateway = gateways[at++ % gateways.length];
         const mine = (stop = new AbortController());
-        const signal = AbortSignal.any([init.signal, mine.signal]);
+        if (isLeft) hangUp();
         let closed = 0, isWaiting = true;
         const ask = (url) => fetch(url, { method: "HEAD", signal: AbortSignal.timeout(silentMs / 2) });
         const leave = () => isWaiting && mine.abort(new Error(`${gateway} is silent`));
@@ -26,13 +29,13 @@ export function resuming(gateways, silentMs = 10_000) {
           if (!closed || closed++ < 4 || headers.has("Ringserve-Generation")) return; // Another may refuse that.
           for (const other of gateways) if (other !== gateway) ask(`${other}/health`).then((it) => it.ok && leave(), () => {});
         }, silentMs / 2);
-        const got = await fetch(gateway + new URL(url).pathname, { ...init, headers, signal })
+        const got = await fetch(gateway + new URL(url).pathname, { ...init, headers, signal: mine.signal })
           .catch((error) => ({ error, status: 503 }))
           .finally(() => clearInterval(watch));
         isWaiting = false;
         const mayPass = [502, 503, 504].includes(got.status) || (failedAt && got.status === 429);
         const isLast = failedAt ? Date.now() > failedAt + 30_000 : tries === gateways.length;
-        if (!mayPass || isLast || init.signal.aborted) return got.error ? Promise.reject(got.error) : got;
+        if (!mayPass || isLast || isLeft) return got.error ? Promise.reject(got.error) : got;
         await got.body?.cancel();
         if (tries % gateways.length === 0) await new Promise((go) => setTimeout(go, 1000));
       }
@@ -59,7 +62,7 @@ export function resuming(gateways, silentMs = 10_000) {
         } catch (error) {
           failedAt ??= Date.now();
           const isLost = (begun && !headers.has("Last-Event-ID")) || Date.now() > failedAt + 30_000;
-          if (init.signal.aborted || isLost) throw error;
+          if (isLeft || isLost) throw error;
         }
       }
       throw new Error(`the stream cannot be resumed: ${await response.text()}`);
@@ -72,6 +75,9 @@ export function resuming(gateways, silentMs = 10_000) {
       if (!isNamed) headers.set("Idempotency-Key", first.headers.get("X-Request-Id") ?? "");
     }
     const isStream = first.headers.get("content-type")?.startsWith("text/event-stream");
-    return isStream ? new Response(events(first), first) : first;
+    if (!isStream) return first;
+    const source = events(first);
+    const pull = (body) => source.next().then(({ done, value }) => (done ? body.close() : body.enqueue(value)));
+    return new Response(new ReadableStream({ pull, cancel: hangUp }, { highWaterMark: 0 }), first);
   };
 }

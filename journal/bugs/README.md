@@ -496,6 +496,7 @@ and not all of those have an entry.
 - [A schema let a number run to `max_tokens`](models/number-ran-on.md)
 - [A very intricate schema ended in `model_error`](models/intricate-schema-ends-in-an-error.md)
 - [A continued message did not go on thinking](models/continued-thinking-stopped.md)
+- [Half of a pair of calls passed for a sound answer](models/call-with-no-opening-marker.md)
 - [Numbers that a mask still mishandles (open)](models/numbers-that-a-mask-mishandles.md)
 - [An overlapping oneOf was taken for anyOf in keys](models/one-of-in-keys.md)
 - [A past `thought</think>answer` kept its thought in the prompt](models/past-thought-with-no-opening-tag.md)
@@ -654,6 +655,7 @@ and not all of those have an entry.
 - [A stream that its caller closed was resumed and billed to its end](clients/closed-stream-is-resumed.md)
 - [Behind two proxies, a cut stream looked complete](clients/cut-looks-whole-behind-two-proxies.md)
 - [Node's `fetch` took a cut stream for whole](clients/fetch-takes-a-cut-for-whole.md)
+- [A body that a Node caller cancelled ran on, and was billed](clients/node-cancelled-body-is-billed.md)
 - [OpenAI's stream helper for Node kept only the last piece of the thinking](clients/node-helper-keeps-last-thought.md)
 - [Event ids break clients that take every line for data](clients/event-ids-break-data-readers.md)
 - [A forked worker's request hung](clients/forked-worker-hangs.md)

@@ -212,3 +212,15 @@ def test_thinking_goes_on_from_the_block_in_which_it_was_cut(gateway, said):
     blocks = httpx.post(f"{gateway}/v1/messages", json=body, timeout=None).json()["content"]
     found = [(block["type"], block[block["type"]]) for block in blocks]
     assert found == [("thinking", f"{CALL} No."), ("text", "I will not.")]
+
+
+def test_a_call_with_no_opening_marker_is_said_to_be_malformed(cluster):
+    half, folder = CALL.removeprefix("<tool_call>"), cluster.root / "halves"
+    scripted(folder, ["<one>", half + CALL], ["<two>", CALL + half])
+    cluster.up(cluster.plan(ring("r", "h1", 3), model=folder))
+    for cue in ("<one>", "<two>"):
+        body = {"messages": HI, "tools": tools(), "temperature": 0}
+        body["chat_template_kwargs"] = {"cue": cue}
+        answer = httpx.post(f"{cluster.gateways[0]}/v1/chat/completions", json=body, timeout=None)
+        [found] = answer.json()["choices"]
+        assert (found["finish_reason"], len(found["message"]["tool_calls"])) == ("length", 1)

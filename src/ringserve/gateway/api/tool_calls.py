@@ -44,6 +44,7 @@ _SPACE = " \t\r\n"
 _OPENING_LENGTH = 512
 _OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(arguments|parameters)"\s*:\s*')
 _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
+_NAME_MEMBER = re.compile(r'"name"\s*:\s*"([^"]+)"')
 _CALL_ID = re.compile(r"(call|chatcmpl|toolu)[_-].*")
 _QUOTES = "`\"'"
 
@@ -117,6 +118,8 @@ class CallParser:
         self._doubt: _Doubt | None = None
         self._unbraced: list[str] | None = None
         """What has followed a marker that stood where a call would, but had no object."""
+        self._unmarked: list[str] = []
+        """The text since the last marker of either kind."""
         self._events: list[Event] = []
         for character in calling.lead:
             self._watch_tags(character)
@@ -136,10 +139,12 @@ class CallParser:
     def feed(self, text: str, finish: int) -> list[Event]:
         """Take more text, and the `Finish` of its last token. Return the events that it settles."""
         is_watched = self._held or self._recent or self._doubt or self._unbraced is not None
-        if self._read == self._in_text and not is_watched:
+        may_close = "<" in self._unmarked[-len(self._closer) :]
+        if self._read == self._in_text and not (is_watched or may_close):
             # Most text is far from any call or tag, and need not be read a character at a time.
             plain = text.partition("<")[0].partition("[")[0].rstrip(_SPACE)
             self._say(plain)
+            self._watch_closer(plain)
             self._previous, text = (self._previous + plain)[-2:], text[len(plain) :]
         for character in text:
             self._read(character)
@@ -165,6 +170,17 @@ class CallParser:
         words = NAME.findall("".join(self._unbraced or ()))
         self._malformed |= not self._calling.names.isdisjoint(words)
         self._unbraced = None
+
+    def _watch_closer(self, text: str) -> None:
+        """An object that names a tool was meant as a call if a closing marker follows it."""
+        if not (self._closer and text):
+            return
+        self._unmarked.append(text)
+        if text == ">" and "".join(self._unmarked[-len(self._closer) :]).endswith(self._closer):
+            said = "".join(self._unmarked).removesuffix(self._closer).partition("{")[2]
+            self._unmarked = []
+            if said.rstrip().endswith("}") and not self._may_think:
+                self._malformed |= not self._calling.names.isdisjoint(_NAME_MEMBER.findall(said))
 
     def _end(self, finish: int) -> None:
         if finish == Finish.STOP_STRING or not self._closer:
@@ -258,11 +274,12 @@ class CallParser:
             self._say(character)
             return
         self._held += character
+        self._watch_closer(character)
         if character in _SPACE and not self._held[-2:].strip(_SPACE):
             return
         if self._held.endswith(self._opener):
             if self._closer:  # The last marker's frame was never closed, so it was a mention.
-                self._unbraced = None
+                self._unbraced, self._unmarked = None, []
             self._close_unbraced()
             if self._after_tag and not self._doubt:
                 self._doubt = _Doubt([self._held[:-1]], self.calls, self._malformed)
