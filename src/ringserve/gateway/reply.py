@@ -126,7 +126,11 @@ class Reply:
             self._gathers = language == b"js" and b"x-stainless-helper-method" in asked.headers
             if asked.http_1_0:
                 self._mark = cut_mark(language, self.arrival.ask.endpoint, self.arrival.position)
-            self.connection.begin_response(EVENTS + (_names(name) if name else b""))
+            # A resend by an id that has yet to gain its cached count could not state that.
+            names = (
+                _names(name, has_id=bool(self.heading) or name.cached is not None) if name else b""
+            )
+            self.connection.begin_response(EVENTS + names)
 
     def keep_alive(self) -> None:
         would_end_event = self.arrival.ask.event_ids or self._mark.start
@@ -223,5 +227,6 @@ class Reply:
             self.connection.stream(self._marked(data), tokens)
 
 
-def _names(name: CompletionId) -> bytes:
-    return b"Ringserve-Generation: %d\r\n" % name.generation + APIS[name.endpoint].naming(str(name))
+def _names(name: CompletionId, *, has_id: bool = True) -> bytes:
+    generation = b"Ringserve-Generation: %d\r\n" % name.generation
+    return generation + APIS[name.endpoint].naming(str(name)) * has_id

@@ -98,8 +98,9 @@ class Delivery(Struct, frozen=True, array_like=True):
     completion_id: str = ""
     born: Time = 0
     """The same in every sending of the request. Earlier releases gave it only in a resend."""
-    cached_by_choice: Annotated[tuple[Count, ...], Meta(max_length=256)] = ()
-    """The parts of `cached_tokens`, each under its prompt's first choice. None before 0.9.0."""
+    cached_by_choice: Annotated[tuple[Count, ...], Meta(max_length=256)] | bool = ()
+    """The parts of `cached_tokens`, each under its prompt's first choice. None before 0.9.0.
+    0.7.0 logged a flag in this place, which is ignored."""
     sending: Sending = Sending.RESENT
     is_exact: bool = False
     """`cached_tokens` is what the client is told, and has no row that any sending had run there."""

@@ -291,8 +291,9 @@ class Booking:
         # Safeguard: details outlast a birth that a faster clock gave
         news.latest = max(news.latest, min(born, now + RETENTION_S))
         news.claims.append(claim_of(at, delivery))
-        if delivery.prompt_tokens and delivery.cached_by_choice:
-            found = delivery.cached_by_choice, delivery.is_exact, delivery.n
+        by_choice = delivery.cached_by_choice
+        if delivery.prompt_tokens and by_choice and by_choice is not True:
+            found = by_choice, delivery.is_exact, delivery.n
             news.settlements.append(Settlement(at, delivery.sending, began, *found, True))
         news.completion_id, x, cached = delivery.completion_id.partition("x")
         if x:

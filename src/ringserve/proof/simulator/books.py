@@ -411,6 +411,7 @@ class Books:
                 f"{own} is booked as {line}",
             )
             if is_whole:
-                choices = max(len(each.cached_by_choice) for each in own)
+                parts = (each.cached_by_choice for each in own)
+                choices = max(len(each) for each in parts if isinstance(each, tuple))
                 rows = int(line["prompt_tokens"]) - int(cached) + billed - choices
                 self._world.require(line["rows"] == rows, f"{line} should have {rows} rows")
