@@ -8,7 +8,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import LOG_END, MAX_DELAYS, Closed, Delay
-from ringserve.usage.delays import merged
+from ringserve.usage.delays_file import merged
 from tests.usage.bills import ask
 from tests.usage.books import Books
 from tests.usage.model import part

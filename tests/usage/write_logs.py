@@ -8,10 +8,13 @@ import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
+import httpx
+
 from ringserve.proof.local import LocalCluster
 from ringserve.proof.plans import ring
 from ringserve.usage.log import _split
-from tests.usage.test_cached_count import asking, post
+
+BODY = {"model": "m", "prompt": [1] * 40, "max_tokens": 3, "ignore_eos": True}
 
 if __name__ == "__main__":
     release, program = sys.argv[1:]
@@ -21,8 +24,9 @@ if __name__ == "__main__":
         cluster = LocalCluster(Path(root), [program])
         stack.callback(cluster.down)
         cluster.up(cluster.plan(ring("east", "h1", 12)))
+        url = f"{cluster.gateways[0]}/v1/completions"
         for _ in range(2):
-            post(cluster, asking([1] * 40, max_tokens=3), "order")
+            httpx.post(url, json=BODY, headers={"Idempotency-Key": "order"}, trust_env=False)
         assert cluster.json("usage")["complete"]
         for node in map(cluster.node, ("h1", "gw1")):
             (data,) = (each.read_bytes() for each in node.state_dir.rglob("*.segment"))

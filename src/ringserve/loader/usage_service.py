@@ -31,8 +31,9 @@ from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database, StoreError
 from ringserve.system.sql_worker import SharedWorker
-from ringserve.usage import delays, final, gaps, tables
+from ringserve.usage import final, gaps, tables
 from ringserve.usage.booking import Arrival
+from ringserve.usage.delays_file import merged
 from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.search import UNSURE, Collected, Search
 from ringserve.usage.tables import DamageError
@@ -309,7 +310,7 @@ class LedgerService:
         node.free_since = math.inf
         if isinstance(message, wire.Offer):
             self._on_disk[node.name] = message.runs
-            self._offered_delays = delays.merged({*self._offered_delays, *message.delays})
+            self._offered_delays = merged({*self._offered_delays, *message.delays})
             booked = await self._positions(message.runs)
             self._send_collect(node)  # The ledger is open now, so this one has the horizon.
             await self._await_delays()

@@ -13,21 +13,10 @@ from collections.abc import Iterable
 
 from msgspec.structs import astuple
 
-from ringserve.protocol.usage import LOG_END, MAX_DELAYS, Delay, Delays
+from ringserve.protocol.usage import LOG_END, Delay, Delays
 from ringserve.system.sql import Database
+from ringserve.usage.delays_file import merged
 from ringserve.usage.runs import read_accounts
-
-
-def merged(delays: Iterable[Delay]) -> Delays:
-    """The latest of those that no other implies."""
-    kept: list[Delay] = []
-    by_run: dict[int, list[Delay]] = {}
-    for delay in sorted(delays, key=lambda each: (-each.to, each.run, each.start, -each.end)):
-        later = by_run.setdefault(delay.run, [])
-        if not any(each.start <= delay.start and delay.end <= each.end for each in later):
-            later.append(delay)
-            kept.append(delay)
-    return tuple(kept[:MAX_DELAYS])
 
 
 def read(db: Database) -> Delays:

@@ -1,13 +1,25 @@
 """A node's copy of the ledger's `delays`. Every method may block."""
 
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
 import msgspec
 
-from ringserve.protocol.usage import Delays
+from ringserve.protocol.usage import MAX_DELAYS, Delay, Delays
 from ringserve.system.files import write_durably
-from ringserve.usage.delays import merged
+
+
+def merged(delays: Iterable[Delay]) -> Delays:
+    """The latest of those that no other implies."""
+    kept: list[Delay] = []
+    by_run: dict[int, list[Delay]] = {}
+    for delay in sorted(delays, key=lambda each: (-each.to, each.run, each.start, -each.end)):
+        later = by_run.setdefault(delay.run, [])
+        if not any(each.start <= delay.start and delay.end <= each.end for each in later):
+            later.append(delay)
+            kept.append(delay)
+    return tuple(kept[:MAX_DELAYS])
 
 
 class DelaysFile:
