@@ -6,6 +6,7 @@ from contextlib import ExitStack, contextmanager
 import httpx
 import pytest
 
+from ringserve.loader.drains import UNHEARD_S
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
@@ -130,3 +131,32 @@ def test_a_swap_waits_for_the_streams_of_an_agent_that_has_just_crashed(cluster)
         restart_later(cluster)
         with event_ids(cluster.gateways[0], **{"Last-Event-ID": first}) as again:
             assert all(next(again, None) for _ in range(50))
+
+
+def test_a_swap_round_a_lost_head_waits_only_stall_s_for_a_silent_gateway(cluster):
+    tables = {"limits": {"stall_s": 5}}
+    old = cluster.plan(ring("east", "h1 h2", 2), **tables)
+    tables |= {"model": cluster.model(2, 2), "reload": {"strategy": "swap"}}
+    cluster.up(old, "--gateways", 2, "--spare-hosts", "h3")
+    with cluster.paused("h1"), cluster.paused("gw2"):
+        cluster.load(cluster.plan(ring("east", "h3 h2", 2), **tables), "--no-wait")
+        assert HANG_S < UNHEARD_S
+        wait_for(lambda: state(cluster, -1) == "serving", "generation 2")
+
+
+def test_a_swap_waits_for_a_silent_gateway_that_has_yet_to_read_an_answer_s_end(cluster):
+    east, tables = ring("east", "h1", 2), {"stand_in": {"batch_ms": 20}}
+    cluster.up(cluster.plan(east, **tables), "--gateways", 2)
+    new = cluster.plan(east, model=cluster.model(2, 2), reload={"strategy": "swap"}, **tables)
+    body = ENDLESS | {"max_tokens": 120, "stream_options": {"include_event_ids": False}}
+    url = f"{cluster.gateways[1]}/v1/completions"
+    with httpx.stream("POST", url, json=body, timeout=HANG_S) as response:
+        lines = response.iter_lines()
+        next(lines)
+        with cluster.paused("gw2"):
+            back_at = now() + 15
+            cluster.load(new, "--no-wait")
+            wait_for(lambda: now() > back_at, "the pause's end")
+            assert any(stage.generation == 1 for stage in cluster.stages())
+        assert "data: [DONE]" in list(lines)
+    wait_for(lambda: state(cluster, -1) == "serving", "generation 2")

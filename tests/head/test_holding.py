@@ -121,6 +121,32 @@ def test_a_ring_is_needed_until_the_gateway_has_confirmed_an_answer_s_end():
     assert not ring.resumable
 
 
+@pytest.mark.parametrize("transcript", [b"", None], ids=["with event ids", "without"])
+def test_a_ring_is_needed_for_as_long_as_a_silent_gateway_waits_for_an_answer_s_end(transcript):
+    ring = Ring()
+    ring.ask(40, 30, transcript=transcript)
+    ring.head.confirmed(0, ring.now)
+    ring.run(ring.head.limits.stall_s - 2)
+    assert ring.resumable and not ring.head.work.sessions
+    ring.run(4)
+    assert not ring.resumable
+
+
+@pytest.mark.parametrize("news", ["resumed", "read", "closed"])
+def test_a_ring_is_not_kept_that_long_once_nobody_can_be_waiting(news):
+    ring = Ring()
+    request = ring.stream(30)
+    ring.run(10)
+    if news == "resumed":
+        ring.resume(request)
+    elif news == "read":
+        ring.head.confirmed(0, ring.now)
+    else:
+        ring.head.gateway_left(0)
+    ring.run(HOLD_S)
+    assert not ring.resumable
+
+
 def test_past_the_limit_finished_answers_go_first_and_then_the_one_that_grows(monkeypatch):
     monkeypatch.setattr(holding, "MAX_BYTES", 2 * holding.STREAM_BYTES + 8 * 50)
     ring = Ring()

@@ -8,7 +8,7 @@ from ringserve.loader.drains import DESERTED_S
 from ringserve.protocol.control import Current, Leave
 from ringserve.protocol.sessions import HOLD_S, RingReport
 from tests.gateway.rig import DRAINING, END, IDLE, SERVING, Rig, load, ring_id
-from tests.loader.scenes import PAIR, Answering
+from tests.loader.scenes import PAIR, STALL_S, Answering
 from tests.loader.world import plan
 
 OTHERS_STREAMS = {"running": 2, "tokens_left": 3000, "resumable": True}
@@ -91,6 +91,20 @@ def test_a_swap_waits_for_a_silent_gateway_just_while_the_head_holds_its_streams
     world.holder = None
     world.run(10)
     assert world.states()[1] == "retired"
+
+
+@pytest.mark.parametrize("head_works", [False, True])
+def test_a_silent_gateway_and_head_are_waited_for_past_stall_s_only_if_the_ring_works(head_works):
+    world = Answering("h1 h2 h3", "g1 g2")
+    world.load(plan("a", PAIR))
+    for name in "g2", "h1":
+        world[name].cut_from_loader, world[name].up = True, head_works
+    world.run(9)
+    world.save(plan("b", {"east": "h3 h2"}, strategy="swap"))
+    world.run(STALL_S - 5)
+    assert world.states()[1] == "draining"
+    world.run(10)
+    assert world.states()[1] == ("draining" if head_works else "retired")
 
 
 def idle_gateway_in_a_drain():

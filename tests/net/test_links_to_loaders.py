@@ -105,6 +105,30 @@ def test_the_loaders_one_address_is_dialled_again_soon_after_the_leader_hangs(
         assert uvloop.run(is_dialled_again()) != is_sole
 
 
+def test_a_dial_that_a_balancer_sends_to_a_hung_loader_holds_up_no_other(tmp_path, monkeypatch):
+    """The hung one takes connections, and never runs."""
+    hung, leader = Loader("hung"), Loader("leader")
+    credentials.issue(tmp_path)
+    Settings("c", (hung.address,)).write(tmp_path)
+    cluster, leader.leads = Cluster(tmp_path), True
+    turns = iter([hung.address] * 2)
+    monkeypatch.setattr(link, "HANDSHAKE_S", 2 * HANG_S)
+    monkeypatch.setattr(redial, "NEXT_DIAL_S", 0.2)
+    monkeypatch.setattr(
+        redial, "dial", lambda node, _, why: link.dial(node, next(turns, leader.address), why)
+    )
+
+    async def found():
+        running = asyncio.create_task(leader.run(cluster))
+        dialling = redial.dial_loader(Identity(cluster, "agent", "h1"), "control")
+        made = await asyncio.wait_for(dialling, HANG_S)
+        assert not running.done()
+        return made.peer.name
+
+    with hung.listener, leader.listener:
+        assert uvloop.run(found()) == "leader"
+
+
 def test_a_standby_that_takes_the_lead_has_the_nodes_that_dialled_it_before(story):
     async def tell(node, _, standby):
         room = waiting_room.WaitingRoom()

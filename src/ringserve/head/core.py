@@ -391,7 +391,7 @@ class Head:
 
     def confirmed(self, gateway: int, asked_at: float) -> None:
         if self._service:
-            self._service.holding.confirmed(gateway, asked_at)
+            self._service.holding.confirmed(gateway, asked_at, self._service.served_s)
 
     def cancel(self, request: Cancel) -> None:
         if self._service:

@@ -4,6 +4,8 @@
   while it runs and for `HOLD_S` after its end, and hands a session over whenever it is asked to.
 - A session whose gateway has gone runs on for `HOLD_S`, just as it would if nobody had noticed. So
   the scheduler has no case for it, and its client finds the tokens waiting.
+- A gateway that is cut off waits `stall_s` for an answer's end, which may lie in its link. The ring
+  is needed for that long, unless the link closes or the answer is resumed elsewhere.
 - Nothing depends on what is held. Without it, the gateway has the answer computed again.
 
 Times are by the head's clock of time served, unless they are called `now`.
@@ -11,13 +13,13 @@ Times are by the head's clock of time served, unless they are called `now`.
 
 import math
 from collections import deque
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ringserve.backends.answer import Finish
 from ringserve.head.group import Group
 from ringserve.head.session import Session
 from ringserve.head.states import State
-from ringserve.protocol.sessions import HOLD_S, MAX_TRANSCRIPT_BYTES, Tokens, transcribed
+from ringserve.protocol.sessions import HOLD_S, MAX_TRANSCRIPT_BYTES, RETURN_S, Tokens, transcribed
 
 MAX_BYTES = 64 << 20
 """For all of a ring's transcripts. Those of finished answers make room, oldest first."""
@@ -40,6 +42,17 @@ class Stream:
     resumes: int = 0
     until: float = math.inf
     """Set once it has finished, or has no gateway."""
+    ended_as: tuple[int, int] | None = None
+    """The gateway and session to which its end was sent."""
+
+
+@dataclass(slots=True)
+class _Reader:
+    """A gateway whose link is open."""
+
+    heard_s: float
+    unread: dict[int, float] = field(default_factory=dict)
+    """For each session whose end it has not confirmed: `now` then."""
 
 
 class Holding:
@@ -53,11 +66,13 @@ class Holding:
         """Sessions with no gateway, which can no longer be resumed."""
         self._unconfirmed: dict[int, tuple[float, float]] = {}
         """For each gateway that may not have had an answer's end: `now` then, and its `until`."""
+        self._readers: dict[int, _Reader] = {}
+        self._awaits_reader = False
         self._allowance = float(SENT_BYTES_PER_S)
 
     @property
     def is_needed(self) -> bool:
-        return bool(self._running or self._unconfirmed)
+        return bool(self._running or self._unconfirmed or self._awaits_reader)
 
     def follow(self, session: Session | Group) -> None:
         asked = session.request
@@ -70,6 +85,8 @@ class Holding:
     def record(self, gateway: int, message: Tokens, served_s: float, now: float) -> None:
         running = self._running
         for session, index, token, text, finish in message.tokens:
+            if finish and gateway in self._readers:
+                self._readers[gateway].unread[session] = now
             stream = running.get(session)
             if stream is None:
                 continue
@@ -85,13 +102,19 @@ class Holding:
                 self._drop(session)
             elif finish:
                 stream.session, stream.finish, stream.until = None, finish, served_s + HOLD_S
+                stream.ended_as = gateway, session
                 self._finished.append(running.pop(session))
                 self._unconfirmed[gateway] = now, stream.until
 
-    def confirmed(self, gateway: int, asked_at: float) -> None:
+    def confirmed(self, gateway: int, asked_at: float, served_s: float) -> None:
         """The gateway has read all that was sent to it before `asked_at`."""
         if gateway in self._unconfirmed and self._unconfirmed[gateway][0] < asked_at:
             del self._unconfirmed[gateway]
+        ends = self._readers[gateway].unread.items() if gateway in self._readers else ()
+        self._readers[gateway] = _Reader(served_s, {s: at for s, at in ends if at >= asked_at})
+
+    def left(self, gateway: int) -> None:
+        self._readers.pop(gateway, None)
 
     def hold(self, session: Session | Group, served_s: float) -> bool:
         """Take a session that has lost its gateway, if its client can have an event's id."""
@@ -109,17 +132,22 @@ class Holding:
             return None
         self._allowance -= len(stream.transcript)
         stream.resumes += 1
+        if stream.ended_as and (reader := self._readers.get(stream.ended_as[0])):
+            reader.unread.pop(stream.ended_as[1], None)
         if stream.session:
             self._running[new_id] = self._running.pop(stream.session.id)
             stream.until = math.inf
         return stream
 
-    def expire(self, served_s: float, passed_s: float) -> list[Session | Group]:
+    def expire(self, served_s: float, passed_s: float, stall_s: float) -> list[Session | Group]:
         """Forget what has been held for long enough, and return the sessions to close."""
         self._allowance = min(self._allowance + passed_s * SENT_BYTES_PER_S, SENT_BYTES_PER_S)
         while self._finished and self._finished[0].until < served_s:
             self._forget(self._finished.popleft())
         self._unconfirmed = {g: at for g, at in self._unconfirmed.items() if at[1] >= served_s}
+        self._readers = {g: r for g, r in self._readers.items() if served_s < r.heard_s + stall_s}
+        silent = (each for each in self._readers.values() if served_s > each.heard_s + RETURN_S)
+        self._awaits_reader = any(each.unread for each in silent)
         for session, stream in list(self._running.items()):
             # Safeguard: a held session stops
             if stream.until < served_s or _is_closed(stream):

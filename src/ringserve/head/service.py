@@ -181,6 +181,7 @@ class Service:
             self.make_room()
 
     def gateway_left(self, gateway: int) -> None:
+        self.holding.left(gateway)
         for session in self._requests():
             if session.gateway == gateway and not self.holding.hold(session, self.served_s):
                 self._close(session)
@@ -255,7 +256,7 @@ class Service:
             if session.state is not State.CLOSED:  # It is if another of its group was overdue.
                 self._close(session.whole)
                 self._refuse(session, max(1, self.limits.queue_s / 2))
-        if abandoned := self.holding.expire(self.served_s, served_s):
+        if abandoned := self.holding.expire(self.served_s, served_s, self.limits.stall_s):
             for whole in abandoned:
                 self._close(whole)
             self.make_room()

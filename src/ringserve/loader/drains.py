@@ -79,7 +79,9 @@ def is_stuck(review: Review, ring: LiveRing) -> bool:
     unheard = silent and not busy and not (report and (report.closed or handed_over(review, ring)))
     if unheard and review.waited("unheard", ring.id) >= UNHEARD_S:
         return True
-    if not report and (silent or any(ring.id in gateway.healthy for gateway in busy)):
+    # A stage without a lease shows that no row gets round, whatever the head and a gateway do.
+    may_run = silent and all(stage.state == "ready" for stage in review.fleet.stages(ring) if stage)
+    if not report and (may_run or any(ring.id in gateway.healthy for gateway in busy)):
         return False  # Only the loader may have lost the head. A gateway ends what stalls.
     still_s = review.waited("still", ring.id, report.rows_done if report else None)
     return still_s >= load.plan.limits.stall_s + 2 * load.pin.load_s

@@ -3,7 +3,8 @@
 - The pause between tries grows, and is random, so nodes that lost a loader together spread out.
 - A node keeps a link that has gone silent while it dials the other loaders. So a loader that was
   only paused, busy or waiting for its store finds all its links as they were. A cluster's only
-  address is dialled too, if other loaders may be behind it.
+  address is dialled too, if other loaders may be behind it. A balancer may send that dial to
+  the hung loader, so further dials follow while it has no answer.
 - A handshake costs each end 3 ms. So a node's other links go where its link for control has gone.
 """
 
@@ -38,7 +39,11 @@ KEEP_SILENT_S = 10.0
 It may lead to another loader by now."""
 FOLLOW_S = 20.0
 """Another link waits up to thrice this, since a node that is turned away still has its usage."""
+NEXT_DIAL_S = 2.0
+"""About how long a dial of a shared address has before the next is made beside it."""
 
+_sole: set[str] = set()
+"""The addresses whose loader last said that it can have no standby."""
 _control_at: dict[Identity, defaultdict[str, asyncio.Event]] = {}
 """For each node: whether its link for control is to this address."""
 log = logging.getLogger(__name__)
@@ -47,6 +52,40 @@ log = logging.getLogger(__name__)
 def _backoff_s(away_s: float) -> float:
     longest_s = min(max(FIRST_REDIAL_S, BACKOFF_SHARE * away_s), MAX_BACKOFF_S)
     return random.uniform(longest_s / 2, longest_s)
+
+
+def _is_shared(identity: Identity, address: str) -> bool:
+    return len(identity.cluster.settings.loaders) == 1 and address not in _sole
+
+
+async def _dial_shared(identity: Identity, address: str, purpose: Purpose) -> Link:
+    """Fail only with the first dial. It is kept, since a loader that is only busy answers it."""
+    made: list[Link] = []
+
+    async def attempt() -> None:
+        made.append(await dial(identity, address, purpose))
+        ended.set()
+
+    ended = asyncio.Event()
+    first = asyncio.create_task(attempt())
+    first.add_done_callback(lambda _: ended.set())
+    dials = [first]
+    try:
+        while not ended.is_set():
+            try:
+                async with asyncio.timeout(NEXT_DIAL_S * random.uniform(0.75, 1.25)):
+                    await ended.wait()
+            except TimeoutError:
+                dials.append(asyncio.create_task(attempt()))
+        if not made:
+            await first
+        return made.pop(0)
+    finally:
+        for each in dials:
+            if not each.cancel():
+                each.exception()  # Or asyncio would log it.
+        for spare in made:
+            spare.abort()
 
 
 async def dial_loader(
@@ -71,8 +110,12 @@ async def dial_loader(
             with suppress(TimeoutError):
                 async with asyncio.timeout(FOLLOW_S * random.uniform(1, 3)):
                     await _control_at[identity][address].wait()
-        dialling = partial(dial, identity, address, purpose)
-        return await keep_dialling(dialling, failed, began, _backoff_s)
+        dialling = _dial_shared if _is_shared(identity, address) else dial
+        link = await keep_dialling(
+            partial(dialling, identity, address, purpose), failed, began, _backoff_s
+        )
+        (_sole.add if link.peer.is_sole else _sole.discard)(address)
+        return link
 
     while True:
         # All at once, because a paused loader accepts the connection and then says nothing.
@@ -121,7 +164,7 @@ async def stay_with_loader(
         while not (found or link.has_ended):
             await asyncio.sleep(silent_s - link.silent_s + STALL_POLL_S / 5)
             if link.silent_s >= silent_s:
-                is_shared = len(identity.cluster.settings.loaders) == 1 and not link.peer.is_sole
+                is_shared = _is_shared(identity, link.dialled)
                 but_for = "" if is_shared and purpose == "control" else link.dialled
                 found.extend(await _sit_out(link, silent_s, dialling(but_for)))
         link.abort()
