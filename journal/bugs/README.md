@@ -67,6 +67,8 @@ and not all of those have an entry.
 - [Two loads that failed late left nothing that answers](loads/late-failure-is-not-undone.md)
 - [`load` confirmed a plan whose move had failed](loads/load-confirms-a-move-that-failed.md)
 - [A load follows an unfinished `replace` in silence](loads/load-follows-a-replace-in-silence.md)
+- [A swap round a lost head waited three minutes for a silent gateway](loads/swap-waits-for-a-lost-head-and-gateway.md)
+- [Three waits that other promises force](loads/waits-that-promises-force.md)
 - [`load` left stages on a host that no plan named](loads/load-is-silent-about-a-replaced-host.md)
 - [A load onto drained hosts failed, and took traffic later](loads/load-onto-drained-hosts-stays-wanted.md)
 - [A load that went round a hung host waited 30 s for room](loads/load-waits-for-a-broken-ring-s-room.md)

@@ -1,22 +1,32 @@
-"""A swap's last drain keeps what any other drain does."""
+"""A model's last drain keeps what any other drain does, and waits for nothing else."""
 
-from ringserve.protocol.control import GatewayStatus
+from tests.gateway.rig import DRAINING, SERVING, WAITING, Rig, begun, load, look_up
 from tests.known.marks import known
-from tests.loader.scenes import EAST, STALL_S, begin, lose, rings_of
+from tests.loader.scenes import PAIR, STALL_S, begin, lose
 from tests.loader.world import World, plan
 
 
-@known("it waits only while the head holds the streams, so as to shorten the outage")
-def test_a_swap_waits_for_a_silent_gateway_for_as_long_as_its_streams_do():
-    world = World("h1", "g1 g2")
-    world.load(plan("a", EAST))
-    gateway = world["g2"]
-    status = GatewayStatus(world.now, gateway.known.sequence, requests=1, healthy=rings_of(gateway))
-    world.core.node_said(world.now, gateway.link, status)
-    gateway.up = False
-    begin(world, plan("b", EAST, strategy="swap"))
-    world.run(STALL_S - 10)
-    assert world.states()[1] == "draining"
+@known("every other client would wait for its end")
+def test_a_swap_s_last_drain_takes_a_resend_of_any_length():
+    rig = Rig(load(2, a=SERVING))
+    begun(rig)
+    rig.assign(load(2, a=DRAINING), load(3, a=WAITING, swap=True))
+    rig.report(2, "a", running=1, tokens_left=200)
+    rig.keys_are_free = False
+    client = rig.ask(key="k", max_tokens=None)
+    look_up(rig, 2)
+    assert client.code is None
+
+
+@known("both may only be paused, with streams that wait at that gateway")
+def test_a_swap_round_a_lost_head_does_not_wait_for_a_gateway_that_was_lost_too():
+    world = World("h1 h2 h3", "g1 g2")
+    world.load(plan("a", PAIR))
+    world.set_up(False, "g2", "h1")
+    world.run(9)
+    begin(world, plan("b", {"east": "h3 h2"}, strategy="swap"))
+    world.run(STALL_S / 2)
+    assert world.states()[2] == "serving"
 
 
 @known("it has room for two generations, and promises no interruption")

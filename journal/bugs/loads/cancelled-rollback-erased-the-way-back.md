@@ -12,4 +12,8 @@ script passed, but 3 of 120 fresh seeds of the simulator failed. The two that we
 rollback's weights never start again unnamed. An operator who unloads a rollback may well mean to reject them, and a
 refusal is the safer reading.
 
+**No fix keeps the promise.** One operator unloads the rollback because its hosts are slow, and another because its weights turn out to be
+bad too. Both send the same requests. Starting those weights for the first breaks the promise to the second, that unloaded weights never
+restart unless they are named.
+
 **Test.** `test_a_cancelled_rollback_can_be_made_again_unless_it_named_unloaded_weights`, expected to fail.

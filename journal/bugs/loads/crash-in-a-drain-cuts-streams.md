@@ -22,3 +22,5 @@ its agent. `test_a_swap_waits_for_an_agent_that_crashed_just_before_its_drain` k
 `test_another_gateway_can_still_resume_a_stream_of_the_draining_ring`.
 
 **Cost.** If the agent never returns, the drain lasts up to a minute longer, and so does a swap's outage.
+So the tester's `swap-round-a-lost-head-waits-a-minute.py --crash`, whose agent never returns, now reports a bug: 64 s, against 13 s on 0.9.0.
+Until the minute is over, no node can tell that agent from one that returns, and a drain promises its streams. `drain_s` bounds the wait.

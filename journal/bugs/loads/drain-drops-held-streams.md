@@ -16,4 +16,11 @@ goes for the placement that a `replace` leaves, and for a swap's last ring, whic
 
 **Cost.** Such a drain, or swap, takes up to 30 s longer.
 
-**Still open.** A swap's last drain refuses a resend that could prolong it, and cuts the finished streams of a gateway that is silent for over 30 s.
+**Later.** A swap still cut the finished streams of a gateway that was silent for over 30 s, and at once those without event ids, which no
+head holds. The head now notes every answer's end that a gateway has not confirmed. It asks for the ring until `stall_s` after that gateway's
+last word, unless the link closes or the answer is resumed elsewhere. So a swap can last that long after a busy gateway loses power, even if it is forgotten.
+`test_a_ring_is_needed_for_as_long_as_a_silent_gateway_waits_for_an_answer_s_end` failed without this, and so did, on real processes,
+`test_a_swap_waits_for_a_silent_gateway_that_has_yet_to_read_an_answer_s_end`. They replace an expected failure whose scene had no head to ask.
+
+**Still open.** A swap's last drain refuses a resend that could prolong it (`test_a_swap_s_last_drain_takes_a_resend_of_any_length`).
+Taking it was [the worse bug](resend-prolongs-a-swap.md).

@@ -13,6 +13,4 @@ in contact, no client could use the new ring.
 
 **Cost.** Such a swap takes up to `stall_s` longer.
 
-**Still open,** with another gateway in contact. To wait there was tried: see `bugs/loads/swap-waits-beside-a-dead-ring.md`. The loader cannot
-tell a cut from a loss of power, so either those streams end in an error or all clients wait a minute. To have both, the head's
-agent would have to keep finished answers after their ring is retired, and gateways ask for them. That was not attempted.
+With another gateway in contact, [the head's word keeps the ring](drain-drops-held-streams.md).

@@ -9,5 +9,9 @@ says in its greeting that it can have no standby, and is spared.
 
 **Test.** `test_the_loaders_one_address_is_dialled_again_soon_after_the_leader_hangs`. It was not tried behind a real balancer.
 
-**Cost.** A lone loader on PostgreSQL gets a handshake from each node after a pause of over 3 s. A dial that the balancer sends to the
-hung leader still takes 10 s to fail.
+**Cost.** A lone loader on PostgreSQL gets a handshake from each node after a pause of over 3 s.
+
+**Later.** A dial that the balancer sent to the hung leader still took 10 s to fail. While a dial of a shared address has no answer, another
+now begins about every 2 s. A shorter limit was not chosen, since a busy loader would then finish no handshake. A loader that is slow to
+answer gets about four more dials for each link, unless it has said that it is alone.
+`test_a_dial_that_a_balancer_sends_to_a_hung_loader_holds_up_no_other` failed without this. It uses real sockets, and no real balancer.
