@@ -147,7 +147,30 @@ def test_one_unproven_witness_counts_only_against_a_store_that_missed_the_rotati
     world.set_up(True, *world.nodes)
     world.run(6)
     if cure:
+        assert "memory of node gateway g1" in why(world.recover())
+        world["g1"].up = False
+        world.run(6)
         assert "g1 says that generation 1 was retired" in why(world.recover())
         world.ask(cure)
         assert world.recover() == op.Done()
     assert world.core.sure and bool(world.placed()) != isinstance(cure, op.Unload)
+
+
+def test_two_rotations_before_a_recovery_stop_no_load_unasked(world):
+    placed = world.placed()
+    world.signer = Signer(Ed25519PrivateKey.generate())
+    world.lose_journal()
+    assert "--plan" in why(world.recover())
+    assert world.placed() == placed
+    assert world.recover(start_empty=True) == op.Done()
+    world.run(6)
+    assert world.load(plan("b")).generation > 1
+
+
+def test_a_halted_loader_says_when_no_ring_answers(world):
+    world.lose_journal()
+    world.run(3)
+    assert list(world.problems()) == ["halted"]
+    world.set_up(False, "h1", "h2", "h3", "h4")
+    world.run(6)
+    assert "no_ring" in world.problems()

@@ -216,6 +216,26 @@ def test_a_load_is_not_complete_while_an_absent_gateway_may_use_the_old_ring(los
     assert "needs word from gateway g2" in why(world.load(plan("b", {"east": "h2"})))
 
 
+@pytest.mark.parametrize("returns", [False, True])
+def test_a_load_is_not_complete_while_an_absent_gateway_may_use_a_lost_one(returns):
+    world, copy = loaded(ON_H1, "h1 h2", "g1 g2")
+    disks = {name: (world[name].known, world[name].mark) for name in ("h1", "g1")}
+    world.load(plan("b", {"east": "h2"}))
+    world.set_up(False, "h2", "g2")
+    for name, disk in disks.items():
+        world[name].known, world[name].mark = disk
+    world.restore(copy)
+    assert world.recover() == op.Done()
+    assert "needs word from gateway g2" in why(world.load(new := plan("c", {"east": "h1"})))
+    world.set_up(True, "g2") if returns else world.ask(op.Forget("gateway", "g2"))
+    world.run(2)
+    assert isinstance(world.load(new), op.Settled)
+    world["g2"].up = False
+    world.restart()
+    world["h2"].up = True
+    assert isinstance(world.load(plan("d", {"east": "h1"})), op.Settled)
+
+
 def test_the_operator_may_name_other_nodes_than_the_roster():
     world, _ = loaded(gateways="g1 g2")
     world.set_up(False, "g2", "h4")

@@ -112,9 +112,10 @@ def test_after_a_rotation_a_recovery_follows_a_gateway_that_joined_before_the_ha
     assert world.states().get(2) == "serving"
 
 
-def test_after_a_rotation_a_host_s_copy_of_a_key_still_counts(folder):
+@pytest.mark.parametrize("steps", [3, 5, 6, 10])
+def test_after_a_rotation_a_host_s_copy_of_a_key_still_counts(folder, steps):
     copy = credentials.signer(folder).copy(Bound(0, bytes(16), bytes(16), 1))
-    assert rotated(folder).has_copied(copy)
+    assert rotated(folder, steps).has_copied(copy)
 
 
 def test_a_node_is_granted_its_own_layers_and_only_their_hosts_get_a_url_s_password(folder):

@@ -98,6 +98,7 @@ _NOT_OF_LOADS = (
     "name_in_use",
     "gateway_silent",
     "gateway_full",
+    "api_keys_rejected",
     "store_unsafe",
     "disk_full",
 )
@@ -235,8 +236,9 @@ class Loader:
         else:
             self._news |= node.hear(message)
             self._asking[link] = node
-            if node.role == "agent" and node.has(0):
-                self.fleet.caught_up.add(node.hello.name)
+            if node.has(0):
+                is_host = node.role == "agent"
+                (self.fleet.caught_up if is_host else self.fleet.fenced_gateways).add(node.name)
 
     def operator_asked(self, now: float, link: int, request: OperatorToLoader) -> None:
         self._requests[link] = _Request(request, now)
@@ -333,7 +335,7 @@ class Loader:
         problems, of_usage = status.problems, self.usage_problems
         if self.state.halted:
             kept = (problem for problem in problems if problem.kind in _NOT_OF_LOADS)
-            problems = marks.halted(self.state), *kept
+            problems = marks.halted(self.state), *recovery.outage(self._review), *kept
             status = replace(status, loads=recovery.known_loads(self._review, status.loads))
             # A halted loader refuses to accept a gap, so it does not ask for that.
             of_usage = [problem for problem in of_usage if problem.kind != "usage_gap"]
@@ -611,6 +613,7 @@ class Loader:
         self._shown_marks = True
         for node in self.fleet.joined():
             node.first_sent = 0
+        self.fleet.fenced_gateways.clear()
         self._assigner = Assigner()
         return Progress("")  # The answer leaves with the first assignments.
 

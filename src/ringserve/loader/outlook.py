@@ -1,7 +1,8 @@
 """How a wanted load stands once the reconciler has no step, for `status` and for commands."""
 
+from collections.abc import Iterable
 from dataclasses import dataclass
-from itertools import pairwise
+from itertools import chain, pairwise
 
 from ringserve.loader import moves, records, trials
 from ringserve.loader.checks import LoadChecks, only_drained
@@ -11,7 +12,7 @@ from ringserve.loader.retirement import MEMO_S, unfenced_gateways, witnesses
 from ringserve.loader.review import STOP_S, Review, listed
 from ringserve.loader.state import State
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import LoadProgress, Settled
+from ringserve.protocol.operator import LoadProgress, LoadRow, Settled
 
 
 @dataclass(frozen=True)
@@ -116,9 +117,27 @@ def _complete(checks: LoadChecks) -> None:
                 why += f", or from one of {listed('host', hosts)}"
             checks.wait(why, "silence")
             return
+    if absent := _absent_since_recovery(review, live):
+        why = "a load that the store has lost may still answer: it needs word from"
+        checks.wait(f"{why} {listed('gateway', absent)}", "silence")
+        return
     _await_stops(checks)
     if not (live.complete or checks.waits):
         review.journal.write(records.LoadCompleted(live.generation))
+
+
+def _absent_since_recovery(review: Review, live: LiveLoad) -> list[str]:
+    """They may use rings that no journal has. The first load to complete since has fenced all."""
+    state = review.state
+    if not state.recoveries or live.generation <= (recovery := state.recoveries[-1]).at:
+        return []
+    absent = (state.gateways.keys() & recovery.gateways) - review.fleet.fenced_gateways
+    loads: Iterable[LiveLoad | LoadRow] = chain(
+        state.live.values(), (past.row for past in state.past.values())
+    )
+    if absent and not any(each.complete and each.generation > recovery.at for each in loads):
+        return sorted(absent)
+    return []
 
 
 def _await_stops(checks: LoadChecks) -> None:

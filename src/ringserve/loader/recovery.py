@@ -6,7 +6,7 @@ commit can have used it.
 """
 
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from itertools import takewhile
 
 from msgspec import msgpack
@@ -91,6 +91,13 @@ def known_loads(review: Review, rows: tuple[operator.LoadRow, ...]) -> tuple[ope
         if not review.state.tombstones.covers_generation(live.generation):
             found[live.generation] = live.row()
     return tuple(found[generation] for generation in sorted(found))
+
+
+def outage(review: Review) -> Iterator[operator.Problem]:
+    """By the nodes' word alone, since a halted journal may lack the rings that serve."""
+    gateways = review.fleet.gateways.values()
+    if gateways and all(node.news is not None and not node.healthy for node in gateways):
+        yield operator.Problem("no_ring", "no gateway has a ring that answers")
 
 
 def _guard(review: Review, change: operator.Change, of_generation: int = 0) -> None:
@@ -208,7 +215,17 @@ def check_unproven(
     review: Review, request: operator.Recover, said: Mapping[tuple[NodeRole, str], Tombstones]
 ) -> None:
     """Only the operator can tell a witness whose key has been dropped from a forger."""
-    for load in () if request.start_empty else offer(review, request).loads:
+    if request.start_empty:
+        return
+    fleet, offered = review.fleet, offer(review, request)
+    doubted = [f"{role} {name}" for role, name in fleet.unsigned if name not in fleet.nodes[role]]
+    if len(doubted) > sum(node.known is not None for node in fleet.joined()):
+        raise RingserveError(
+            f"nothing was changed, since this loader cannot verify the memory of "
+            f"{listed('node', sorted(doubted))}, as after two rotations: name a plan with --plan, "
+            "or stop a node that is wrong"
+        )
+    for load in offered.loads:
         for (role, name), retired in said.items():
             if retired.covers_generation(load.generation) and name in review.state.roster(role):
                 raise RingserveError(

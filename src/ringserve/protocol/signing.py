@@ -48,6 +48,8 @@ class Signer:
     """The loader's other public key while a rotation is under way."""
     ended: tuple[bytes, ...] = ()
     """That from before the last rotation. It may have leaked, so no node is told to trust it."""
+    dropped: tuple[bytes, ...] = ()
+    """Earlier ones. A host's copy of a key is never signed again, and may be the last one."""
 
     @property
     def _believed_keys(self) -> tuple[bytes, ...]:
@@ -92,7 +94,7 @@ class Signer:
         return replace(key, signature=self.key.sign(_key_wording(key)))
 
     def has_copied(self, key: Bound) -> bool:
-        return _signed(self._believed_keys, key.signature, _key_wording(key))
+        return _signed(self._believed_keys + self.dropped, key.signature, _key_wording(key))
 
     def _unsealed(self, seal: Seal) -> Assignment | None:
         # Safeguard: a seal is checked
