@@ -184,6 +184,12 @@ and not all of those have an entry.
 - [`recover` called off a move that had only begun](store/recovery-calls-off-a-move.md)
 - [`recover` took down a ring whose host only the loader could not reach](store/recovery-drops-an-address.md)
 - [`recover` could not keep a load that only hosts had heard](store/recovery-drops-what-only-hosts-heard.md)
+- [An old snapshot goes unnoticed while no node in reach knows better (open)](store/snapshot-that-no-node-in-reach-outdates.md)
+- [Quick steps of a rotation left the replicated store with no primary](store/quick-rotation-demotes-the-primary.md)
+- [While halted, `status --check` hid an outage](store/halt-hides-an-outage.md)
+- [Two rotations before `recover` lost the running load](store/two-rotations-before-recover.md)
+- [Two rotations voided the hosts' copies of keys](store/two-rotations-void-copies-of-keys.md)
+- [After a restore, a load completed while an absent gateway served a lost one](store/load-completes-beside-a-lost-ring.md)
 - [A recovery made a spare of a host that the operator had replaced](store/recovery-undoes-a-replace.md)
 - [A repeated `recover` ignored its options](store/repeated-recover-ignores-options.md)
 - [Other writers could use up the journal's reserve](store/reserve-taken.md)

@@ -1,6 +1,6 @@
 # A forgotten gateway that still runs serves old weights (open)
 
-**Found by** earlier reviews, by models. It was listed as a limit.
+Impossible to fix. **Found by** earlier reviews, by models. It was listed as a limit.
 
 **How it showed.** A gateway and a whole old ring are cut off from the loader. `load` fails and names them. After `forget gateway`
 it completes, while clients that reach them get right answers of the old generation.
@@ -14,6 +14,10 @@ second, so it completes.
 of the ring's hosts would make every later load fail after a rack is destroyed, until some other command vouched for the loss as
 `forget` does. By the same argument `load` cannot succeed before `forget` when the two really are lost: it would also succeed when
 they are only cut off.
+
+The promises are that serving needs no loader (first run), that a load completes 66 s after `forget` (second), and that no older
+generation answers after that (third). Leases between nodes do not help: in the first run every other node may be down too.
+Of the three, only the third run needs the operator to say what is false, that the gateway is off.
 
 **Tests.** `test_no_old_weights_serve_after_a_load_though_a_running_gateway_was_forgotten` in `tests/loader/test_partitions.py` is
 expected to fail.

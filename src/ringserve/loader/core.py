@@ -392,6 +392,8 @@ class Loader:
             self.fleet.fell_silent.pop(node.name, None)
         node.joined = True
         node.known = known
+        if (claim := join.known) and claim.loads:
+            node.claims_more = bool(marks.lacking(self.state, Mark(claim.term, claim.sequence)))
         self._news = True
         self.fleet.nodes[node.role][node.hello.name] = node
         if key not in self.fleet.heard:

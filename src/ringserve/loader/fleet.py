@@ -68,6 +68,8 @@ class Node:
     """All of its last status that a decision may rest on, unless that also runs a timer."""
     known: Assignment | None = None
     """The signed part of what it last joined with, or what it has been sent since."""
+    claims_more: bool = False
+    """It joined with loads from beyond the journal's history, signed or not."""
     told_retired: tuple[tuple[int, int], ...] = ()
     """The generations in the last `Hold`."""
     sent: Assignment | None = None

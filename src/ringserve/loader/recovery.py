@@ -96,7 +96,11 @@ def known_loads(review: Review, rows: tuple[operator.LoadRow, ...]) -> tuple[ope
 def outage(review: Review) -> Iterator[operator.Problem]:
     """By the nodes' word alone, since a halted journal may lack the rings that serve."""
     gateways = review.fleet.gateways.values()
-    if gateways and all(node.news is not None and not node.healthy for node in gateways):
+    reports = (report for node in review.fleet.agents.values() for report in node.reports.values())
+    if any(report.healthy for report in reports):
+        return
+    has_rings = any(node.known or node.claims_more for node in gateways)
+    if has_rings and all(node.news is not None and not node.healthy for node in gateways):
         yield operator.Problem("no_ring", "no gateway has a ring that answers")
 
 
@@ -219,6 +223,7 @@ def check_unproven(
         return
     fleet, offered = review.fleet, offer(review, request)
     doubted = [f"{role} {name}" for role, name in fleet.unsigned if name not in fleet.nodes[role]]
+    doubted += (f"{n.role} {n.name}" for n in fleet.joined() if n.claims_more and not n.known)
     if len(doubted) > sum(node.known is not None for node in fleet.joined()):
         raise RingserveError(
             f"nothing was changed, since this loader cannot verify the memory of "

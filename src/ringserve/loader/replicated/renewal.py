@@ -37,8 +37,16 @@ def follow_in_etcd(folder: Path, hosts: list[str]) -> threading.Event:
     """This host comes first. The event says that etcd was killed, and is to go on from its disk."""
     is_outdated, asker = threading.Event(), Asker(folder)
 
+    in_use = _certificates(folder / "authority.crt")
+
+    def is_overdue() -> bool:
+        """The next step has come first, so this etcd turns every member away."""
+        issuer = _certificates(folder / "member.crt")[0].issuer
+        return all(each.subject != issuer for each in in_use)
+
     def replace() -> None:
-        with _turn(asker, hosts):
+        with _turn(asker, hosts, is_overdue):
+            in_use[:] = _certificates(folder / "authority.crt")
             for etcd in psutil.Process().children():
                 is_outdated.set()
                 etcd.kill()  # An orderly stop would first wait seconds for Patroni's watch to end.
@@ -48,12 +56,18 @@ def follow_in_etcd(folder: Path, hosts: list[str]) -> threading.Event:
     return is_outdated
 
 
+def _certificates(path: Path) -> list[x509.Certificate]:
+    return x509.load_pem_x509_certificates(path.read_bytes())
+
+
 @contextmanager
-def _turn(asker: Asker, hosts: list[str]) -> Iterator[None]:
+def _turn(asker: Asker, hosts: list[str], is_overdue: Callable[[], bool]) -> Iterator[None]:
     """A member that no etcd answers goes without, since it may need the new authority for that."""
 
     def ask(among: list[str], path: str, **request: object) -> Any:
         for _ in range(TRIES):
+            if is_overdue():
+                break
             with suppress(NoAnswerError):
                 return asker.ask_any(among, PORTS["etcd"], f"/v3/{path}", request)
             time.sleep(RETRY_S)
@@ -115,8 +129,8 @@ def _end_untrusted_sessions(folder: Path, host: str, changed_at: float) -> bool:
     """A session outlasts its certificate. Return whether no such session can begin any more."""
     import psycopg
 
-    roots = x509.load_pem_x509_certificates((folder / "clients.crt").read_bytes())
-    authorities = x509.load_pem_x509_certificates((folder / "authority.crt").read_bytes())
+    roots = _certificates(folder / "clients.crt")
+    authorities = _certificates(folder / "authority.crt")
     issuers = {f"/{each.subject.rfc4514_string()}" for each in authorities}
     serials = {each.serial_number for each in roots}  # The loaders' all have one name.
     with (

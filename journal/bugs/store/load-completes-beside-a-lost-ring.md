@@ -1,0 +1,13 @@
+# After a restore, a load completed while an absent gateway served a lost one
+
+Found by an independent tester, a model: part `operator`, script `load-completes-beside-a-ring-that-recover-never-knew.py`.
+
+**Cause.** A load waited only for the rings that the journal knew.
+
+**Fix.** The first new load after a recovery completes only once each gateway that the recovery named has obeyed the leader, or is forgotten.
+
+**Test.** `test_a_load_is_not_complete_while_an_absent_gateway_may_use_a_lost_one`.
+
+**Cost.** Who has obeyed is not journaled. So if the leader changes first, that load also waits for a gateway that has failed since.
+
+**What is left.** A `forget` ends this wait at once, and not after the 66 s in which that gateway could restart from its memo.
