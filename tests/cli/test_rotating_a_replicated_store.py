@@ -72,3 +72,18 @@ def test_a_rotation_locks_a_copy_out_of_a_running_store(cluster):
     assert cluster.down() == []
     for data in cluster.folder.glob("*/data"):
         shutil.rmtree(data)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`rotate` only writes files")
+def test_a_step_waits_until_etcd_has_taken_up_the_last_one(cluster):
+    need_replicated_store()
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--replicated")
+    node = cluster.node("etcd1")
+    member = cluster.folder / "store" / node.address.partition(":")[0]
+    node.process.suspend()  # Its etcd runs on, as while it waits for its turn.
+    try:
+        for _ in range(2):
+            cluster.run("credentials", "rotate", check=False)
+        assert answers(member, folders.PORTS["etcd"])
+    finally:
+        node.process.resume()

@@ -147,7 +147,6 @@ def test_one_unproven_witness_counts_only_against_a_store_that_missed_the_rotati
     world.set_up(True, *world.nodes)
     world.run(6)
     if cure:
-        assert "memory of node gateway g1" in why(world.recover())
         world["g1"].up = False
         world.run(6)
         assert "g1 says that generation 1 was retired" in why(world.recover())

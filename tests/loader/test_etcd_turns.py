@@ -16,7 +16,7 @@ def test_an_etcd_that_turns_its_own_member_away_waits_for_no_turn(
         return {"ID": 1, "succeeded": True}
 
     asked, killed, on_change = [], [], []
-    etcd = SimpleNamespace(kill=lambda: killed.append(True))
+    etcd = SimpleNamespace(kill=lambda: killed.append(bool(asked)))
     monkeypatch.setattr(renewal, "Asker", lambda _: SimpleNamespace(ask_any=ask))
     monkeypatch.setattr(renewal, "_on_change", lambda _, take: on_change.append(take))
     monkeypatch.setattr(renewal, "time", SimpleNamespace(sleep=lambda _: None))
@@ -30,4 +30,4 @@ def test_an_etcd_that_turns_its_own_member_away_waits_for_no_turn(
             renewal.follow_in_etcd(tmp_path, ["a"])
     folders.certify(tmp_path / "member", "member", "a", tmp_path / issuer / "authority")
     on_change[0]()
-    assert killed and bool(asked) == takes_a_turn
+    assert killed == [takes_a_turn]

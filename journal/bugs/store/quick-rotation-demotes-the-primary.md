@@ -9,7 +9,12 @@ of the member that asked it for the turn, which went on for 20 tries. Patroni lo
 
 **Fix.** A member whose etcd does not trust its own certificate replaces it at once.
 
-**Test.** `test_an_etcd_that_turns_its_own_member_away_waits_for_no_turn`.
+**That only narrows it.** In the same trial every etcd now came back within seconds, where two of three had not after a minute.
+But the primary had given up by then, and both clusters were still starting one 35 s after the last step. On free cores, steps 2 s apart
+demoted none even before. A whole fix needs `rotate` to ask the members, which it may have no way to reach.
+
+**Tests.** `test_an_etcd_that_turns_its_own_member_away_waits_for_no_turn`. `test_a_step_waits_until_etcd_has_taken_up_the_last_one` is
+expected to fail.
 
 **The slow tests** of this store have another cause. `up --replicated` takes 11 s of CPU time, and the cluster then polls with 0.45 of a core.
 With three on one core, polling alone fills it: `up` took 10 s on free cores, 61 s with two on one, and over 120 s with three.

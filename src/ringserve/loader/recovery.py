@@ -222,14 +222,6 @@ def check_unproven(
     if request.start_empty:
         return
     fleet, offered = review.fleet, offer(review, request)
-    doubted = [f"{role} {name}" for role, name in fleet.unsigned if name not in fleet.nodes[role]]
-    doubted += (f"{n.role} {n.name}" for n in fleet.joined() if n.claims_more and not n.known)
-    if len(doubted) > sum(node.known is not None for node in fleet.joined()):
-        raise RingserveError(
-            f"nothing was changed, since this loader cannot verify the memory of "
-            f"{listed('node', sorted(doubted))}, as after two rotations: name a plan with --plan, "
-            "or stop a node that is wrong"
-        )
     for load in offered.loads:
         for (role, name), retired in said.items():
             if retired.covers_generation(load.generation) and name in review.state.roster(role):
@@ -238,6 +230,14 @@ def check_unproven(
                     f"{load.generation} was retired, under a key that this loader lacks: unload "
                     "that generation, or `forget` that node if it is wrong"
                 )
+    doubted = [f"{role} {name}" for role, name in fleet.unsigned if name not in fleet.nodes[role]]
+    doubted += (f"{n.role} {n.name}" for n in fleet.joined() if n.claims_more and not n.known)
+    if len(doubted) > sum(node.known is not None for node in fleet.joined()):
+        raise RingserveError(
+            f"nothing was changed, since this loader cannot verify the memory of "
+            f"{listed('node', sorted(doubted))}, as after two rotations: name a plan with --plan, "
+            "or stop a node that is wrong"
+        )
 
 
 def recover(
