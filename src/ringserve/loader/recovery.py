@@ -235,8 +235,8 @@ def check_unproven(
     if len(doubted) > sum(node.known is not None for node in fleet.joined()):
         raise RingserveError(
             f"nothing was changed, since this loader cannot verify the memory of "
-            f"{listed('node', sorted(doubted))}, as after two rotations: name a plan with --plan, "
-            "or stop a node that is wrong"
+            f"{listed('node', sorted(doubted))}, as after two rotations: stop each, delete its "
+            "assignment.json, start it, and then name what is to run with --plan"
         )
 
 
