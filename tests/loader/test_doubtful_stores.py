@@ -173,3 +173,12 @@ def test_a_halted_loader_says_when_no_ring_answers(world):
     world.set_up(False, "h1", "h2", "h3", "h4")
     world.run(6)
     assert "no_ring" in world.problems()
+
+
+def test_a_gateway_that_is_turned_away_does_not_hold_up_a_recovery_with_a_plan(world):
+    world.load(plan("b"))
+    world.signer = Signer(Ed25519PrivateKey.generate())
+    world.lose_journal()
+    assert world.recover(start_empty=True, plan=plan("b"), gateways=("g1",)) == op.Done()
+    world.run(6)
+    assert "g1" in world.core.fleet.gateways

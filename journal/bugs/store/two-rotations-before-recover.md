@@ -10,5 +10,6 @@ The tester proposed to count the nodes that are turned away. That misses a clust
 **Rejected.** Believing the dropped key, by which a thief could choose what is recovered.
 
 **Cost.** The way on takes an outage: each such node restarts without its `assignment.json`, and `--plan` loads the model again.
+A gateway's memo outlives that file, so `--plan` no longer waits for one that is turned away.
 
 **Test.** `test_two_rotations_before_a_recovery_stop_no_load_unasked`.

@@ -134,7 +134,9 @@ def _check_plan(review: Review, plan: Plan, offered: operator.Offer) -> None:
             "nothing was changed, since every ring of the plan is drained for maintenance; "
             "name a plan with another ring, or recover without one and `undrain`"
         )
-    if offered.gateways and not review.fleet.gateways:
+    # A gateway that is turned away is let in once the recovery has retired all that it remembers.
+    is_turned_away = any(role == "gateway" for role, _ in review.fleet.unsigned)
+    if offered.gateways and not (review.fleet.gateways or is_turned_away):
         raise RingserveError(
             f"nothing was changed, since {listed('gateway', list(offered.gateways))} cannot be "
             "reached to try the plan; start one, or correct the list with --gateways"
