@@ -4,7 +4,7 @@ import pytest
 
 from ringserve.protocol import operator as op
 from tests.known.marks import known
-from tests.loader.scenes import EAST, PAIR, begin, loaded, serving
+from tests.loader.scenes import EAST, PAIR, begin, loaded, roll_back, serving
 from tests.loader.world import plan
 
 
@@ -50,3 +50,16 @@ def test_a_cancelled_rollback_can_be_made_again_unless_it_named_unloaded_weights
     world.run(10)
     serving = [load.model for load in world.status().loads if load.state == "serving"]
     assert serving == ["b" if was_unloaded else "a"]
+
+
+@pytest.mark.parametrize("model", ["b", "c"])
+def test_a_cancelled_swap_leaves_the_default_of_rollback_alone(model):
+    world = loaded("ab")
+    world["g1"].busy = True
+    begin(world, plan(model, EAST, strategy="swap"))
+    cancel(world, 3)
+    world["g1"].busy = False
+    world.run(5)
+    assert serving(world) == {("b", "h1")}
+    roll_back(world)
+    assert serving(world) == {("a", "h1")}

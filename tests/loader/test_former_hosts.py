@@ -4,7 +4,7 @@ import pytest
 
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.diff import on_running_hosts
-from tests.loader.scenes import in_force, loaded, lose, with_standbys
+from tests.loader.scenes import in_force, loaded, lose, pause, with_standbys
 from tests.loader.world import PIN, plan
 
 
@@ -36,3 +36,23 @@ def test_a_load_keeps_its_hosts_if_an_unload_ends_a_replace_at_that_moment():
     world.answer(saving)
     assert world.ask(op.Wait(2, plan=written)) == op.Settled(2)
     assert in_force(world, 2) == (0, "h1 h2")
+
+
+@pytest.mark.parametrize("amends", [False, True])
+def test_keep_hosts_keeps_a_spare_whose_stages_a_plan_gave_to_another_standby(amends):
+    rings = {"east": "h1 h2 h3"}
+    world = with_standbys("h7", rings)
+    pause(world, "h3", 20)
+    world.run(70)
+    lose(world, "h1", 20)
+    world.ask(op.Amend(plan("a", rings, "h7"), PIN)) if amends else world.load(
+        plan("b", rings, "h7")
+    )
+    world.run(10)
+    today = world.ask(op.GetLoad("today")).load.plan
+    assert today.rings[0].hosts == ("h7", "h2", "h3")
+    last = world.load(on_running_hosts(plan("c", rings, "h7"), today)).generation
+    world["h1"].up = True
+    world.run(70)
+    lose(world, "h2", 20)
+    assert in_force(world, last) == (1, "h7 h1 h3")

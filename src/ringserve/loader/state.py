@@ -337,6 +337,16 @@ class State(Struct):
         if state == RingState.SERVING:
             ring.served = True
             self._note_in_use(ring.hosts)
+            self._note_stand_ins(ring)
+
+    def _note_stand_ins(self, ring: LiveRing) -> None:
+        """A plan may give a lost host's stages to another standby than the one that took them."""
+        live = self.live[ring.id.generation]
+        for written in live.target.written.rings if self.given_up and self.is_wanted(live) else ():
+            if written.name == ring.name:
+                for old, new in zip(written.stage_hosts, ring.ring.stage_hosts, strict=False):
+                    if old in self.given_up and new in written.standby:
+                        self.replaced[old] = new
 
     def _note_busy(self) -> None:
         for ring in self.rings():
@@ -437,6 +447,7 @@ class State(Struct):
         ring.newcomers = tuple(h for h in ring.hosts if h in ring.newcomers or h not in stayed)
         self._note_busy()
         self._move_targets(ring, left, replaces=bool(move and move.replaces))
+        self._note_stand_ins(ring)
 
     def _move_targets(self, ring: LiveRing, left: dict[str, str], *, replaces: bool) -> None:
         def moved(target: Target) -> Target:

@@ -68,8 +68,20 @@ def default(state: State, intent: Intent) -> int:
 
 
 def after_outcome(state: State, before: Intent, after: Intent) -> Intent:
-    """A load that changes only the plan keeps that default, whether it settles or fails."""
-    if _changes_only_the_plan(state, before, before.want):
+    """A load that changes only the plan keeps that default, whether it settles or fails.
+
+    So does any load that is cancelled, though a swap may have stopped the good one for it.
+    """
+    want, good = before.want, before.good
+    is_cancelled = False
+    if good and not want and (restored := state.load(good.generation)):
+        ended = (n for n, each in state.recent.items() if each.lineage == restored.lineage)
+        if (unloaded := max(ended, default=0)) > good.generation:
+            want = state.recent[unloaded].target
+            is_cancelled = not _has_served(state.recent[unloaded])
+        # A default that is the good load itself must follow it to its new number.
+        is_cancelled &= before.previous != good.generation
+    if is_cancelled or _changes_only_the_plan(state, before, want):
         return replace(after, previous=before.previous)
     return after
 
