@@ -255,6 +255,7 @@ and not all of those have an entry.
 - [A whole log that came after the retention was dropped](usage/late-log-never-billed.md)
 - [A late resend's rows counted twice](usage/late-resend-counted-twice.md)
 - [A late resend added nothing to its bill](usage/late-resend-added-nothing.md)
+- [A list's prompts count each other's rows as cached](usage/list-caches-itself.md)
 - [The ledger could not read the tokens that 0.7.0 had logged](usage/logs-of-0-7-0-lost-their-tokens.md)
 - [The resend of a stream that waited 40 s states another cached count](usage/late-stream-s-resend-states-another-count.md)
 - [A report of a later period moves the usage that a rebuilt ledger awaits (open)](usage/later-report-moves-awaited-usage.md)

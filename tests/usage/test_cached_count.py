@@ -246,13 +246,17 @@ def test_a_prefill_that_lost_its_agent_is_not_cached(cluster):
     assert billed(cluster, answer.result()) == (0, 6003)
 
 
-def test_a_prefill_that_its_client_gave_up_is_not_cached(cluster):
+@pytest.mark.parametrize("head_restarts", [False, True])
+def test_a_prefill_that_its_client_gave_up_is_not_cached(cluster, head_restarts):
     body = slow_prefill(cluster)
     url, text = httpx.URL(cluster.gateways[0]), json.dumps(body)
     head = "POST /v1/completions HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: order\r\n"
     with socket.create_connection((url.host, url.port)) as client:
         client.sendall(f"{head}Content-Length: {len(text)}\r\n\r\n{text}".encode())
         await_rows(cluster)
+    if head_restarts:
+        cluster.kill("h1")
+        cluster.restart("h1")
     assert billed(cluster, again := post(cluster, body, "order")) == (0, 6003)
     assert stated(again) == 0
 

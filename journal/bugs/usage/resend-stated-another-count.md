@@ -19,8 +19,12 @@ memory alone fails on another ring.
 **What failed.** At first a key's count reached the ledger only for a single choice. A tester, a model (part `fixes-bills`),
 showed an answer with `n` = 2 that stated 1,600 and was billed none.
 
-**Left.** The response can still differ where no gateway can know the count: the id or key is from before 0.9.0, the id of an
-unkeyed stream left after 40 s with no token, or a head restarted between a prefill that was given up and its resend.
-`test_a_resend_by_an_id_that_left_before_its_first_token_states_the_first_count` is expected to fail.
+**Narrowed in 0.10.0.** A head that restarted after an abandoned prefill could not say whose blocks it had restored. Each stage now keeps
+an author beside each block's seal, and mirrors copy it: `test_a_prefill_that_its_client_gave_up_is_not_cached`. That costs 8 bytes a block,
+and a few array operations a batch, which were not timed. Ignoring restored blocks was not built: it would bill many retries in full.
+
+**Left.** The bill is right, but the response can differ for [an id with no count](late-stream-s-resend-states-another-count.md), or if the
+abandoned rows came through the host tier across a restart, or are older than the head's last 32,768 prompts. Authors in the tier's labels
+were not tried, and those two cases have no test.
 
 **Cost.** Keys have format 4. An id is a few characters longer, and gains its ending only with the first token. Speed was not measured.

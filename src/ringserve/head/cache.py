@@ -63,6 +63,8 @@ class KvCache:
         )
         self.writers = np.zeros(blocks, np.uint32).data
         """The `serial` of the session that filled each block. Equal rows may have had several."""
+        self.authors = np.zeros(blocks, np.uint64)
+        """Of the blocks that were restored, and so have no writer. See `rows.AUTHORED_STAMP`."""
         self._idle_from: dict[int, _Idle] = {}
         self._idle_to: dict[int, _Idle] = {}
         """By their first blocks, and by their last."""
@@ -219,6 +221,7 @@ class KvCache:
         blocks = survey.whole_prefixes(stamps, self.pool.withheld)[::-1]
         found = stamps[blocks]
         self.pool.take_these(set(blocks.tolist()))
+        self.authors[blocks] = found["author"]
         self._serial = int(found["serial"].max(initial=0))
         keys, parents = found["digest"].tolist(), found["parent"].tolist()
         for block, key, parent in zip(blocks.tolist(), keys, parents, strict=True):

@@ -1,11 +1,13 @@
 """Remembers the rows that recent requests have run of their prompts.
 
 A retry may find its own request's rows in the cache, and those do not count as cached. This memory
-begins with the service, so it cannot say whose rows the stages held before then.
+begins with the service, and the stages say who wrote the blocks that they held before then.
 """
 
 from bisect import bisect_left
 from collections import OrderedDict
+
+import numpy as np
 
 from ringserve.head.cache import KvCache
 from ringserve.head.session import Session
@@ -40,18 +42,27 @@ class OwnRows:
     def settle(self, session: Session) -> None:
         """Note what a session has saved, once its prompt's last row is back."""
         spans = self._prompts[_prompt_of(session)][1]
-        own, found_end = sum(end - start for start, end in spans), spans[-1][0]
+        own = sum(end - start for start, end in spans)
         # Safeguard: a request's own rows are not cached
         session.saved = max(0, len(session.tokens) - own)
         if session.saved and session.opened_at - session.request.age_s <= self._since:
-            session.unsure = self._unsure(session, found_end)
+            self._settle_forgotten(session, spans)
 
-    def _unsure(self, session: Session, found_end: int) -> int:
+    def _settle_forgotten(self, session: Session, spans: list[tuple[int, int]]) -> None:
+        found_end = spans[-1][0]
         found, writers = session.blocks[: found_end // BLOCK_ROWS], self._cache.writers
         is_from_host_tier = any(writers[block] == session.serial for block in found[-1:])
         if self._since or is_from_host_tier:
-            return found_end
-        return BLOCK_ROWS * bisect_left(found, True, key=lambda block: writers[block] > 0)
+            session.unsure = found_end
+            return
+        restored = bisect_left(found, True, key=lambda block: writers[block] > 0)
+        authors = self._cache.authors[np.array(found[:restored], np.intp)].repeat(BLOCK_ROWS)
+        session.unsure = int(np.flatnonzero(authors == 0).max(initial=-1)) + 1
+        request, choice = _prompt_of(session)
+        is_own = authors == int.from_bytes(request[:8], "little") ^ choice
+        for start, end in (0, session.unsure), *spans:  # None may be taken off twice.
+            is_own[start:end] = False
+        session.saved = max(0, session.saved - int(is_own.sum()))
 
 
 def _prompt_of(session: Session) -> _Prompt:

@@ -14,14 +14,14 @@ from collections.abc import Iterable
 import numpy as np
 import numpy.typing as npt
 
-from ringserve.rows import STAMP
+from ringserve.rows import AUTHORED_STAMP
 
 MAX_BLOCKS = 1 << 20
 """A survey must fit in a message. Later blocks count as lost."""
 
 Stamps = npt.NDArray[np.void]
 """By block. A blank stamp stands for a block that is not held."""
-NO_STAMPS: Stamps = np.zeros(0, STAMP)
+NO_STAMPS: Stamps = np.zeros(0, AUTHORED_STAMP)
 
 
 def begin(first_stage: Stamps) -> bytes:
@@ -40,7 +40,7 @@ def agreed(survey: bytes, first_stage: Stamps) -> Stamps:
     """The stamps that a finished survey stands for."""
     marks = np.frombuffer(narrow(survey, first_stage), "<u8")
     stamps = first_stage[: len(marks)].copy()
-    stamps[marks == 0] = np.zeros((), STAMP)
+    stamps[marks == 0] = np.zeros((), stamps.dtype)
     return stamps
 
 
@@ -79,6 +79,6 @@ def whole_prefixes(stamps: Stamps, taken: Iterable[int]) -> npt.NDArray[np.intp]
 
 
 def _marks(stamps: Stamps) -> npt.NDArray[np.uint64]:
-    words = stamps[:MAX_BLOCKS].view("<u8").reshape(-1, STAMP.itemsize // 8).T
+    words = stamps[:MAX_BLOCKS].view("<u8").reshape(-1, stamps.itemsize // 8).T
     marks: npt.NDArray[np.uint64] = words[0] ^ words[1] ^ words[2] ^ words[3]
     return marks

@@ -87,7 +87,9 @@ class Blocks:
         self.memory = make(memory[_seals_end(blocks) :], layout, blocks)
         self.planes = self.memory.planes
         size = sum(layout.planes)
-        self.record = np.dtype([("block", "<u4"), ("seal", SEAL), ("data", np.uint8, (size,))])
+        self.record = np.dtype(
+            [("block", "<u4"), ("seal", SEAL), ("author", "<u8"), ("data", np.uint8, (size,))]
+        )
         """One saved block."""
         self._checksums = self.seals.records["checksum"]
         self._latest = np.zeros((blocks, 2), np.uint64)
@@ -154,6 +156,7 @@ class Blocks:
         records = np.empty(len(numbers), self.record)
         records["block"] = numbers
         records["seal"] = self.seals.records[numbers]
+        records["author"] = self.seals.authors[numbers]
         records["data"] = self.memory.read(numbers)
         return records.tobytes()
 
@@ -165,6 +168,7 @@ class Blocks:
             chunk = chunk[chunk["block"] < len(self._checksums)]
             numbers = chunk["block"]
             self.seals.records[numbers] = chunk["seal"]
+            self.seals.authors[numbers] = chunk["author"]
             self.memory.write(numbers, chunk["data"])
             self.seals.used = max(self.seals.used, int(numbers.max(initial=0)) + 1)
 

@@ -11,7 +11,7 @@ import numpy as np
 import numpy.typing as npt
 
 from ringserve.host.stage import _blocks
-from ringserve.rows import BLOCK_ROWS, PROBE_ROWS, STAMP, Table
+from ringserve.rows import AUTHORED_STAMP, BLOCK_ROWS, CHOICE_SHIFT, PROBE_ROWS, STAMP, Table
 
 SEAL = np.dtype(
     [
@@ -23,17 +23,20 @@ SEAL = np.dtype(
 BLANK = np.zeros((), SEAL)
 PROBE_BLOCKS = PROBE_ROWS // BLOCK_ROWS
 _HEADER_BYTES = 64
+_BLOCK_BYTES = SEAL.itemsize + AUTHORED_STAMP["author"].itemsize
 
 
 def seals_bytes(blocks: int) -> int:
-    return _HEADER_BYTES + blocks * SEAL.itemsize
+    return _HEADER_BYTES + blocks * _BLOCK_BYTES
 
 
 class Seals:
     """A view of `seals_bytes` of memory, which is all zeros for an empty cache."""
 
     def __init__(self, memory: bytearray | memoryview) -> None:
-        self.records = np.frombuffer(memory, SEAL, offset=_HEADER_BYTES)
+        blocks = (len(memory) - _HEADER_BYTES) // _BLOCK_BYTES
+        self.records = np.frombuffer(memory, SEAL, blocks, _HEADER_BYTES)
+        self.authors = np.frombuffer(memory, "<u8", blocks, _HEADER_BYTES + self.records.nbytes)
         self._used = np.frombuffer(memory, "<u8", 1)
         self._stamps = self.records["stamp"]
         self.released = np.zeros(len(self.records), bool)
@@ -51,9 +54,16 @@ class Seals:
     @property
     def stamps(self) -> npt.NDArray[np.void]:
         """A copy of the stamps of the blocks that have been used."""
-        return self._stamps[: self.used].copy().view(STAMP)
+        stamps = np.empty(used := self.used, AUTHORED_STAMP)
+        stamps[list(STAMP.names or ())] = self._stamps[:used].copy().view(STAMP)
+        stamps["author"] = self.authors[:used]
+        return stamps
 
     def advance(self, table: Table) -> bool:
         """Note rows that are about to run. Each must continue the row before it, or the cache."""
         # Safeguard: no row is written to a released block
-        return _blocks.advance(table, self.records, self._used, self.released)
+        if not _blocks.advance(table, self.records, self._used, self.released):
+            return False
+        choices = table["flags"] >> CHOICE_SHIFT
+        self.authors[table["slot"] // BLOCK_ROWS] = table["request"][:, 0] ^ choices
+        return True
