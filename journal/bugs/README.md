@@ -453,6 +453,9 @@ and not all of those have an entry.
 - [One host's frozen disk stops its ring (open)](hosts/stalled-disk-stops-the-ring.md)
 - [A link that stalled in a relay was never dialled again](hosts/stalled-link-is-never-redialled.md)
 - [A stage that waited for a processor was called hung](hosts/starved-stage-called-hung.md)
+- [While all hosts were starved, a dead one's standby was given up](hosts/starved-standby-is-given-up.md)
+- [A hung keeper or parked process failed the next load](hosts/hung-helper-fails-the-load.md)
+- [A stage that was stopped for `hung_s` was restarted](hosts/stopped-stage-is-restarted.md)
 - [A stopped keeper or parked process failed the next load](hosts/stopped-helper-fails-the-load.md)
 - [A standby with a stalled disk kept the next one out](hosts/stuck-standby-blocks-the-next.md)
 - [A stage that stuttered was not left](hosts/stuttering-stage-stays.md)

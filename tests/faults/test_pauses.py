@@ -8,6 +8,7 @@ import pytest
 from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.proof.sickness import hang, noted
 from ringserve.protocol.tcp import DEAD_PEER_S
 from ringserve.usage.record import Mapping
 from tests.faults.scenario import (
@@ -167,12 +168,27 @@ def test_a_hung_stage_is_restarted_and_its_streams_resume(cluster, start):
     run = start(cluster.plan(EAST, stand_in=BRISK, limits={"hung_s": 3}))
     run.load_up(30, COUNTABLE)
     (hung,) = run.stages(1, "h2")
-    cluster.signal_stage(hung, signal.SIGSTOP)
-    hung_at = now()
-    wait_for(lambda: hung not in cluster.stages(), "the hung stage to be killed")
-    run.answers()
+    with noted(cluster, "h2", "pause"):
+        hang(hung.pid)
+        hung_at = now()
+        wait_for(lambda: hung not in cluster.stages(), "the hung stage to be killed")
+        run.answers()
     run.judge()
     assert run.across(hung_at + 1)
+    run.assert_exact_usage()
+
+
+def test_a_stage_that_is_stopped_for_hung_s_is_continued_and_not_restarted(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK, limits={"hung_s": 3}))
+    run.load_up(30, COUNTABLE)
+    stages = cluster.stages()
+    (stopped,) = run.stages(1, "h2")
+    cluster.signal_stage(stopped, signal.SIGSTOP)
+    stopped_at = now()
+    run.answers()
+    assert cluster.stages() == stages
+    run.judge()
+    assert run.across(stopped_at + 1)
     run.assert_exact_usage()
 
 

@@ -15,6 +15,7 @@ from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import send_signal, title
 from ringserve.proof.relay import Relay
+from ringserve.proof.sickness import hang
 from tests.known.marks import known
 
 PACE = {"batch_ms": 20}
@@ -89,19 +90,33 @@ def test_a_link_that_stalls_in_a_relay_is_dialled_again(cluster, hosts, directio
         assert goes_on(STILL_S if "out" in directions else 3 * STILL_S)
 
 
+def helpers(cluster, kind):
+    def found():
+        family = cluster.node("h1").family()
+        return [each for each in family if title(each).startswith(f"ringserve {kind}")]
+
+    return wait_for(found, f"a {kind} process")
+
+
 @pytest.mark.parametrize("helper", ["parked", "keeper"])
 def test_a_stopped_helper_process_holds_no_reload_up(cluster, helper):
     east = ring("east", "h1", 2)
     cluster.up(cluster.plan(east))
     new = cluster.plan(east, model=cluster.model(2, 2))
-
-    def helpers():
-        family = cluster.node("h1").family()
-        return [each for each in family if title(each).startswith(f"ringserve {helper}")]
-
-    send_signal(wait_for(helpers, f"a {helper} process"), signal.SIGSTOP)
+    send_signal(helpers(cluster, helper), signal.SIGSTOP)
     loaded = cluster.load(new, check=False, within_s=STILL_S + 5)
     assert not loaded.error
+
+
+@pytest.mark.parametrize("helper", ["parked", "keeper"])
+def test_a_hung_helper_process_fails_no_reload(cluster, helper):
+    east = ring("east", "h1", 2)
+    cluster.up(cluster.plan(east))
+    new = cluster.plan(east, model=cluster.model(2, 2))
+    for each in helpers(cluster, helper):
+        hang(each.pid)
+    assert not cluster.load(new, check=False).error
+    assert answers(cluster)
 
 
 ON_ITS_OWN_DISK = 'mkfs.ext4 -q "$0.img" 512M && mount -o loop "$0.img" "$0" && exec "$@"'

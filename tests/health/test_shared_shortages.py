@@ -6,7 +6,7 @@ A head's agent has the most work, so its rows are the first to stop.
 import pytest
 
 from ringserve.host.health.starvation import Starvation
-from tests.health.scenes import FAULTS, HOSTS, RING, UNMOVED, loaded, stutter
+from tests.health.scenes import FAULTS, HOSTS, RING, UNMOVED, loaded, spares, stutter
 from tests.loader.scenes import in_force, lose
 from tests.loader.world import World, plan
 
@@ -132,3 +132,19 @@ def test_an_agent_is_starved_while_it_mostly_waits_for_a_processor(ran_s, waited
     said = [starvation.observe(at * ran_s, at * waited_s, at) for at in (1, 2, 3)]
     assert said == [False, starved, starved]
     assert not starvation.observe(4 * ran_s, 3 * waited_s, 4)
+
+
+def test_a_starved_standby_whose_links_are_slow_to_come_up_is_not_given_up():
+    world = loaded()
+    for host in (*HOSTS.split(), "h7"):
+        world[host].starved = True
+    world["h7"].unreachable.add("h4")
+    world.run(1)
+    world.hang_up("h3")
+    lose(world, "h3", 8)
+    assert list(world["h7"].placements("incoming"))
+    world.run(8)
+    assert list(world["h7"].placements("incoming"))
+    world["h7"].unreachable.clear()
+    world.run(3)
+    assert "h7" not in spares(world)

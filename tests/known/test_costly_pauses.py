@@ -11,7 +11,7 @@ def wait(host, seconds):
         host.tick()
 
 
-@known("a paused stage looks like a hung one")
+@known("a stage that is paused, but not by a signal, looks like a hung one")
 def test_a_stage_that_is_paused_for_longer_than_hung_s_is_not_restarted():
     host = Follower()
     host.arrive(1)

@@ -21,7 +21,7 @@ The script had no move and cut no answer. The first version still began 18 moves
 `experiments/starved_fleet.py` has ten rings of three hosts on three cores, beside 150 busy loops and a crowd for 60 s, with a reload and one host killed. In both
 runs no sound ring moved, no begun answer was cut, and all requests were good again about 30 s after the shortage. The killed host was suspected within 6 s,
 but replaced only after 31 s, once the shortage was over. We guessed that the moves which were called off had kept the standbys busy. Without them it still
-took about 27 s. The first run's log shows a standby's dials failing, and a standby with no links is given up after 10 s. That is still open.
+took about 27 s. The first run's log shows a standby's dials failing, and a standby with no links is given up after 10 s. That has [its own entry](starved-standby-is-given-up.md).
 
 Tests: `tests/health/test_shared_shortages.py`. None uses real processes, since busy loops would starve the other tests.
 

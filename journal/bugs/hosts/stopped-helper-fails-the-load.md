@@ -7,7 +7,7 @@ An independent tester, which is a model, found it (`core` of the review of 0.9.0
 **Fix.** The agent looks at those every 2 s. One that is stopped at two looks in a row gets SIGCONT, and the log says so.
 
 **Not chosen.** Killing them after a deadline. A parked process may still be importing its back end, and a keeper's death fails the starts that it
-was asked for. So a helper that hangs without being stopped still fails a load.
+was asked for. A helper that hangs without being stopped was [mended later](hung-helper-fails-the-load.md).
 
 **Test.** `test_a_stopped_helper_process_holds_no_reload_up`.
 

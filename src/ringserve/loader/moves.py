@@ -33,6 +33,8 @@ SHAKEN_S = 10.0
 """The least time that a suspect has to come back, if the ring's other hosts had trouble too."""
 UNLINKED_S = 10.0
 """A standby whose links have not come up after this long gives way to the next."""
+STARVED_UNLINKED_S = 40.0
+"""If both ends are short of processor time. The next would be no quicker, and must begin anew."""
 START_S = 15.0
 """A stage that has its weights at hand should start within this long."""
 TARGET_LOST_S = 5.0
@@ -225,11 +227,14 @@ def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing, standbys: 
                 failures[host] = StandbyFailure(review.now, f"stage {stage.index} does not start")
     new = set(ring.substitutions().values())
     unlinked = ""
+    judge = review.judges.get(ring.id.unplaced)
     for link, host, other, word in _new_links(fleet, ring):
         # Safeguard: a standby takes over only once its links work
         if word is None or word.state != "heard":
             unlinked = f"host {host} gets no full-size probes from host {other} yet"
-            if review.waited("unlinked", ring.id, host, other) >= UNLINKED_S:
+            is_starved = judge and judge.was_starved(host) and judge.was_starved(other)
+            limit_s = STARVED_UNLINKED_S if is_starved else UNLINKED_S
+            if review.waited("unlinked", ring.id, host, other) >= limit_s:
                 failure = StandbyFailure(review.now, unlinked.removesuffix(" yet"), link)
                 failures = dict.fromkeys(new & {host, other}, failure) | failures
     for host in failures.keys() & fleet.agents.keys():

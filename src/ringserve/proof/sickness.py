@@ -4,7 +4,7 @@ import ctypes
 import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import psutil
 
@@ -48,6 +48,20 @@ def unkillable(cluster: LocalCluster, stage: StageProcess) -> Iterator[None]:
         yield
 
 
+def hang(pid: int) -> None:
+    """The process sleeps for good, as in a deadlock. Only SIGKILL moves it."""
+
+    def let_die() -> None:
+        with suppress(ChildProcessError):
+            while os.WIFSTOPPED(os.waitpid(pid, 0)[1]):
+                pass
+
+    tracer = ThreadPoolExecutor(1)
+    tracer.submit(_trace, pid, 0).result()
+    tracer.submit(let_die)
+    tracer.shutdown(wait=False)
+
+
 def damage_cache(stage: StageProcess) -> None:
     """Overwrite some of the cache that a stage would leave to its successor. Stop it first."""
     process = psutil.Process(stage.pid)
@@ -59,8 +73,8 @@ def damage_cache(stage: StageProcess) -> None:
                 os.pwrite(memory.fileno(), os.urandom(min(DAMAGED_BYTES, end - start)), start)
 
 
-def _trace(pid: int) -> None:
-    for request, options in (_PTRACE_SEIZE, _PTRACE_O_TRACEEXIT), (_PTRACE_INTERRUPT, 0):
+def _trace(pid: int, events: int = _PTRACE_O_TRACEEXIT) -> None:
+    for request, options in (_PTRACE_SEIZE, events), (_PTRACE_INTERRUPT, 0):
         if _libc.ptrace(request, pid, None, ctypes.c_void_p(options)):
             number = ctypes.get_errno()
             raise OSError(number, f"cannot trace a stage: {os.strerror(number)}")

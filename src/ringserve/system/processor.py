@@ -1,6 +1,8 @@
 """How the kernel's scheduler has treated this thread, or another process."""
 
 import os
+import signal
+from contextlib import suppress
 from pathlib import Path
 
 
@@ -24,10 +26,29 @@ def ran_s(pid: int) -> float:
 
 def is_runnable(pid: int) -> bool:
     """Whether any of its threads has a processor, or waits for one."""
+    return b"R" in _states(pid)
+
+
+def is_working(pid: int) -> bool:
+    """Whether any of its threads is runnable, or waits for a disk."""
+    return not _states(pid).isdisjoint((b"R", b"D"))
+
+
+def is_stopped(pid: int) -> bool:
+    """By a signal, so that SIGCONT would continue it."""
+    return b"T" in _states(pid)
+
+
+def resume(pid: int) -> None:
+    with suppress(ProcessLookupError):
+        os.kill(pid, signal.SIGCONT)
+
+
+def _states(pid: int) -> set[bytes]:
     try:
-        return any(_stat(thread)[0] == b"R" for thread in Path(f"/proc/{pid}/task").iterdir())
+        return {_stat(thread)[0] for thread in Path(f"/proc/{pid}/task").iterdir()}
     except OSError:
-        return False
+        return set()
 
 
 def _stat(folder: Path) -> list[bytes]:

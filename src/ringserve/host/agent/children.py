@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import select
 import signal
 import socket
 from collections import deque
@@ -18,7 +19,7 @@ from ringserve.host.keeper.process import Keeper
 from ringserve.host.net._pump import backlog_bytes
 from ringserve.host.stage.messages import Failed, Job, StageMessage
 from ringserve.protocol.handshake import LENGTH, frame
-from ringserve.system import clock
+from ringserve.system import clock, processor
 from ringserve.system.linux import Descriptor, kill_pidfd, memory_file
 
 KILL_S = 1.0
@@ -26,6 +27,8 @@ REPLACE_S = 1.0
 """The least time between two starts of a keeper."""
 ROUSE_S = 2.0
 """A helper that is found stopped twice, this far apart, is told to continue."""
+HUNG_LOOKS = 4
+"""One that owes something, and has slept from one look to the next so many times, is killed."""
 _MESSAGE = msgspec.msgpack.Decoder(StageMessage)
 _NEWS = msgspec.msgpack.Decoder(ToAgent)
 _READ_BYTES = 1 << 16
@@ -39,6 +42,14 @@ class _Employer(NamedTuple):
     spawned: Callable[[int], None]
     said: Callable[[StageMessage], None]
     exited: Callable[[], None]
+
+
+class _Look(NamedTuple):
+    """At a helper process."""
+
+    is_stopped: bool = False
+    ran_s: float = 0
+    idle_looks: int = 0
 
 
 class Child:
@@ -107,6 +118,17 @@ class Child:
         with suppress(OSError), socket.socket(fileno=os.dup(self._jobs.number)) as jobs:
             return bool(backlog_bytes(jobs))
         return False
+
+    @property
+    def has_begun(self) -> bool:
+        return bool(self._employer) and not self.is_deaf
+
+    @property
+    def has_exited(self) -> bool:
+        """By the kernel's word, and not the keeper's."""
+        poller = select.poll()
+        poller.register(self.descriptors[-1].number, select.POLLIN)
+        return bool(poller.poll(0))
 
     def kill_if_deaf(self) -> None:
         if self.is_deaf:
@@ -184,7 +206,7 @@ class Children:
         self._keeper = keeper
         self._channel = channel
         self._unasked: deque[tuple[Child, Fork, list[Descriptor]]] = deque()
-        self._unborn: deque[Child] = deque()
+        self._unborn: deque[tuple[Child, Fork, list[Descriptor]]] = deque()
         self._living: dict[int, Child] = {}
         self._watched: set[Child] = set()
         self._parcels: Mapping[bytes, Parcel] = {}
@@ -192,6 +214,8 @@ class Children:
         """The keys for which the keeper does not hold what `_parcels` has."""
         self._connected = False
         self._closed = False
+        self._looks: dict[int, _Look] = {}
+        self._keeper_hung = False
         self._keeper_died = asyncio.Event()
 
     def fork(self, backend: str = "") -> Child:
@@ -244,7 +268,7 @@ class Children:
     async def kill_all(self) -> None:
         """Kill every child, wait at most `KILL_S` for those that cannot die, and end the keeper."""
         give_up_at = clock.now() + KILL_S
-        while children := [*self._unborn, *self._living.values(), *self._watched]:
+        while children := [*(each[0] for each in self._unborn), *self._born()]:
             for child in children:
                 child.kill()
             if clock.now() > give_up_at:
@@ -256,7 +280,7 @@ class Children:
     async def run(self) -> None:
         """Keep a keeper running."""
         loop = asyncio.get_running_loop()
-        self._rouse(set())
+        self._rouse()
         while not self._closed:
             self._channel.setblocking(False)
             loop.add_reader(self._channel.fileno(), self._hear)
@@ -269,22 +293,48 @@ class Children:
                 log.warning("the keeper has died; starting another")
                 self._channel = self._keeper.replace()
 
-    def _rouse(self, before: set[int]) -> None:
+    def _born(self) -> list[Child]:
+        return [*self._living.values(), *self._watched]
+
+    def _rouse(self) -> None:
         """Nothing times the keeper, or a child that has yet to take its job, as steps are timed.
 
-        Killing a keeper would fail the starts that it was asked for. A host that wakes from a pause
-        may wake its agent first, so one look is not enough.
+        A host that wakes from a pause may wake its agent first, so one look is not enough. A helper
+        that works is given any time, since it may be importing a back end on a slow machine.
         """
-        deaf = (pid for pid, child in self._living.items() if child.is_deaf)
-        stopped = set()
-        for pid in filter(None, (self._keeper.pid, *deaf)):
-            with suppress(psutil.Error, OSError):
-                if (process := psutil.Process(pid)).status() == psutil.STATUS_STOPPED:
-                    stopped.add(pid)
-                    if pid in before:
-                        log.warning("helper process %d was stopped; continuing it", pid)
-                        process.resume()
-        asyncio.get_running_loop().call_later(ROUSE_S, self._rouse, stopped)
+        asyncio.get_running_loop().call_later(ROUSE_S, self._rouse)
+        before, self._looks = self._looks, {}
+        for child in self._born():
+            if child.is_deaf and self._has_hung(child.pid, before, owes=True):
+                child.kill()
+        if self._connected and self._keeper.pid:
+            owes = bool(self._unborn or self._unasked or self._unsent)
+            owes = owes or any(child.has_exited for child in self._living.values())
+            if self._has_hung(self._keeper.pid, before, owes=owes):
+                self._kill_keeper()
+
+    def _has_hung(self, pid: int, before: Mapping[int, _Look], *, owes: bool) -> bool:
+        """One that is only stopped is continued."""
+        last = before.get(pid, _Look())
+        is_stopped, ran_s = processor.is_stopped(pid), processor.ran_s(pid)
+        if is_stopped and last.is_stopped:
+            log.warning("helper process %d was stopped; continuing it", pid)
+            processor.resume(pid)
+        is_idle = owes and ran_s == last.ran_s and not (is_stopped or processor.is_working(pid))
+        look = self._looks[pid] = _Look(is_stopped, ran_s, last.idle_looks + 1 if is_idle else 0)
+        if has_hung := look.idle_looks == HUNG_LOOKS:
+            log.warning("helper process %d has hung; killing it", pid)
+        return has_hung
+
+    def _kill_keeper(self) -> None:
+        """And any child that it has not announced, which would share a job with its double."""
+        with suppress(psutil.Error):
+            keeper = psutil.Process(self._keeper.pid)
+            for child in keeper.children():
+                if child.pid not in self._living:
+                    child.kill()
+            keeper.kill()
+            self._keeper_hung = True
 
     def _flush(self) -> None:
         if not self._connected or not (self._unasked or self._unsent):
@@ -296,10 +346,9 @@ class Children:
                 send(self._channel, *self._parcels.get(key, Parcel(Hold(key), ())))
                 self._unsent.remove(key)
             while self._unasked:
-                child, request, descriptors = self._unasked[0]
+                _, request, descriptors = self._unasked[0]
                 send(self._channel, request, descriptors)
-                self._unasked.popleft()
-                self._unborn.append(child)
+                self._unborn.append(self._unasked.popleft())
         except BlockingIOError:
             loop.add_writer(self._channel.fileno(), self._flush)
             return
@@ -312,16 +361,17 @@ class Children:
         if not packet:
             self._lose_keeper()
             return
+        self._looks.pop(self._keeper.pid, None)
         news = _NEWS.decode(packet)
         if isinstance(news, Ended):
             if child := self._living.pop(news.pid, None):
                 child.ended(news.status)
         elif isinstance(news, Born) and descriptors:
-            child = self._living[news.pid] = self._unborn.popleft()
+            child = self._living[news.pid] = self._unborn.popleft()[0]
             child.born(news.pid, descriptors[0])
         else:
             error = "too many open files" if isinstance(news, Born) else news.error
-            self._unborn.popleft().stillborn(error)
+            self._unborn.popleft()[0].stillborn(error)
 
     def _lose_keeper(self) -> None:
         loop = asyncio.get_running_loop()
@@ -332,5 +382,10 @@ class Children:
         self._keeper_died.set()
         while self._living:
             self.watch(self._living.popitem()[1])
+        hung, self._keeper_hung = self._keeper_hung, False
         while self._unborn:
-            self._unborn.popleft().stillborn("the keeper died")
+            child, _, _ = asked = self._unborn.popleft()
+            if hung and not child.has_begun:
+                self._unasked.append(asked)
+            else:
+                child.stillborn("the keeper died")

@@ -205,6 +205,10 @@ class Shell:
                 if stage.pid:
                     is_runnable = stage.is_silent and processor.is_runnable(stage.pid)
                     stage.scheduled(processor.ran_s(stage.pid), is_runnable)
+                    if stage.is_nearly_hung and processor.is_stopped(stage.pid):
+                        log.warning("stage process %d was stopped; continuing it", stage.pid)
+                        processor.resume(stage.pid)
+                        stage.was_continued()
 
     async def shut_down(self) -> None:
         """Leave no process, and then mark the stages' usage as whole."""

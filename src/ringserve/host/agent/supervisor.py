@@ -8,6 +8,7 @@
   after a back-off. What was measured of its cost stays.
 - Time is counted in the agent's ticks, so a pause of the whole host makes no stage overdue.
 - Nor does a wait for a processor: a stage feels a shortage long before its idle agent does.
+- A process that a signal has stopped is not killed as hung. Just before that, it is continued.
 """
 
 from __future__ import annotations
@@ -52,6 +53,8 @@ MIN_OVERDUE_S = 1.0
 UNTIMED_OVERDUE_S = 20.0
 MAX_EXCUSED_S = 9.0
 """Of one step's waits for a processor. A stage that spins on a busy host must still be found."""
+NEARLY_HUNG_S = 1.0
+"""More than one tick can count for."""
 STALL_FACTOR = 3
 MIN_STALL_S = 0.025
 """A step has stood still if it took `STALL_FACTOR` times its cost, and this much more."""
@@ -224,6 +227,14 @@ class Supervisor:
     @property
     def is_silent(self) -> bool:
         return self._silent_s > 0
+
+    @property
+    def is_nearly_hung(self) -> bool:
+        return self.overdue_s > max(0, self.load.plan.limits.hung_s - NEARLY_HUNG_S)
+
+    def was_continued(self) -> None:
+        """Its silence was a pause, so its step has its whole time again."""
+        self._silent_s = self.overdue_s = 0
 
     def happen(self, event: Event) -> None:
         self.state = LIFE[self.state][event]

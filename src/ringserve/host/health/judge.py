@@ -161,10 +161,14 @@ class Judge:
     def lately_lost_s(self, host: str) -> float:
         return self._stalls.lately_lost_s(host, self._now)
 
+    def was_starved(self, host: str) -> bool:
+        """Lately. It knows of the ring's standbys too."""
+        return self._now < self._starved_at.get(host, -math.inf) + CALM_S
+
     def _is_starved(self, evidence: Evidence) -> bool:
         """Whether most of the ring's hosts lately were. One alone may be sick."""
         self._starved_at |= dict.fromkeys(evidence.starved, self._now)
-        lately = {host for host, at in self._starved_at.items() if self._now < at + CALM_S}
+        lately = set(filter(self.was_starved, self._starved_at))
         hosts = evidence.ring.hosts
         return len(lately) > 1 and 2 * len(lately.intersection(hosts)) > len(hosts)
 
