@@ -450,7 +450,7 @@ and not all of those have an entry.
 - [A new loader or generation took a slow host for normal](hosts/slow-host-forgotten.md)
 - [Three kinds of slow host were never found](hosts/slow-hosts-that-did-not-stand-out.md)
 - [Stages moved to a host that the plan did not name](hosts/spare-that-no-plan-names.md)
-- [One host's frozen disk stops its ring (open)](hosts/stalled-disk-stops-the-ring.md)
+- [One host's frozen disk stopped its ring, and a full one killed a stage](hosts/stalled-disk-stops-the-ring.md)
 - [A link that stalled in a relay was never dialled again](hosts/stalled-link-is-never-redialled.md)
 - [A stage that waited for a processor was called hung](hosts/starved-stage-called-hung.md)
 - [While all hosts were starved, a dead one's standby was given up](hosts/starved-standby-is-given-up.md)

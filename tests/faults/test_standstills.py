@@ -7,6 +7,7 @@ import socket
 import subprocess
 import threading
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import httpx
 import pytest
@@ -16,7 +17,6 @@ from ringserve.proof.plans import ring
 from ringserve.proof.processes import send_signal, title
 from ringserve.proof.relay import Relay
 from ringserve.proof.sickness import hang
-from tests.known.marks import known
 
 PACE = {"batch_ms": 20}
 STILL_S = 15
@@ -161,12 +161,29 @@ def test_a_standby_with_a_stalled_disk_gives_way_to_the_next(cluster, can_freeze
         assert goes_on(4 * STILL_S)
 
 
-@known("a stage records its usage in a mapped file on that disk")
-def test_a_host_s_stalled_disk_stops_no_stream(cluster, can_freeze):
+@pytest.fixture
+def node(cluster, can_freeze):
+    """A host with its own disk, in a ring with no standby."""
     cluster.up(cluster.plan(ring("east", "h1 h2", 2), stand_in=PACE))
     node = cluster.node("h2")
     cluster.wipe(node)
     node.argv[:0] = on_its_own_disk(node.state_dir)
     cluster.restart(node)
+    return node
+
+
+def test_a_host_s_stalled_disk_stops_no_stream(cluster, node):
     with begun_stream(cluster) as goes_on, frozen_disk(node):
         assert goes_on()
+
+
+def test_a_stage_that_is_killed_while_its_disk_is_frozen_still_flags_its_record(cluster, node):
+    """Its agent is paused, or it would log the spill and remove the flag."""
+    folder = Path(f"/proc/{node.process.pid}/root{node.state_dir}/usage")
+    with begun_stream(cluster) as goes_on, frozen_disk(node):
+        assert goes_on()
+        (stage,) = (each for each in cluster.stages() if each.host == "h2")
+        node.process.suspend()
+        cluster.signal_stage(stage)
+    wait_for(lambda: list(folder.glob("*.behind")), "the flag")
+    node.process.resume()

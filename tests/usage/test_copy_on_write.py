@@ -58,7 +58,6 @@ def test_a_stage_serves_on_when_its_btrfs_is_full(btrfs, machines, monkeypatch, 
     for _ in range(3):
         fill(folder)
         got += ask(machines, 5)
-    # A block that a snapshot shares is copied whatever the flag, and no room for that is a SIGBUS.
-    assert disk == "snapshot" or {stage.pid for stage in machines.stages()} == stages
+    assert {stage.pid for stage in machines.stages()} == stages
     assert got["completed"] == 20
     assert_billed(machines, got)

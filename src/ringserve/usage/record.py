@@ -16,6 +16,7 @@ With no room for a session, the stage serves on and counts it in `dropped`. The 
 rows only from later stages, and says that reports may lack rows.
 """
 
+import errno
 import fcntl
 import mmap
 import os
@@ -92,9 +93,18 @@ class Mapping:
         os.posix_fallocate(self._file.fileno(), 0, HEADER_BYTES + entries * ENTRY.itemsize)
         self.remap()
 
-    def write_word(self, offset: int, word: int) -> None:
+    def read(self, offset: int, size: int) -> bytearray:
+        data = bytearray(size)
+        os.preadv(self._file.fileno(), [data], offset)
+        return data
+
+    def write(self, offset: int, data: bytes | bytearray) -> None:
         """Through the mapping, a stalled disk would stop every thread of the process."""
-        os.pwrite(self._file.fileno(), word.to_bytes(8, "little"), offset)
+        if os.pwrite(self._file.fileno(), data, offset) < len(data):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    def write_word(self, offset: int, word: int) -> None:
+        self.write(offset, word.to_bytes(8, "little"))
 
     def lock(self) -> None:
         """Raise `BlockingIOError` if another process, such as a dying stage, may still write."""
@@ -156,6 +166,10 @@ class Record:
     def __del__(self) -> None:
         if hasattr(self, "_map"):
             self._map.close()
+
+    def close(self) -> None:
+        """This frees its lock, so that the next agent can give it up."""
+        self._map.close()
 
     def add(self, table: Table) -> None:
         """Record a batch that has been computed, before its output can leave."""

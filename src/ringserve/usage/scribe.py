@@ -12,6 +12,7 @@ A round is `checkpoint`, `log.sync` and `confirm`. Every method may block on the
 import errno
 import logging
 import math
+import os
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -41,6 +42,7 @@ from ringserve.usage.log import HARMLESS, Disk, Log
 from ringserve.usage.record import Label
 from ringserve.usage.record_reader import Ranges, RecordReader
 from ringserve.usage.spares import Spares
+from ringserve.usage.spilling import flag_of, spill_of
 
 STEP_S = 60
 """A busy run's checkpoints are at multiples of this, and at least as old, so that most requests
@@ -71,6 +73,8 @@ class Scribe:
         self._memory = disk.memory
         self._spares = Spares(self._folder, disk.fsync)
         self._records: dict[Path, RecordReader] = {}
+        self._spills: dict[Path, RecordReader] = {}
+        """By their records. See `spilling`."""
         self._made = 0
         self._open: set[Path] = set()
         self._in_memory: set[Path] = set()
@@ -135,7 +139,7 @@ class Scribe:
             log.warning("the usage record %s is damaged: %s", path, error)
             if path.suffix == ".record":  # Any other is a second one, or its run is not intact.
                 self._note_loss()
-            self._drop_witness(path)
+            self._drop_companions(path)
             path.unlink(missing_ok=True)
             self._inherited.discard(path)
 
@@ -145,9 +149,30 @@ class Scribe:
         for folder in filter(Path.is_dir, self.log.unclosed):  # For a later run to see.
             (folder / "intact").unlink(missing_ok=True)
 
-    def _drop_witness(self, path: Path) -> None:
-        with suppress(OSError):
-            witness.path_of(self._memory, path).unlink()
+    def _drop_companions(self, path: Path) -> None:
+        if spill := self._spills.pop(path, None):
+            spill.close()
+        memory = self._memory
+        for each in flag_of(path), spill_of(memory, path), witness.path_of(memory, path):
+            with suppress(OSError):
+                each.unlink()
+
+    def _has_spill(self, path: Path) -> bool:
+        """Any user may make a file there."""
+        with suppress(FileNotFoundError):
+            return spill_of(self._memory, path).lstat().st_uid == os.geteuid()
+        return False
+
+    def _take_spills(self, ended: list[RecordReader]) -> None:
+        for path in self._records.keys() - self._spills.keys():
+            if self._has_spill(path):
+                with suppress(ValueError, TypeError, msgspec.DecodeError):  # As good as lost.
+                    self._spills[path] = RecordReader(spill_of(self._memory, path))
+        for path in self._inherited.intersection(reader.path for reader in ended):
+            # Safeguard: a lost spill is a loss
+            if path not in self._spills and flag_of(path).exists():
+                log.warning("the usage record %s lacks rows that were only in memory", path)
+                self._note_loss()
 
     def _take_streams(self, folder: Path, closed: Closed) -> None:
         path = streams.path_of(self._memory, closed.run)
@@ -246,12 +271,13 @@ class Scribe:
         """Nothing will write to the record again."""
         self._open.discard(path)
         # A stage that fails at every start must not use up the spares.
-        if path in self._records and not self._records[path].ever_used:
+        reader = self._records.get(path)
+        if reader and not (reader.ever_used or self._has_spill(path)):
             self._release(path, is_used=False)
 
     def _release(self, path: Path, *, is_used: bool) -> None:
         self._records.pop(path).close()
-        self._drop_witness(path)
+        self._drop_companions(path)
         self._inherited.discard(path)
         self._give_up(path, is_used=is_used)
 
@@ -301,8 +327,11 @@ class Scribe:
             self._append(Entry(now, through=self._through, rewinds=True))
         if not self._is_confirmed():
             return
+        ended = [reader for reader in self._records.values() if self._has_ended(reader)]
         with self.log.trying("map"):
-            windows = {reader: reader.windows() for reader in self._records.values()}
+            self._take_spills(ended)
+            readers = [*self._records.items(), *self._spills.items()]
+            windows = {reader: reader.windows() for _, reader in readers}
         if "map" in self.log.errors:
             return
         everything = last or asked > self.collected
@@ -312,13 +341,12 @@ class Scribe:
         through = max(through, asked)
         before = math.inf if everything else through if through > self._through else -math.inf
         self._unconfirmed_from = self.log.end
-        self._ended = [reader for reader in self._records.values() if self._has_ended(reader)]
-        for reader in self._records.values():
-            left_by = (
-                self._closing[0].run if self._closing and reader.path in self._inherited else 0
-            )
+        self._ended = ended
+        for path, reader in readers:
+            left_by = self._closing[0].run if self._closing and path in self._inherited else 0
+            began_before = math.inf if self._records[path] in ended else before
             for window in windows[reader]:
-                if taken := reader.unlogged(window, math.inf if reader in self._ended else before):
+                if taken := reader.unlogged(window, began_before):
                     self._append(Entry(now, parts=taken.parts, left_by=left_by))
                     self._unconfirmed.append(taken)
         self.deliver(now, [each for each in running if each.began < before])

@@ -54,6 +54,7 @@ from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.linux import die_without, has_hung_up, wake_on_time
 from ringserve.usage.record import Record
+from ringserve.usage.spilling import open_record
 from ringserve.weights import process as weights_helper
 
 LOCK_WAIT_S = 5.0
@@ -161,7 +162,7 @@ def _be_stage(
         _lock_slot(job)
     setproctitle(f"ringserve stage {place}")
     wake_on_time()
-    record = Record(Path(job.record))
+    record = open_record(Path(job.record))
     if loaded is None:
         loaded = loading.load(job, born_at, *shared[2:])
     else:
@@ -203,7 +204,7 @@ class _BlockingIO:
     def close(self) -> None:
         self._announcer.close()
         self._incoming.close()
-        del self._record  # Which frees its lock, so that the next agent can close it.
+        self._record.close()
 
     def now(self) -> float:
         return clock.now()
