@@ -327,6 +327,34 @@ def test_a_half_upload_over_the_running_release_is_refused_whatever_its_times(
     assert "generation 4" in cluster.run("load", plan.path).stdout.lower()
 
 
+def test_a_release_with_an_unchanged_shard_loads_from_a_source_with_no_times(
+    cluster, tmp_path, web
+):
+    folder, new = (tiny_model(tmp_path / f"v{seed}", seed=seed, shards=3) for seed in (1, 2))
+    for path in tmp_path.glob("v?/*"):
+        os.utime(path, (0, 0))
+    web.folder, web.etag = folder, by_content
+    cluster.up(plan := cluster.plan(ring("east", "h1", 3), model=web.url))
+    shutil.copy2(new / "model-0.safetensors", folder)
+    assert cluster.json("load", plan)["generation"] == 2
+
+
+def test_a_half_upload_over_a_release_that_no_longer_runs_is_refused(cluster, tmp_path, web):
+    folder, *later = (tiny_model(tmp_path / f"v{seed}", seed=seed, shards=3) for seed in (1, 2, 3))
+    for path in tmp_path.glob("v?/*"):
+        os.utime(path, (10**9, 10**9))
+    web.folder, web.etag = folder, by_content
+    plan = cluster.plan(ring("east", "h1", 3), model=web.url)
+    cluster.up(plan)
+    shutil.copytree(later[0], folder, dirs_exist_ok=True)
+    cluster.run("load", plan.path)
+    shutil.copy2(later[1] / "model-0.safetensors", folder)
+    for command in ("rollback",), ("unload", "3"):
+        cluster.run(*command)
+        done = cluster.run("load", plan.path, check=False)
+        assert done.returncode == 1 and "only partly uploaded" in done.stderr
+
+
 def test_nodes_compare_a_manifest_with_a_url_that_the_command_cannot_read(cluster, tmp_path):
     cluster.up(cluster.plan(EAST, stand_in=BRISK))
     write_model(model := tmp_path / "v2", 12, 2)

@@ -11,7 +11,7 @@ a shard follows the one before by more than a minute plus the time to send the l
 a release that changed one shard needs some way in. A commit of the hub is whole.
 
 **Second fix, in 0.10.0.** A half upload overwrites an earlier release, which the cluster has often loaded. So `load` and `check --hosts` compare
-with the model's last load, if that had the same source. They refuse if one shard has changed, while another has the same bytes and a time
+with the last load that read that source. They refuse if one shard has changed, while another has the same bytes and a time
 before that load. Bytes alone would not do: a merged adapter can leave a whole shard as it was. The test, on real processes, is
 `test_a_half_upload_over_the_running_release_is_refused_whatever_its_times`. `up` and `recover` do not compare.
 
@@ -30,3 +30,11 @@ every source with no manifest would, but it would refuse every plain folder too.
 `recover` and `up` take no `--manifest`, so they could not load such a folder (`patched-shard-cannot-be-recovered.py`). A manifest
 in the folder now vouches for its shards.
 The second fix at first took a rollback's time for that of a read, and so refused a whole release that had been loaded and rolled back.
+
+An independent tester, a model, found two more in the part `fixes-weights`:
+
+- `half-upload-passes-after-a-rollback.py`. The command followed a rollback to its target, which the source no longer held, and found
+  nothing after an `unload`. The loader now gives the last load that read the source, whatever became of it:
+  `test_a_half_upload_over_a_release_that_no_longer_runs_is_refused`.
+- `whole-release-refused-with-no-times.py`. An unknown time was taken for 1970, so `touch` did not help. Such shards now count for
+  nothing, as in the first rule: `test_a_release_with_an_unchanged_shard_loads_from_a_source_with_no_times`.

@@ -49,7 +49,9 @@ def partly_replaced(files: Mapping[str, Version], now: Inventory, before: Releas
 
     shards = shards_of(files)
     changed = {name for name in shards if digests(now, name) != digests(before.inventory, name)}
-    left = {name for name in shards.keys() - changed if shards[name].modified <= before.loaded_at}
+    # A time of 0 is unknown.
+    old = {name for name, each in shards.items() if 0 < each.modified <= before.loaded_at}
+    left = old - changed
     if not (changed and left):
         return ""
     return (

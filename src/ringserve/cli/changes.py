@@ -102,10 +102,8 @@ def given_plan(
 
     def loaded_before(plan: Plan) -> Release | None:
         client = Client(args.cluster, patient=patient)
-        load = running_load(client, plan, "newest", replace=args.replace).load
-        while load and load.rolls_back:  # A rollback did not read the source.
-            load = client.call(GetLoad(load.rolls_back), Fetched).load
-        if not (load and load.pin.inventory and load.plan.model == plan.model):
+        load = client.call(GetLoad("read", plan.model), Fetched).load
+        if not (load and load.pin.inventory):
             return None
         return Release(load.pin.inventory, load.saved_at)
 

@@ -496,6 +496,10 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
     load, target = None, None
     if isinstance(request.which, int):
         load = state.load(request.which)
+    elif request.which == "read":
+        for _, each in sorted((state.recent | state.live).items()):
+            if each.load.plan.model == request.model and not each.load.rolls_back:
+                load = each
     elif request.model in models.known(state) if request.model else len({*names.values()}) < 2:
         lineage = models.chosen(state, request.model)
         intent = state.intents.get(lineage, Intent())

@@ -258,9 +258,9 @@ class HostsChecked(Struct, frozen=True, tag=True):
 class GetLoad(Struct, frozen=True, tag=True):
     """Fetch a load's plan and pin: `Fetched`."""
 
-    which: int | Literal["newest", "previous", "today"]
-    """A generation, the newest load that is wanted, what a rollback loads by default, or the load
-    whose rings settled last."""
+    which: int | Literal["newest", "previous", "today", "read"]
+    """A generation, the newest load that is wanted, what a rollback loads by default, the load
+    whose rings settled last, or the last to read its source, which `model` then names."""
     model: str = ""
     compared: tuple[Plan, Pin] | None = None
     """Also say what a load of these would do to that model now."""
