@@ -73,7 +73,7 @@ quota would. The models were a small Mixtral, and a dense one of about its speed
 | 50 ms, 50 ms | 32 s, 37 s | Not in 60 s, nor in 180 s. Answers fell by 37 and 45%, and at the end `status` showed no problem |
 
 Setting aside only the experts' processor time would count those stops. It was not tried, since it would charge every wait for a core to the
-small rest of the step: a host that lost a tenth of its time could seem twice as slow. The kernel should rather report its long pauses apart.
+small rest of the step: a host that lost a tenth of its time could seem twice as slow. [Stops are now reported apart](../bugs/hosts/stops-within-experts.md).
 
 ## 73,000 tensors
 

@@ -69,6 +69,10 @@ After `91815744`, which moves no host for a shared shortage, that did not come b
 Just before that fix, one of three runs waited 120 s in vain for the mirror's copies **with no move in the loader's log**. That was not traced, and the fix is not aimed at it.
 So the mirror's own starvation may play a part after all. Three runs after the fix passed.
 
+A later try brought neither stall back. Twelve takeovers passed on one core, three beside two busy loops and nine beside up to sixteen.
+It gave a lead. Starved links measured 40 to 60 MB/s, so the ring's own rows filled up to 56% of them, and copies fell to one block an order. By design they stop at 60%,
+and a session that has ended is never copied. If the test's four answers end first, it waits in vain. That was not seen to happen.
+
 ## The tests of older bugs
 
 A script looked up the tests that the 378 entries of 0.8.0 name. For 206 all exist, and one of those tests is an expected failure, for a known issue. Another 62 still have a test of the same name.

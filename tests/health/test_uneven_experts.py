@@ -1,5 +1,6 @@
 """A step costs more the more experts its rows choose, and that is no sign of a sick host."""
 
+import time
 from itertools import count
 
 import numpy as np
@@ -11,6 +12,7 @@ from ringserve.rows import BLOCK_ROWS, ENTRY
 from ringserve.system import clock
 from tests.backends.models import QWEN3_MOE, tiny_model
 from tests.health.scenes import loaded, spares
+from tests.known.marks import known
 from tests.safeguards.rig import Follower
 
 ALIKE, VARIED = [7] * 16, range(16)
@@ -26,7 +28,7 @@ def step(folder, tokens):
     table["token"], table["slot"] = tokens, BLOCK_ROWS * np.arange(16)
     began = clock.now()
     first.run([(table, np.empty((16, pin.row_bytes), np.uint8))])
-    return Done(clock.now() - began, [[]], sampling_s=first.sampling_s)
+    return Done(clock.now() - began, [[]], first.sampling_s, stopped_s=first.stopped_s)
 
 
 @pytest.fixture
@@ -43,6 +45,7 @@ def steps(tmp_path):
         patch.setenv("RINGSERVE_LLAMA_ENGINE", "torch")
         patch.setattr(functional, "linear", timed)
         patch.setattr(clock, "now", lambda: sum(read) * WEIGHT_S)
+        patch.setattr(time, "clock_gettime", lambda _: clock.now())
         return step(tmp_path, ALIKE), step(tmp_path, VARIED)
 
 
@@ -75,12 +78,41 @@ def test_a_slow_host_is_replaced_even_if_its_rows_gather_on_few_experts(steps):
     assert is_replaced(varied, slow)
 
 
-@pytest.mark.xfail(strict=True, reason="a stop is set aside with the experts' time")
+def stopped(done, stop_s):
+    return Done(done.seconds + stop_s, [[]], done.sampling_s + stop_s, stopped_s=stop_s)
+
+
 def test_a_host_that_keeps_stopping_within_its_experts_is_replaced(steps):
     _, varied = steps
-    stop_s = 4 * varied.seconds
-    stopped = Done(varied.seconds + stop_s, [[]], sampling_s=varied.sampling_s + stop_s)
-    assert is_replaced(varied, stopped)
+    assert is_replaced(varied, stopped(varied, 4 * varied.seconds))
+
+
+def test_a_host_that_loses_a_quarter_of_its_time_within_its_experts_is_not_replaced(steps):
+    _, varied = steps
+    assert not is_replaced(varied, stopped(varied, varied.seconds / 3))
+
+
+@pytest.mark.parametrize("engine", ["native", "torch"])
+def test_time_with_no_processor_is_reported_as_a_stop(tmp_path, monkeypatch, engine):
+    if engine == "torch":
+        pytest.importorskip("torch")
+    monkeypatch.setenv("RINGSERVE_LLAMA_ENGINE", engine)
+    monkeypatch.setattr(clock, "now", lambda: 0)
+    assert not step(tmp_path, VARIED).stopped_s
+    monkeypatch.setattr(clock, "now", count(step=1000).__next__)
+    assert step(tmp_path, VARIED).stopped_s > 1000
+
+
+@known("torch's threads have one processor clock together")
+def test_a_stop_shows_though_several_threads_ran_beside_it(tmp_path, monkeypatch):
+    """Four threads run for a quarter of the time."""
+    pytest.importorskip("torch")
+    monkeypatch.setenv("RINGSERVE_LLAMA_ENGINE", "torch")
+    ticks = count(step=1000)
+    shares = {time.CLOCK_PROCESS_CPUTIME_ID: 1}
+    monkeypatch.setattr(clock, "now", ticks.__next__)
+    monkeypatch.setattr(time, "clock_gettime", lambda which: next(ticks) * shares.get(which, 0.25))
+    assert step(tmp_path, VARIED).stopped_s
 
 
 def test_the_native_kernel_times_its_experts_too(tmp_path, monkeypatch):

@@ -197,7 +197,8 @@ class Slice(Protocol):
 
     It may have `sampling_s`: the time that its last `run`, with the `attach` calls before it, spent
     on work that varies with what the rows hold: logits, sampling and experts. That time is no
-    evidence of a slow host.
+    evidence of a slow host. So it may have `stopped_s` too: for how long its layers, with their
+    experts, had work and no processor.
 
     If a row reads more of the cache than its own block and that of its `previous` slot, the slice
     should have `earlier_blocks(table)`, which returns the blocks that those rows have just read.

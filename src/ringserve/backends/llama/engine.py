@@ -108,6 +108,8 @@ class Engine(Protocol):
     """
     experts_s: float
     """The time that the last `forward` spent in experts. It varies with how many the rows chose."""
+    processor_clock: int
+    """A clock that runs for as long as `forward` gets on, and stands while that is stopped."""
 
     def __init__(
         self,

@@ -6,6 +6,7 @@ vectors, which are small, are checked at the end of their layer.
 
 import enum
 import itertools
+import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
@@ -46,6 +47,7 @@ class Operation(enum.IntEnum):
 class NativeEngine:
     stored: list[Floats] | None = None
     experts_s = 0.0
+    processor_clock = time.CLOCK_THREAD_CPUTIME_ID
 
     def __init__(
         self,

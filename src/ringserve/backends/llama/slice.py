@@ -1,5 +1,6 @@
 """A Llama model's layers with their cache, and the checks of the memory that they read."""
 
+import time
 from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
@@ -24,7 +25,7 @@ class LlamaSlice:
         threads: int,
     ) -> None:
         config = checkpoint.config
-        self.sampling_s = 0.0
+        self.sampling_s = self.stopped_s = 0.0
         self._attach_s = 0.0
         self._embedding = part_of(weights, "embedding")
         self._cache = Cache(config, cache)
@@ -57,15 +58,17 @@ class LlamaSlice:
             x = np.concatenate([rows.view(np.float32) for _, rows in batches])
         tokens: list[Token] = []
         self._stored = []
+        self.stopped_s = 0
         started, layers_s = clock.now(), 0.0
         for part in _passes(table):
-            entered = clock.now()
+            entered, ran_s = clock.now(), self._processor_s()
             self._cache.link(table[part])
             x[part] = self._engine.forward(table[part], x[part])
             if self._engine.stored:
                 self._stored.append((table[part], self._engine.stored))
             # Safeguard: the time of experts is no evidence of a slow host
             layers_s += clock.now() - entered - self._engine.experts_s
+            self.stopped_s += max(0, clock.now() - entered - (self._processor_s() - ran_s))
             chosen = part.start + np.flatnonzero(table["flags"][part] & SAMPLE)
             if self._sampler and len(chosen):
                 tokens += self._sampler.sample(table[chosen], self.logits(x[chosen]))
@@ -83,6 +86,9 @@ class LlamaSlice:
             results.append(tokens[:count])
             del tokens[:count]
         return results
+
+    def _processor_s(self) -> float:
+        return time.clock_gettime(self._engine.processor_clock)
 
     def _embed(self, table: Table) -> Floats:
         rows: Array = self._embedding["rows"][table["token"]]

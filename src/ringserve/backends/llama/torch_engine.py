@@ -10,6 +10,7 @@ import functools
 import itertools
 import platform
 import re
+import time
 import warnings
 from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
@@ -36,6 +37,7 @@ Tensors = dict[str, torch.Tensor]
 
 class TorchEngine:
     experts_s = 0.0
+    processor_clock = time.CLOCK_PROCESS_CPUTIME_ID
 
     def __init__(
         self,

@@ -366,12 +366,20 @@ class Supervisor:
         first = step.buffers[0].batch
         seconds = done.seconds
         layers_s = max(seconds - done.sampling_s, 1e-6)
+        # A stop that the layers' time cannot hold fell within experts.
+        hidden_s = max(0, done.stopped_s - layers_s)
+        ran_s = max(seconds - hidden_s, layers_s)
         if not first.probe or first.number >= CALIBRATING_BATCHES:
             self._timed = self.cost.row_s > 0
         if self._timed:
             # A prompt's steps differ too much with its length for one to be called late.
             if first.lane is Lane.DECODE:
-                self._stalled_s += _stall_s(done.late_s + layers_s, self._layers_cost.of(step.size))
+                self._stalled_s += max(
+                    _stall_s(done.late_s + layers_s, self._layers_cost.of(step.size)),
+                    hidden_s and _stall_s(seconds, max(ran_s, self.cost.of(step.size))),
+                )
+            # The layers bear only their share of it, or a small loss would seem a great one.
+            layers_s *= 1 + hidden_s / ran_s
             unscored = step.size._replace(scored=0)  # Scores must not excuse layers that are slow.
             is_last = self.index == len(self.ring.stages) - 1
             self.cost.observe(step.size if is_last else unscored, seconds)

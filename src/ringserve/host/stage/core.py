@@ -173,7 +173,7 @@ class StageCore:
                 await io.sleep()
         if step.flag:
             io.set_flag(step.flag)
-        return Done(seconds, tokens, aside_s, late_s)
+        return Done(seconds, tokens, aside_s, late_s, getattr(self._layers, "stopped_s", 0))
 
     def _leased(self) -> bool:
         # The lease is read first, so that a pause between the two readings errs on the safe side.

@@ -191,6 +191,8 @@ class Done(Struct, frozen=True, tag=True, array_like=True):
     """How much of that time went on logits and sampling, and on checking the weights and cache."""
     late_s: float = 0
     """Before that time: for how long the stage was free, and had not yet woken to the step."""
+    stopped_s: float = 0
+    """See `backends.interface.Slice`."""
 
 
 class Failed(Struct, frozen=True, tag=True, array_like=True):

@@ -1,0 +1,18 @@
+# A host that kept stopping within its experts was never found
+
+K11. A model found it while it measured [the design for experts](../../decisions/experts.md).
+
+**Cause.** The experts' time is set aside, since it follows the rows. Any stop within it was set aside too.
+
+**Fix.** A slice reports for how long its layers had no processor. What the rest of the step cannot hold of that fell within experts.
+It is a stall if the step took three times both its running time and its usual cost. The layers' cost also rises by the share that was lost.
+A dense model is judged as before.
+
+**Tests.** `test_a_host_that_keeps_stopping_within_its_experts_is_replaced`, whose step now names its stop, and the two after it.
+[On real processes](../../experiments/stuttering_experts.py) the host was replaced after 46 s. Before, nothing had moved or shown in 70 s.
+Each is one run. That scene is no test, since it depends on timing.
+
+**Still open.** The torch engine's work is in a pool of threads, so its clock is the whole process's, and several threads hide a short stop.
+`test_a_stop_shows_though_several_threads_ran_beside_it` is expected to fail. Dividing by the threads would take a small batch for a stop.
+
+**Cost.** Two readings of a clock in each pass.
