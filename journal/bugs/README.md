@@ -242,6 +242,7 @@ and not all of those have an entry.
 - [Full disks on most nodes stopped reports of periods that were already final](usage/full-disks-stop-final-reports.md)
 - [A period that had not begun was complete](usage/future-period-was-complete.md)
 - [A gateway's credential could book rows, or end a host's log](usage/gateway-could-book-rows.md)
+- [A host's credential booked rows to another's ring](usage/host-books-to-another-s-ring.md)
 - [A client that closed only its sending half got tokens that were not billed](usage/half-close-gets-unbilled-tokens.md)
 - [A hedged request's own prompt was billed as cached](usage/hedge-billed-as-cached.md)
 - [Text that the gateway held back and dropped was billed](usage/held-text-billed.md)

@@ -1,15 +1,25 @@
 """A stolen credential reaches no further than its node was assigned, nor past a rotation."""
 
+import json
+from base64 import b64encode
+
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory, Piece
+from ringserve.gateway.requests import Origin
+from ringserve.loader.ledger_view import Answers, News
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster, Settings
-from ringserve.protocol.control import Bound
+from ringserve.protocol.control import Assignment, Bound
 from ringserve.protocol.fence import Tombstones
+from ringserve.protocol.keys import after_return, only_refusing
 from ringserve.protocol.operator import Save, Unload
 from ringserve.protocol.signing import is_granted
+from tests.cli.clients import answered_by
 from tests.loader.world import PIN, World, plan
 
 OLD_KEY_COUNTS = pytest.mark.xfail(
@@ -32,7 +42,7 @@ def rotated(folder, steps=3):
 
 @OLD_KEY_COUNTS
 @pytest.mark.parametrize("steps", [3, 4])
-def test_after_one_rotation_a_leaked_loader_s_key_retires_nothing(folder, steps):
+def test_after_a_rotation_with_no_loader_a_leaked_key_retires_nothing(folder, steps):
     world = World(signer=(leaked := credentials.signer(folder)))
     world.load(plan("a"))
     world.signer = rotated(folder, steps)
@@ -43,7 +53,6 @@ def test_after_one_rotation_a_leaked_loader_s_key_retires_nothing(folder, steps)
     assert world.states() == {1: "serving"}
 
 
-@OLD_KEY_COUNTS
 def test_after_one_rotation_a_leaked_loader_s_key_halts_nothing(folder):
     world = World(signer=(leaked := credentials.signer(folder)))
     world.load(plan("a"))
@@ -115,7 +124,86 @@ def test_after_a_rotation_a_recovery_follows_a_gateway_that_joined_before_the_ha
 @pytest.mark.parametrize("steps", [3, 5, 6, 10])
 def test_after_a_rotation_a_host_s_copy_of_a_key_still_counts(folder, steps):
     copy = credentials.signer(folder).copy(Bound(0, bytes(16), bytes(16), 1))
-    assert rotated(folder, steps).has_copied(copy)
+    (believed,) = rotated(folder, steps).believed_copies([copy])
+    assert believed == (copy if steps == 3 else only_refusing(copy))
+
+
+def test_a_copy_under_a_dropped_key_answers_nothing_and_yields_to_a_sound_one(folder):
+    world = World()
+    world.load(plan("a"))
+    load = world.core.state.live[1].load
+    copy = credentials.signer(folder).copy(Bound(0, bytes(16), 1, bytes(16), 1.8e9, load.load_id))
+    (doubted,) = rotated(folder, 6).believed_copies([copy])
+    assert doubted.generation and not Origin(doubted.load_id, doubted.at).matches(load)
+    assert after_return(doubted, copy) == after_return(copy, doubted) == copy
+
+
+@pytest.mark.parametrize("steps", [3, 4])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_after_one_rotation_a_leaked_loader_s_key_retires_nothing(folder, steps, is_restored):
+    world = World(signer=(leaked := credentials.signer(folder)))
+    world.load(plan("a"))
+    world.signer, thief = rotated(folder, steps), world["h2"]
+    world.core.sign_with(world.signer)
+    world.run(1)
+    thief.known = leaked.sign(replace(thief.known, tombstones=Tombstones(((1, 2**53),))))
+    world.restore(world.backup()) if is_restored else world.restart()
+    world.run(6)
+    if is_restored:
+        world.recover()
+    assert world.core.sure and world.states() == {1: "serving"}
+
+
+def test_a_late_witness_with_the_old_key_still_shows_an_old_store(folder):
+    world = World("h1 h2", signer=credentials.signer(folder))
+    world.load(plan("a", {"east": "h1 h2"}))
+    copy = world.backup()
+    world.set_up(False, "h1", "h2")
+    world.ask(Unload(1))
+    world.set_up(True, "h1", "h2")
+    world["g1"].up, world.signer = False, rotated(folder)
+    world.put_back(copy)
+    world.run(6)
+    assert world.core.sure
+    world.restart()
+    world["g1"].up = True
+    world.run(6)
+    assert "halted" in world.problems() and not world.placed()
+
+
+@pytest.mark.parametrize("part", ["journal", "keys", "ledger"])
+def test_marks_that_most_nodes_forge_halt_no_sound_store(part):
+    world = World("h1 h2 h3 h4", "g1")
+    world.load(plan("a"))
+    for name in "h1", "h2", "h3":
+        world[name].mark = replace(world[name].mark, **{part: 2**53})
+    world.restart()
+    for each in "keys", "ledger":
+        world.core.counted(each, 0)
+    world.run(10)
+    assert "halted" not in world.problems()
+
+
+def test_the_store_remembers_who_has_no_more_need_of_a_leaked_key(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--spare-hosts", "h2")
+    leaked = credentials.signer(folder := Cluster(cluster.folder))
+    cluster.kill("loader")
+    key = b64encode(rotated(folder).signers[0]).decode()
+    cluster.restart("loader")
+    path = cluster.node("h2").state_dir / "assignment.json"
+    wait_for(lambda: json.loads(path.read_text())["known"]["signers"] == [key], "the new key")
+    for name in "loader", "h2":
+        cluster.kill(name)
+    stored = json.loads(path.read_text())
+    known = replace(
+        msgspec.convert(stored["known"], Assignment, str_keys=True),
+        tombstones=Tombstones(((1, 1),)),
+    )
+    path.write_bytes(msgspec.json.encode(stored | {"known": leaked.sign(known)}))
+    for name in "h2", "loader":
+        cluster.restart(name)
+    wait_for(lambda: "unsigned_news" in cluster.problems() or not cluster.stages(), "h2's news")
+    assert answered_by(cluster) == 1
 
 
 def test_a_node_is_granted_its_own_layers_and_only_their_hosts_get_a_url_s_password(folder):
@@ -132,3 +220,20 @@ def test_a_node_is_granted_its_own_layers_and_only_their_hosts_get_a_url_s_passw
     world.run(1)
     assert is_granted(told()["h2"].signers, "agent", "h1", told()["h1"].grant)
     assert not is_granted(told()["h2"].signers, "agent", "h1", old)
+
+
+def test_only_a_sure_loader_tells_the_ledger_whose_rings_are_whose():
+    def assigned():
+        return Answers(world.core).to(News()).journaled.assigned
+
+    world = World("h1 h2")
+    for number, node in enumerate(world.nodes.values(), 1):
+        node.incarnation = number
+    world.load(plan("a", {"east": "h1"}))
+    assert [hosts for _, hosts in assigned().placements] == [("h1",)]
+    assert sorted(assigned().in_touch.values()) == ["g1", "h1", "h2"]
+    world.restore(world.backup())
+    world.run(6)
+    assert not (assigned().placements or assigned().in_touch)
+    world.recover()
+    assert not assigned().placements

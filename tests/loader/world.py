@@ -14,6 +14,7 @@ from ringserve.host.health.links import links
 from ringserve.loader import amendments, marks
 from ringserve.loader.core import TICK_S, Close, Commit
 from ringserve.loader.records import Entry
+from ringserve.loader.renewed import Renewed
 from ringserve.loader.state import State
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.audit import AuditedLoader
@@ -151,6 +152,8 @@ class World:
         """The number of commits with entries to go, and whether the last one reaches the disk."""
         self.crashes = self.clock_error_s = 0
         self._chance = Random(0)
+        self._renewed = {}
+        """By the journal's last entry, so that it goes back with the disk."""
         self.observers = []
         self.progress = []
         self._numbers, self.requests, self._answers = count(1), {}, {}
@@ -175,6 +178,7 @@ class World:
             self.now,
             UNIX_TIME + self.now + self.clock_error_s,
         )
+        self.core.recall(next(filter(None, map(self._renewed.get, self.disk[::-1])), Renewed()))
         self._commit = None
         for node in self.nodes.values():
             node.link = None
@@ -257,6 +261,7 @@ class World:
             self.crashes += 1
             self.restart()
         else:
+            self._renewed[self.disk[-1]] = self.core.renewed
             self.core.committed(self.now)
             self._obey()
 

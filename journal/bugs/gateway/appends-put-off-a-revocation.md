@@ -12,7 +12,7 @@ the file longer.
 
 **Tests.** `tests/gateway/test_keys_saved_slowly.py`.
 
-**What cannot be fixed.** A writer that empties the file, writes half and pauses has made the same calls as one that has
+**Impossible to fix further.** A writer that empties the file, writes half and pauses has made the same calls as one that has
 revoked the other half and keeps its descriptor, which [a tester has done](keys-file-held-open.md) after a rename. The
 second must be obeyed within a second. So the first is too, and a 401 until the writer goes on is better than a revoked
 key that works. `test_a_writer_that_pauses_in_the_keys_file_locks_no_tenant_out` stays an expected failure.

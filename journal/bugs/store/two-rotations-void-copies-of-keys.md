@@ -12,4 +12,6 @@ Found by an independent tester, a model: part `operator`, script `two-rotations-
 
 **Test.** `test_after_a_rotation_a_host_s_copy_of_a_key_still_counts`.
 
-**Cost.** A leaked loader's key with a current host's credential can plant a key after a recovery, as a gateway's credential can.
+**Cost.** At first a leaked loader's key, with a current host's credential, could plant a binding with them. Now such a copy names no load,
+so it only gets its key refused, and a sound copy overrules it: `test_a_copy_under_a_dropped_key_answers_nothing_and_yields_to_a_sound_one`.
+An honest resend is then refused too, even if its load still serves.

@@ -45,6 +45,7 @@ from ringserve.loader.instructions import Commit as Commit
 from ringserve.loader.instructions import Send as Send
 from ringserve.loader.journal import Journal
 from ringserve.loader.outlook import Outlook
+from ringserve.loader.renewed import Renewed
 from ringserve.loader.review import Review
 from ringserve.loader.shares import Sharing
 from ringserve.loader.state import State
@@ -156,6 +157,8 @@ class Loader:
         self.durable: Mark | None = None
         """The mark of the last commit."""
         self._mark = Mark(0, 0)
+        self.renewed = Renewed()
+        """The store keeps it, as it is once a commit has succeeded."""
         self.announced = 0
         """The ledger's count in the last mark that went to every node at once."""
         self._to_announce = 0
@@ -247,6 +250,12 @@ class Loader:
     @property
     def signer(self) -> Signer:
         return self._signer
+
+    def recall(self, renewed: Renewed) -> None:
+        """Take the store's note, before any node joins."""
+        self.renewed = renewed
+        if renewed.mark:
+            self.marks.check(renewed.mark, "a loader")
 
     def sign_with(self, signer: Signer) -> None:
         """After a rotation, every node gets its assignment again under the new keys."""
@@ -363,7 +372,8 @@ class Loader:
         earlier = self.fleet.nodes[node.role].get(node.hello.name)
         if earlier is not node and self.objection(now, node.hello):
             return self._close(now, node.link)
-        signer = self._signer
+        is_renewed = self.renewed.has(key, self._signer)
+        signer = self._signer.without_ended_keys if is_renewed else self._signer
         # Safeguard: only signed news is merged
         known = join.known and signer.believed(join.known)
         presented = [Mark(known.term, known.sequence)] if known else []
@@ -382,7 +392,7 @@ class Loader:
             self.marks.weigh_news(join.known, key)
             return self._close(now, node.link)
         if join.mark and join.mark not in presented:
-            self.marks.weigh(join.mark, key)
+            self.marks.weigh(join.mark, key, is_renewed=is_renewed)
         if earlier and earlier is not node:
             self._close(now, earlier.link)
         if node.role == "agent":
@@ -471,6 +481,9 @@ class Loader:
         if self.sure and not self.listening:
             self._confirm_nodes(now)
         self._mark = self.marks.newest()
+        if self.sure and not self.listening:
+            joined = ((role, name) for role, nodes in self.fleet.nodes.items() for name in nodes)
+            self.renewed = self.renewed.after(joined, self._signer, self._mark)
         self._unsnapshotted += len(journal.unsaved)
         snapshot = None
         if journal.unsaved and self._unsnapshotted >= SNAPSHOT_ENTRIES:

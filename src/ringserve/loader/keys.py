@@ -195,7 +195,7 @@ class KeyService:
         page, state, signer = self._pages[link], self._core.state, self._core.signer
         if page.keys:
             # Safeguard: a host's copy of a key is signed
-            keys = filter(signer.has_copied, page.keys) if _is_host(link) else page.keys
+            keys = signer.believed_copies(page.keys) if _is_host(link) else page.keys
             await self._call(worker, partial(self._keys.take_back, keys))
             link.send(SendKeys(page.recovered_at))
         elif _is_host(link) or not state.recoveries or ends_whole_log(page, state.terms[0].term):

@@ -14,6 +14,7 @@ from ringserve.loader.core import Loader
 from ringserve.protocol.handshake import Hello, LinkError
 from ringserve.protocol.operator import Problem
 from ringserve.usage.ledger import Journaled
+from ringserve.usage.remit import Assigned
 
 ENDED = "this loader no longer leads"
 
@@ -67,9 +68,10 @@ class Answers:
         recovered = state.recoveries[-1].at if state.recoveries else 0
         named = [("agent", name) for each in state.recoveries[-1:] for name in each.agents]
         named += (("gateway", name) for each in state.recoveries[-1:] for name in each.gateways)
+        assigned = runs.assigned(state, core.fleet) if core.sure else Assigned()
         told, self._told = (
             self._told,
-            Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named)),
+            Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named), assigned),
         )
         nodes = core.fleet.nodes.values()
         return Word(

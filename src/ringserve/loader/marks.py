@@ -77,6 +77,7 @@ class Marks:
         """The term and sequence of the last lost entry that each witness has seen."""
         self._earlier_runs = set(journal.state.runs)
         self._unverified: dict[tuple[NodeRole, str], Mark] = {}
+        self._could_prove: set[tuple[NodeRole, str]] = set()
         self.said_retired: dict[tuple[NodeRole, str], Tombstones] = {}
         """What `weigh_news` was told. It retires nothing, but `recover` does not go against it."""
         self.origin: Origin = "same"
@@ -102,13 +103,16 @@ class Marks:
             for part in PARTS:
                 self._owe(part, getattr(mark, part), who)
 
-    def weigh(self, mark: Mark, node: tuple[NodeRole, str]) -> None:
+    def weigh(self, mark: Mark, node: tuple[NodeRole, str], *, is_renewed: bool) -> None:
         """Take a mark that may be forged, or signed with a key that rotations have since dropped.
 
-        It is one node's word, so it counts as that node's vote for the store or against it.
+        It is one node's word, so it counts as that node's vote for the store or against it. A
+        node that is `Renewed` could prove a loss, and so gets no vote against the store.
         """
         if node in self._enrolled and node not in self._fleet.heard:
             self._unverified[node] = mark
+            if is_renewed:
+                self._could_prove.add(node)
             self._count_doubters()
 
     def weigh_news(self, known: Assignment, node: tuple[NodeRole, str]) -> None:
@@ -119,7 +123,7 @@ class Marks:
 
     def _count_doubters(self) -> None:
         parts = {node: lacking(self._journal.state, m) for node, m in self._unverified.items()}
-        doubters = sorted(node for node, part in parts.items() if part)
+        doubters = sorted(node for node in parts.keys() - self._could_prove if parts[node])
         is_suspect = self.origin == "copied" or self.missed_rotations
         # Safeguard: marks that cannot be verified still vote
         if doubters and (is_suspect or 2 * len(doubters) >= len(self._enrolled)):
@@ -183,7 +187,8 @@ class Marks:
         )
 
     def _owe(self, part: Part, commits: int, who: str) -> None:
-        if commits > self._owed[part]:
+        is_first_witness = commits == self._owed[part] and self._seen_by[part] == "a loader"
+        if commits > self._owed[part] or is_first_witness:
             self._owed[part], self._seen_by[part] = commits, who
         # Safeguard: the keys and the ledger hold what was marked
         if part in self._counts and self._counts[part] < self._owed[part]:

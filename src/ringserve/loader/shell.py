@@ -146,9 +146,9 @@ class Leadership:
             # Safeguard: the core hears of a commit after the store
             weakness = await worker.call(partial(store.commit, commit))
             self._note_weakness(weakness)
-            key = self.core.signer.signers[0]
-            if self.core.sure and not (is_trusted and key == store.signed_with):
-                await worker.call(partial(store.trust, key))
+            notes = self.core.signer.signers[0], self.core.renewed
+            if self.core.sure and not (is_trusted and notes == (store.signed_with, store.renewed)):
+                await worker.call(partial(store.trust, *notes))
                 is_trusted = True
             self.term = commit.term
             self.core.committed(clock.now())
@@ -289,6 +289,7 @@ class LoaderNode:
         core = Loader(name, self._signer, term, state, clock.now(), time.time(), replayed)
         core.marks.origin = store.origin
         core.marks.missed_rotations = self._signer.has_dropped(store.signed_with)
+        core.recall(store.renewed)
         if self._mark:
             core.marks.check(self._mark, f"loader {name}")
         self._become(leadership := Leadership(core, term, self._location))

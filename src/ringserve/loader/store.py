@@ -20,6 +20,7 @@ from ringserve.loader import checksums, marks, reserve
 from ringserve.loader.core import Commit
 from ringserve.loader.election import Lead
 from ringserve.loader.records import Entry, Record
+from ringserve.loader.renewed import Renewed
 from ringserve.loader.state import State
 from ringserve.protocol.marks import next_term
 from ringserve.system import sql_seal
@@ -132,6 +133,7 @@ class Store:
         """As of the last claim."""
         self.signed_with = b""
         """The public key of the last loader that was sure of this store. 0.9.0 noted none."""
+        self.renewed = Renewed()
 
     def _room(self, payload_bytes: int = 0) -> AbstractContextManager[None]:
         """Put this around whatever may write to a SQLite journal. Opening one does."""
@@ -208,10 +210,11 @@ class Store:
         noted = dict(database.execute("SELECT * FROM whereabouts"))
         self.origin = "same" if database.whereabouts("leader") in noted else "copied"
         self.signed_with = bytes.fromhex(noted.get("key", ""))
+        self.renewed = msgspec.json.decode(noted.get("renewed", "{}"), type=Renewed)
 
-    def trust(self, signed_with: bytes = b"") -> None:
+    def trust(self, signed_with: bytes = b"", renewed: Renewed | None = None) -> None:
         """The nodes have shown their marks, and the precautions for `origin` are journaled."""
-        self.signed_with = signed_with
+        self.signed_with, self.renewed = signed_with, renewed or Renewed()
         with self._room(), self._database.transaction():
             self._note_whereabouts()
 
@@ -221,6 +224,7 @@ class Store:
             sql_seal.seal(database.lock_path, self._beat)
         database.execute("DELETE FROM whereabouts")
         rows = [(database.whereabouts("leader"), ""), ("key", self.signed_with.hex())]
+        rows.append(("renewed", msgspec.json.encode(self.renewed).decode()))
         database.execute_many("INSERT INTO whereabouts VALUES (?, ?)", rows)
 
     def _old_rows(self) -> list[tuple[int, bytes]]:

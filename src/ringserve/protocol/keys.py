@@ -28,6 +28,7 @@ PAGE = 1000
 """The most keys in one `KeyPage`."""
 MAX_ASKERS = 32
 NONE_RETIRED = Tombstones()
+NO_SUCH_LOAD = 2**63 - 1
 
 
 class ForKeyLog(Struct, frozen=True, tag=True):
@@ -82,6 +83,11 @@ def after_return(held: Bound | None, logged: Bound) -> Bound:
     """
     later = held if held and held.generation and held.at >= logged.at else logged
     return later if later.askers is None else replace(later, askers=None)
+
+
+def only_refusing(copy: Bound) -> Bound:
+    """For a copy that may be forged. A sound one is that little later, and so overrules it."""
+    return replace(copy, load_id=NO_SUCH_LOAD, at=math.nextafter(copy.at, 0))
 
 
 def ends_whole_log(page: KeyPage, recovered_in: int) -> bool:

@@ -13,8 +13,9 @@ Signed news is true for ever, and merges in any order, so replaying it gains not
 """
 
 import zlib
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import msgspec
 from cryptography.exceptions import InvalidSignature
@@ -23,6 +24,7 @@ from msgspec.structs import replace
 
 from ringserve.protocol.control import Assignment, Bound, Seal
 from ringserve.protocol.fence import Move, Notice, Refused, RingId
+from ringserve.protocol.keys import only_refusing
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.weights import Grant
 
@@ -60,6 +62,15 @@ class Signer:
     def signers(self) -> tuple[bytes, ...]:
         return tuple(dict.fromkeys((self.key.public_key().public_bytes_raw(), *self.others)))
 
+    @cached_property
+    def era(self) -> tuple[bytes, ...]:
+        """It changes when a rotation brings a new key, and when it ends the old one."""
+        return self.signers[0], *self.ended
+
+    @cached_property
+    def without_ended_keys(self) -> "Signer":
+        return Signer(self.key, self.others)
+
     def has_dropped(self, public_key: bytes) -> bool:
         return bool(public_key) and public_key not in self._believed_keys
 
@@ -93,8 +104,12 @@ class Signer:
     def copy(self, key: Bound) -> Bound:
         return replace(key, signature=self.key.sign(_key_wording(key)))
 
-    def has_copied(self, key: Bound) -> bool:
-        return _signed(self._believed_keys + self.dropped, key.signature, _key_wording(key))
+    def believed_copies(self, copies: Iterable[Bound]) -> Iterator[Bound]:
+        for copy in copies:
+            if _signed(self._believed_keys, copy.signature, _key_wording(copy)):
+                yield copy
+            elif _signed(self.dropped, copy.signature, _key_wording(copy)):
+                yield only_refusing(copy)
 
     def _unsealed(self, seal: Seal) -> Assignment | None:
         # Safeguard: a seal is checked
