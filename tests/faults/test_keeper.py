@@ -8,11 +8,14 @@ import signal
 
 import pytest
 
+from ringserve.host.stage.blocks import _seals_end
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive, send_signal, title
 from ringserve.proof.sickness import noted, unkillable
 from ringserve.proof.watch import settle
+from ringserve.protocol.plan.schema import Limits
+from ringserve.rows import cache_blocks
 from tests.backends.plug_ins import OWN_MEMORY, install
 from tests.faults.scenario import (
     BRISK,
@@ -145,8 +148,9 @@ def test_memory_that_changes_under_a_running_stage_changes_no_answer(cluster, st
 
 
 def seals_end(cache):
-    """Where the second run of written pages starts."""
-    return os.lseek(cache.fileno(), os.lseek(cache.fileno(), 0, os.SEEK_HOLE), os.SEEK_DATA)
+    """Where the first written page after the seals starts."""
+    end = _seals_end(cache_blocks(Limits().cache_rows))
+    return os.lseek(cache.fileno(), end, os.SEEK_DATA)
 
 
 def test_a_second_crash_during_recovery_gets_fresh_memory(cluster, start):

@@ -8,8 +8,12 @@ import socket
 import subprocess
 import threading
 import time
+from collections import defaultdict
 from dataclasses import replace
+from email.utils import formatdate
 from functools import partial
+from http.server import BaseHTTPRequestHandler
+from itertools import cycle
 from types import SimpleNamespace
 
 import pytest
@@ -327,8 +331,8 @@ def test_a_half_upload_over_the_running_release_is_refused_whatever_its_times(
     assert "generation 4" in cluster.run("load", plan.path).stdout.lower()
 
 
-def test_a_release_with_an_unchanged_shard_loads_from_a_source_with_no_times(
-    cluster, tmp_path, web
+def test_a_release_with_an_unchanged_shard_loads_by_the_advice_that_it_gets(
+    cluster, tmp_path, web, monkeypatch
 ):
     folder, new = (tiny_model(tmp_path / f"v{seed}", seed=seed, shards=3) for seed in (1, 2))
     for path in tmp_path.glob("v?/*"):
@@ -336,6 +340,16 @@ def test_a_release_with_an_unchanged_shard_loads_from_a_source_with_no_times(
     web.folder, web.etag = folder, by_content
     cluster.up(plan := cluster.plan(ring("east", "h1", 3), model=web.url))
     shutil.copy2(new / "model-0.safetensors", folder)
+    refusal = cluster.run("load", plan.path, check=False).stderr
+    assert "plan manifest" in refusal and "touch" not in refusal
+
+    lags, now = defaultdict(lambda: cycle((1, 3))), time.time()
+
+    def by_two_mirrors(request, modified=None):
+        is_date = modified is None  # Each response also says when it was sent.
+        return formatdate(now if is_date else now + next(lags[request.path]), usegmt=True)
+
+    monkeypatch.setattr(BaseHTTPRequestHandler, "date_time_string", by_two_mirrors)
     assert cluster.json("load", plan)["generation"] == 2
 
 

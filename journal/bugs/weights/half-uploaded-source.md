@@ -36,5 +36,7 @@ An independent tester, a model, found two more in the part `fixes-weights`:
 - `half-upload-passes-after-a-rollback.py`. The command followed a rollback to its target, which the source no longer held, and found
   nothing after an `unload`. The loader now gives the last load that read the source, whatever became of it:
   `test_a_half_upload_over_a_release_that_no_longer_runs_is_refused`.
-- `whole-release-refused-with-no-times.py`. An unknown time was taken for 1970, so `touch` did not help. Such shards now count for
-  nothing, as in the first rule: `test_a_release_with_an_unchanged_shard_loads_from_a_source_with_no_times`.
+- `whole-release-refused-with-no-times.py`. Mirrors' times were ignored, so the advised `touch` did not help. They now count
+  in this comparison. Passing over shards with no time was tried first, and let the first script's half upload in. With no times
+  the two scenes look alike, so the refusal stays, and advises only a manifest: the script's `--timeless` still exits with 1.
+  The test is `test_a_release_with_an_unchanged_shard_loads_by_the_advice_that_it_gets`.

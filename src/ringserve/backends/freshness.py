@@ -30,6 +30,7 @@ from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Inventory
 from ringserve.backends.pieces import HASHING_THREADS, read_range
 from ringserve.backends.remote import MissingError, RefusedError, Source, Version, is_url
+from ringserve.backends.uploads import Written
 from ringserve.system.files import stamp
 
 K = TypeVar("K")
@@ -105,6 +106,12 @@ def version_at_source(folder: Path, inventory: Inventory, name: str) -> Version:
     if receipt and receipt.mirrored:
         return replace(receipt.version, modified=0)
     return receipt.version if receipt else Folder(folder).peek(name)
+
+
+def written_at_source(folder: Path, inventory: Inventory, name: str) -> Written:
+    receipt = receipt_of(folder, name) if inventory.copy else None
+    version = receipt.version if receipt else Folder(folder).peek(name)
+    return Written(version.size, version.modified, bool(receipt and receipt.mirrored))
 
 
 def take_traits(folder: Path, inventory: Inventory) -> dict[str, Traits | None]:

@@ -9,11 +9,18 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from ringserve.backends.inventory import Inventory
-from ringserve.backends.remote import Version
 
 PAUSE_S = 60
 SLOWEST_BYTES_PER_S = 1_000_000
 """One shard follows another within a pause and the time to send the largest at this rate."""
+
+
+class Written(NamedTuple):
+    size: int
+    modified: int
+    """0 if the source does not say."""
+    is_mirrored: bool
+    """Each mirror has its own times, so those of two files cannot be compared."""
 
 
 class Release(NamedTuple):
@@ -23,13 +30,14 @@ class Release(NamedTuple):
     loaded_at: float
 
 
-def shards_of(files: Mapping[str, Version]) -> dict[str, Version]:
+def shards_of(files: Mapping[str, Written]) -> dict[str, Written]:
     return {name: each for name, each in files.items() if name.endswith(".safetensors")}
 
 
-def uneven(files: Mapping[str, Version]) -> str:
+def uneven(files: Mapping[str, Written]) -> str:
     """Say which shards were written far apart, if any were."""
-    shards = {name: each for name, each in shards_of(files).items() if each.modified}
+    dated = {name: each for name, each in files.items() if each.modified and not each.is_mirrored}
+    shards = shards_of(dated)
     largest = max((each.size for each in shards.values()), default=0)
     times = sorted((each.modified, name) for name, each in shards.items())
     for (then, older), (now, newer) in pairwise(times):
@@ -41,20 +49,18 @@ def uneven(files: Mapping[str, Version]) -> str:
     return ""
 
 
-def partly_replaced(files: Mapping[str, Version], now: Inventory, before: Release) -> str:
-    """Name a shard that nobody has written since that release, if another has changed."""
+def partly_replaced(files: Mapping[str, Written], now: Inventory, before: Release) -> str:
+    """Name a shard that nobody is known to have written since then, if another has changed."""
 
     def digests(inventory: Inventory, name: str) -> list[str]:
         return [piece.digest for piece in inventory.pieces if inventory.path(piece) == name]
 
     shards = shards_of(files)
     changed = {name for name in shards if digests(now, name) != digests(before.inventory, name)}
-    # A time of 0 is unknown.
-    old = {name for name, each in shards.items() if 0 < each.modified <= before.loaded_at}
-    left = old - changed
+    left = {name for name in shards.keys() - changed if shards[name].modified <= before.loaded_at}
     if not (changed and left):
         return ""
     return (
-        f"{min(changed)} has changed since the last load, and {min(left)} has not been written, "
+        f"{min(changed)} has changed since the last load, and {min(left)} has not, "
         "so the model may be only partly uploaded"
     )

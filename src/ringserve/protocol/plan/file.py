@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from ringserve.backends import hub
 from ringserve.backends.folder import CONFIG, is_present
 from ringserve.backends.footprint import Footprint
-from ringserve.backends.freshness import Look, View, compare, take_traits, version_at_source, view
+from ringserve.backends.freshness import Look, View, compare, take_traits, view, written_at_source
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.inventory import Inventory
 from ringserve.backends.pieces import MANIFEST, take_inventory, unchanging
@@ -27,8 +27,8 @@ from ringserve.backends.registry import (
     renewed,
     resolve_model,
 )
-from ringserve.backends.remote import MissingError, Source, Version, is_url, public
-from ringserve.backends.uploads import Release, partly_replaced, shards_of, uneven
+from ringserve.backends.remote import MissingError, Source, is_url, public
+from ringserve.backends.uploads import Release, Written, partly_replaced, shards_of, uneven
 from ringserve.protocol.plan import manifest
 from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.manifest import Manifest
@@ -78,7 +78,7 @@ def make_manifest(path: Path) -> Manifest:
 
 def _pin_model(
     path: Path, written: Plan, *, with_traits: bool = False
-) -> tuple[Manifest, dict[str, Version]]:
+) -> tuple[Manifest, dict[str, Written]]:
     """Also give the files' versions, unless something says that they belong together."""
     base = path.absolute().parent
     with ExitStack() as held:
@@ -88,7 +88,7 @@ def _pin_model(
 
 def _pin_folder(
     folder: Path, written: Plan, base: Path, with_traits: bool
-) -> tuple[Manifest, dict[str, Version]]:
+) -> tuple[Manifest, dict[str, Written]]:
     backend, model = backend_for(folder), public(written.model)
     settings = own_settings(written.settings, backend.settings_table)
     with unchanging(folder) as read:
@@ -100,7 +100,7 @@ def _pin_folder(
         elif hub.is_name(model, base):
             inventory = replace(inventory, hub=hub.commit_url(model, folder.name))
         traits = take_traits(folder, inventory) if with_traits else {}
-        files = {name: version_at_source(folder, inventory, name) for name, _ in inventory.files}
+        files = {name: written_at_source(folder, inventory, name) for name, _ in inventory.files}
         # A commit is whole, and a manifest that is being made replaces the folder's.
         is_whole = inventory.hub or (not with_traits and _check_own_manifest(folder, inventory))
     where = model if is_url(model) else str(folder)
@@ -110,12 +110,13 @@ def _pin_folder(
     return made, {} if len(shards_of(files)) < 2 or is_whole else files
 
 
-def _refuse_half_upload(files: dict[str, Version], pin: Pin, before: Release | None) -> None:
+def _refuse_half_upload(files: dict[str, Written], pin: Pin, before: Release | None) -> None:
     assert pin.inventory
     if doubt := uneven(files) or (before and partly_replaced(files, pin.inventory, before)):
+        touch = "`touch` them all or " * all(each.modified for each in shards_of(files).values())
         raise PlanError(
-            f"{doubt}; let the upload end, or if these shards belong together, `touch` them all "
-            f"or put the output of `ringserve plan manifest` beside them as {MANIFEST}"
+            f"{doubt}; let the upload end, or if these shards belong together, {touch}"
+            f"put the output of `ringserve plan manifest` beside them as {MANIFEST}"
         )
 
 
