@@ -157,6 +157,7 @@ and not all of those have an entry.
 - [A dump that was restored under a running leader went unnoticed](store/dump-restored-under-a-leader.md)
 - [A leaked loader's key could retire every load after a rotation](store/ended-key-is-believed.md)
 - [A host that was given up before `recover` never became a spare](store/given-up-host-forgotten.md)
+- [The store did not fail over while a member ran 0.9.0](store/half-upgraded-store-does-not-fail-over.md)
 - [A halted loader told the operator to accept a gap, and a test failed now and then](store/halt-asks-for-what-it-refuses.md)
 - [A hung asynchronous replica stopped the loader, and `unload`](store/hung-asynchronous-replica.md)
 - [Nodes needed 13 to 23 s to leave a hung leader behind a shared address](store/hung-leader-behind-one-address.md)
@@ -192,6 +193,7 @@ and not all of those have an entry.
 - [Two rotations before `recover` lost the running load](store/two-rotations-before-recover.md)
 - [Two rotations voided the hosts' copies of keys](store/two-rotations-void-copies-of-keys.md)
 - [After a restore, a load completed while an absent gateway served a lost one](store/load-completes-beside-a-lost-ring.md)
+- [A replica whose files went back under its running member was promoted](store/old-files-under-a-running-member.md)
 - [A recovery made a spare of a host that the operator had replaced](store/recovery-undoes-a-replace.md)
 - [A repeated `recover` ignored its options](store/repeated-recover-ignores-options.md)
 - [Other writers could use up the journal's reserve](store/reserve-taken.md)

@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 import psutil
 import pytest
 
-from ringserve.loader.replicated import etcd, old_primary, promotion
+from ringserve.loader.replicated import disk, etcd, old_primary, promotion
 from ringserve.proof.local import wait_for
 from ringserve.proof.processes import alive, send_signal, title
 from ringserve.system.sql import Database, StoreError
@@ -188,5 +188,52 @@ def test_a_replica_on_an_old_disk_does_not_outvote_a_primary_that_is_late(store,
     for node in old, behind:
         start_replica(store, node)
     assert not is_promoted(store, old, primary)
+    store.start(primary)
+    assert commit(store, 2) == {1, 2}
+
+
+def test_a_server_that_restarts_on_old_files_under_its_member_is_not_promoted(store):
+    primary, behind, old = servers(store)
+    data, copy = old.state_dir / "data", old.state_dir.with_name("disk-old")
+
+    def server():
+        postmaster = psutil.Process(int((data / "postmaster.pid").read_text().split()[0]))
+        return [postmaster, *postmaster.children()]
+
+    def look():
+        return promotion.look_at(copy.with_name("store") / old.address, old.address)
+
+    def have_joined():
+        return all(
+            disk.reports(store._asker, [n.address])[n.address].joined_at for n in (old, behind)
+        )
+
+    wait_for(have_joined, "the replicas to meet the primary")
+    with store._network.cut(store.machine(behind)):
+        send_signal(paused := server(), signal.SIGSTOP)
+        subprocess.run(["cp", "-a", data, copy], check=True)
+        send_signal(paused, signal.SIGCONT)
+        commit(store, 1)
+        kill(primary)
+        send_signal(member := old.family(), signal.SIGSTOP)
+        send_signal(crashed := server(), signal.SIGKILL)
+        wait_for(lambda: not any(map(alive, crashed)), "the server to end")
+        shutil.rmtree(data)
+        copy.rename(data)
+        send_signal(member, signal.SIGCONT)
+        wait_for(look, "the server to run again")
+    logs = [node.state_dir.with_suffix(".txt") for node in (old, behind)]
+    sizes = [len(log.read_text()) for log in logs]
+
+    def leads():
+        said = (store._ask(store.machine(node), PATRONI, "/patroni") for node in (old, behind))
+        return any(each and each.get("role") == "primary" for each in said)
+
+    def waits():
+        news = (log.read_text()[size:] for log, size in zip(logs, sizes, strict=True))
+        return any(f"waiting for {primary.address}, which" in each for each in news)
+
+    wait_for(lambda: waits() or leads(), "an heir to decide")
+    assert not leads()
     store.start(primary)
     assert commit(store, 2) == {1, 2}

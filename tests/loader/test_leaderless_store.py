@@ -117,3 +117,25 @@ def test_after_a_blackout_the_last_primary_seconds_a_replica_without_the_third(m
     monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
     monkeypatch.setattr(disk.etcd, "read", lambda *_: {})
     assert promotion.is_seconded(None, None, "heir", ["gone", "last"], keys)
+
+
+@pytest.mark.parametrize(
+    ("report", "noted", "counts"),
+    [
+        ({"joined_at": (1, 1), "server": "this"}, 6, True),
+        ({"joined_at": (1, 1), "server": "the one before"}, 5, False),
+        ({"joined_at": None, "server": "this"}, 5, False),
+        pytest.param({}, 5, True, id="0.9.0"),
+        pytest.param({}, 6, False, id="0.9.0, behind"),
+    ],
+)
+def test_a_report_vouches_only_for_the_server_that_it_is_of(monkeypatch, report, noted, counts):
+    logs = dict.fromkeys(("heir", "other"), promotion.Replica((1, 5), frozenset(), server="this"))
+    said = dict.fromkeys(logs, json.encode({"health": disk.Health.SOUND} | report))
+    late = promotion.Replica((1, 6), frozenset())
+    monkeypatch.setattr(promotion, "PATIENCE_S", 10 if counts else 0.5)
+    monkeypatch.setattr(promotion, "tell", lambda _: logs.update(last=late))
+    monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
+    monkeypatch.setattr(disk.etcd, "read", lambda *_: said)
+    keys = {"status": f'{{"optime": {noted}}}'}
+    assert promotion.is_seconded(None, None, "heir", ["other", "last"], keys) == counts

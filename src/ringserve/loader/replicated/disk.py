@@ -43,8 +43,20 @@ class Report(Struct, frozen=True):
     health: Health = Health.FAILED
     is_empty: bool = False
     joined_at: tuple[int, int] | None = None
-    """The primary's timeline and end of log, once this member had started. Its disk may be an old
+    """The primary's timeline and end of log, once `server` had started. Its disk may be an old
     one, and lack what it had confirmed up to there, but it has all that it confirmed since."""
+    server: str | None = None
+    """See `server_of`."""
+
+    @property
+    def predates_joins(self) -> bool:
+        """Its process is of 0.9.0. Members restart in turn, so an upgrade passes through that."""
+        return self.health != Health.FAILED and self.server is None
+
+
+def server_of(pid_file: str) -> str:
+    """What tells one start of PostgreSQL from the next: its process, folder and time."""
+    return " ".join(pid_file.splitlines()[:3])
 
 
 def reports(asker: Asker, hosts: Sequence[str]) -> Mapping[str, Report]:
@@ -59,7 +71,10 @@ def look(state_dir: Path) -> Report:
         os.fsync(file.fileno())
     has_room = shutil.disk_usage(state_dir).free >= LEAST_FREE_BYTES
     is_empty = "data" not in os.listdir(state_dir) or not os.listdir(state_dir / "data")
-    return Report(Health.SOUND if has_room else Health.NEARLY_FULL, is_empty)
+    server = ""
+    with suppress(FileNotFoundError):
+        server = server_of((state_dir / "data" / "postmaster.pid").read_text(errors="replace"))
+    return Report(Health.SOUND if has_room else Health.NEARLY_FULL, is_empty, server=server)
 
 
 def _primary_place(asker: Asker, hosts: Sequence[str]) -> tuple[int, int] | None:
@@ -84,9 +99,11 @@ def probe(asker: Asker, host: str, hosts: Sequence[str], state_dir: Path) -> thr
             time.sleep(PROBE_S)
 
     def keep_telling() -> NoReturn:
-        joined_at = None
+        joined_at = server = None
         while True:
             report = found.get()
+            if report.server != server:
+                joined_at, server = None, report.server
             joined_at = joined_at or _primary_place(asker, hosts)
             text = json.encode(replace(report, joined_at=joined_at)).decode()
             with suppress(NoAnswerError):

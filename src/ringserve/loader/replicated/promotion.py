@@ -4,7 +4,7 @@ Patroni compares the replicas before one takes the lock. But an old primary that
 can still have commits confirmed by the other replica. So Patroni runs this module once it has the
 lock, and promotes only when a second server has turned away from all others and is not ahead.
 
-A member may have started on an old disk, and so lack commits that it once confirmed. Its word
+A server may have started on an old disk, and so lack commits that it once confirmed. Its word
 counts only if it has since met a primary, and the new one's log reaches as far as that one's did.
 Otherwise the store waits for the third member, unless that says that its folder is empty.
 """
@@ -27,6 +27,7 @@ RETRY_S = 0.1
 PATIENCE_S = 10.0
 """How long the others get to notice who has the lock."""
 COPIED_FROM = "SELECT COALESCE(pg_read_file('backup_label.old', 0, 4096, true), '')"
+PID_FILE = "SELECT pg_read_file('postmaster.pid')"
 SOURCES = (
     "SELECT current_setting('primary_conninfo'),"
     " (SELECT COALESCE(sender_host, '') FROM pg_stat_wal_receiver) WHERE pg_is_in_recovery()"
@@ -43,6 +44,8 @@ class Replica(NamedTuple):
     """The hosts from which it may get more."""
     is_new: bool = False
     """It copied a server that has not been promoted since, so it knows only what that one does."""
+    server: str | None = None
+    """See `disk.server_of`."""
 
 
 def look_at(folder: Path, host: str) -> Replica | None:
@@ -54,6 +57,7 @@ def look_at(folder: Path, host: str) -> Replica | None:
         with psycopg.connect(login, autocommit=True) as server:
             row = server.execute(SOURCES).fetchone()
             [(label,)] = server.execute(COPIED_FROM).fetchall()
+            [(pid_file,)] = server.execute(PID_FILE).fetchall()
         if row:
             sources = {psycopg.conninfo.conninfo_to_dict(row[0]).get("host"), row[1]} - {None}
             # Second, so that it covers all that came from earlier sources.
@@ -61,7 +65,7 @@ def look_at(folder: Path, host: str) -> Replica | None:
                 [(_, timeline, end, _)] = log.execute("IDENTIFY_SYSTEM").fetchall()
             place = int(timeline), old_primary.position(end)
             is_new = "FROM: standby" in label and f"START TIMELINE: {timeline}\n" in label
-            return Replica(place, frozenset(map(str, sources)), is_new)
+            return Replica(place, frozenset(map(str, sources)), is_new, disk.server_of(pid_file))
     return None
 
 
@@ -84,6 +88,13 @@ def _last_primary(keys: Mapping[str, str]) -> object:
     return json.loads(keys.get("sync") or "{}").get("leader")
 
 
+def _owed(report: disk.Report, replica: Replica, noted: tuple[int, int]) -> tuple[int, int] | None:
+    """Up to where that server may lack what it has confirmed, if that is known."""
+    if report.predates_joins:
+        return noted
+    return report.joined_at if report.server == replica.server else None
+
+
 def is_seconded(
     asker: Asker, folder: Path, host: str, others: Sequence[str], keys: Mapping[str, str]
 ) -> bool:
@@ -92,12 +103,14 @@ def is_seconded(
     ahead: dict[str, bool] = {}
     followers: set[str] = set()
 
-    def makes_up_for_old_disks(own: Replica, other: str) -> bool:
-        if other == _last_primary(keys) and own.place >= old_primary.noted_place(keys):
+    def makes_up_for_old_disks(own: Replica, other: str, theirs: Replica) -> bool:
+        noted = old_primary.noted_place(keys)
+        if other == _last_primary(keys) and own.place >= noted:
             return True  # It could itself have led with no second.
         with suppress(NoAnswerError):
             disks = disk.reports(asker, [host, *others])
-            return all(at and at <= own.place for at in (disks[m].joined_at for m in (host, other)))
+            owed = _owed(disks[host], own, noted), _owed(disks[other], theirs, noted)
+            return all(place and place <= own.place for place in owed)
         return False
 
     def follow(other: str) -> None:
@@ -106,7 +119,8 @@ def is_seconded(
                 ahead[other] = theirs.place > own.place
                 if theirs.sources <= {host} and not ahead[other]:
                     followers.add(other)
-                    if not (own.is_new or theirs.is_new) and makes_up_for_old_disks(own, other):
+                    is_copy = own.is_new or theirs.is_new
+                    if not is_copy and makes_up_for_old_disks(own, other, theirs):
                         seconded.set()
 
     for other in others:  # Each by itself, since one of them is most likely silent.
