@@ -85,6 +85,28 @@ def test_a_load_is_recovered_from_its_hosts_when_the_gateway_is_lost_with_the_st
     assert (placed(cluster), ask(cluster).json()["choices"]) == (stages, answer)
 
 
+def test_a_canary_that_was_promoted_since_the_copy_is_recovered_as_promoted(cluster):
+    cluster.up(cluster.plan(EAST))
+    cluster.run("load", cluster.plan(EAST, model=cluster.model(2)), "--hold", "0%")
+    store = cluster.node("loader").state_dir
+    cluster.kill("loader")
+    copy = shutil.copytree(store, cluster.root / "copy", ignore=NO_SOCKETS)
+    cluster.restart("loader")
+    cluster.run("promote")
+    cluster.run("load", cluster.plan(EAST, model=cluster.model(3)), "--hold", "0%")
+    answer = ask(cluster).json()["choices"]
+    for name in "loader", "gw1":
+        cluster.wipe(name)
+    shutil.copytree(copy, store, dirs_exist_ok=True)
+    for name in "loader", "gw1":
+        cluster.restart(name)
+    wait_for(lambda: cluster.problems() == ["halted"], "every node")
+    assert cluster.recover()["generations"] == [2, 3]
+    assert cluster.json("history")["loads"][1]["state"] == "serving"
+    wait_for(lambda: ask(cluster).is_success, "an answer")
+    assert ask(cluster).json()["choices"] == answer
+
+
 def test_a_witness_that_missed_two_rotations_keeps_a_snapshot_from_undoing_an_unload(cluster):
     cluster.up(cluster.plan(ring("east", "h1 h2", 12)))
     store = cluster.node("loader").state_dir

@@ -176,6 +176,32 @@ def test_a_recovery_pieces_a_load_together_from_its_hosts(lose, change, share):
     assert world.routes() == {(generation, "east")}
 
 
+@pytest.mark.parametrize("share", [0, None])
+@pytest.mark.parametrize("following", ["nothing", "a canary", "a load that fails"])
+def test_a_load_that_has_taken_over_since_the_backup_serves_on(share, following):
+    world, _ = loaded(ON_H1)
+    disk = world["g1"].known, world["g1"].mark
+    second = plan("b", {"east": "h2"})
+    world.save(second, share=share)
+    copy = world.backup()
+    world.load(second, share=share)
+    world.ask(op.Promote(2))
+    world.run(5)
+    if following == "a canary":
+        world.load(plan("c", {"east": "h3"}), share=0)
+    elif following != "nothing":
+        world["h3"].slow_starts.add("c")
+        world.save(plan("c", {"east": "h3"}, place_s=60))
+    world.run(2)
+    world["g1"].known, world["g1"].mark = disk
+    world.restore(copy)
+    assert world.ask(op.GetOffer()).loads[0].share is None
+    assert world.recover() == op.Done()
+    for seconds in 1, 90:
+        world.run(seconds)
+        assert world.states()[2] == "serving" and (2, "east") in world.routes()
+
+
 def test_hosts_alone_recover_nothing_until_the_gateways_are_named():
     world, _ = loaded()
     world["g1"].up = False

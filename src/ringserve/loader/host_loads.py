@@ -41,6 +41,35 @@ def pieced_together(
             yield AssignedLoad(load, states, names, rolled_back=newest.rolled_back)
 
 
+def _pieces(memories: Iterable[Assignment], load: Load) -> list[AssignedLoad]:
+    every_piece = (piece for known in memories for piece in known.loads)
+    same = load.generation, load.load_id
+    return [each for each in every_piece if (each.load.generation, each.load.load_id) == same]
+
+
+def was_promoted(memories: Iterable[Assignment], load: Load) -> bool:
+    return load.share is not None and any(p.load.share is None for p in _pieces(memories, load))
+
+
+def catch_up(journal: Journal, memories: list[Assignment]) -> None:
+    """Take how far the journal's own loads have got, or a later one would displace what serves."""
+    state = journal.state
+    for live in list(filter(state.is_wanted, state.live.values())):
+        if was_promoted(memories, live.load):
+            journal.intend(live.lineage, intents.promote(state.intent(live)))
+        serving = {
+            piece.load.ring_id(name)
+            for piece in _pieces(memories, live.load)
+            for name, ring_state in piece.states.items()
+            if ring_state == RingState.SERVING
+        }
+        late = live.within(RingState.WAITING, RingState.PLACING)
+        journal.move([ring for ring in late if ring.id in serving], RingState.SERVING)
+        intent = state.intent(live)
+        if not (live.held or intent.good) and serving and all(r.served for r in live.planned()):
+            journal.intend(live.lineage, intents.settle(intent))
+
+
 def planned(whole: AssignedLoad) -> Load:
     """As the journal has a load: without the rings that have left its plan."""
     rings = {ring.name: ring for ring in whole.load.plan.rings}

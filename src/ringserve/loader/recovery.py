@@ -157,9 +157,19 @@ def _known_to_hosts(review: Review) -> list[AssignedLoad]:
     """The loads that were saved after all that the journal and the gateways know."""
     state, newest = review.state, _newest(review)
     after = max(state.highest_generation, newest[1].highest_generation if newest else 0)
-    memories = (node.known for node in review.fleet.agents.values() if node.known)
-    lost = (each for each in memories if marks.lacking(state, Mark(each.term, each.sequence)))
-    return list(host_loads.pieced_together(lost, after, state.tombstones))
+    return list(host_loads.pieced_together(_lost_memories(review), after, state.tombstones))
+
+
+def _lost_memories(review: Review) -> list[Assignment]:
+    held = (node.known for node in review.fleet.agents.values() if node.known)
+    return [each for each in held if marks.lacking(review.state, Mark(each.term, each.sequence))]
+
+
+def _later_memories(review: Review) -> list[Assignment]:
+    """The hosts' assignments that neither the journal nor a gateway has caught up with."""
+    newest = _newest(review)
+    after = (newest[1].term, newest[1].sequence) if newest else (0, 0)
+    return [each for each in _lost_memories(review) if (each.term, each.sequence) > after]
 
 
 def _roster(review: Review, role: NodeRole) -> tuple[str, ...]:
@@ -189,8 +199,10 @@ def offer(review: Review, request: operator.GetOffer | operator.Recover) -> oper
         source, known = newest
         found = [live.load for live in adoption.standing_of(known).live]
         version = known.term, known.sequence
-    if of_hosts := _known_to_hosts(review):
-        found += map(host_loads.planned, of_hosts)
+    memories, recorded = _later_memories(review), found
+    found = [replace(e, share=None) if host_loads.was_promoted(memories, e) else e for e in found]
+    found += map(host_loads.planned, _known_to_hosts(review))
+    if found != recorded:
         version = version[0], -1 - zlib.crc32(msgpack.encode((version, found)))
     named: dict[NodeRole, tuple[str, ...]] = {}
     absent = []
@@ -268,6 +280,7 @@ def recover(
             "nothing was changed, since hosts do not know which gateways use their loads: start "
             "one, or name them all with --gateways"
         )
+    memories = _later_memories(review)
     known = [node.known for node in review.fleet.joined() if node.known]
     is_stale = bool(offered.absent) or hosts_know_more
     addresses = _addresses(state, known)
@@ -291,6 +304,7 @@ def recover(
         adoption.adopt(journal, newest[1])
         for name in sorted(set(newest[1].gateways) - set(offered.gateways)):
             journal.write(records.NodeLeft("gateway", name, former=True))  # For the adopted rings.
+    host_loads.catch_up(journal, memories)
     for whole in of_hosts:
         host_loads.adopt(journal, whole)
     adoption.drop_doubts(journal, start_empty=request.start_empty)
