@@ -193,6 +193,7 @@ and not all of those have an entry.
 - [Two rotations before `recover` lost the running load](store/two-rotations-before-recover.md)
 - [Two rotations voided the hosts' copies of keys](store/two-rotations-void-copies-of-keys.md)
 - [After a restore, a load completed while an absent gateway served a lost one](store/load-completes-beside-a-lost-ring.md)
+- [After a loader's restart, a load waited for a gateway that had obeyed the recovery](store/load-waits-for-a-gateway-that-recover-had.md)
 - [A replica whose files went back under its running member was promoted](store/old-files-under-a-running-member.md)
 - [`recover` stopped a canary that had been promoted since the backup](store/recover-stops-a-promoted-canary.md)
 - [A recovery made a spare of a host that the operator had replaced](store/recovery-undoes-a-replace.md)

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.loader.retirement import MEMO_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import Leave
 from tests.loader.losses import LOSSES, ON_H1, loaded
@@ -260,6 +261,32 @@ def test_a_load_is_not_complete_while_an_absent_gateway_may_use_a_lost_one(retur
     world.restart()
     world["h2"].up = True
     assert isinstance(world.load(plan("d", {"east": "h1"})), op.Settled)
+
+
+def test_a_gateway_that_has_obeyed_a_recovery_is_not_awaited_by_the_next_leader():
+    world, copy = loaded(gateways="g1 g2")
+    world.restore(copy)
+    assert world.recover() == op.Done()
+    world.run(2)
+    world["g2"].up = False
+    world.restart()
+    assert isinstance(world.load(plan("b")), op.Settled)
+
+
+@pytest.mark.parametrize("when", ["in the halt", "by its list", "afterwards"])
+def test_the_memo_of_a_gateway_that_a_recovery_forgets_is_waited_out(when):
+    world, copy = loaded(ON_H1, "h1", "g1 g2")
+    world["g2"].up = False
+    world.restore(copy)
+    world.run(5)
+    began = world.now
+    if when == "in the halt":
+        world.ask(op.Forget("gateway", "g2"))
+    assert world.recover(gateways=("g1",) if when == "by its list" else None) == op.Done()
+    if when == "afterwards":
+        world.ask(op.Forget("gateway", "g2"))
+    assert isinstance(world.load(plan("b", {"east": "h1"})), op.Settled)
+    assert world.now - began >= MEMO_S
 
 
 def test_the_operator_may_name_other_nodes_than_the_roster():

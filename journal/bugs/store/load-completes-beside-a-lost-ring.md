@@ -8,6 +8,4 @@ Found by an independent tester, a model: part `operator`, script `load-completes
 
 **Test.** `test_a_load_is_not_complete_while_an_absent_gateway_may_use_a_lost_one`.
 
-**Cost.** Who has obeyed is not journaled. So if the leader changes first, that load also waits for a gateway that has failed since.
-
-**What is left.** A `forget` ends this wait at once, and not after the 66 s in which that gateway could restart from its memo.
+**Later.** [Who has obeyed is journaled](load-waits-for-a-gateway-that-recover-had.md).

@@ -239,9 +239,8 @@ class Loader:
         else:
             self._news |= node.hear(message)
             self._asking[link] = node
-            if node.has(0):
-                is_host = node.role == "agent"
-                (self.fleet.caught_up if is_host else self.fleet.fenced_gateways).add(node.name)
+            if node.role == "agent" and node.has(0):
+                self.fleet.caught_up.add(node.name)
 
     def operator_asked(self, now: float, link: int, request: OperatorToLoader) -> None:
         self._requests[link] = _Request(request, now)
@@ -628,7 +627,6 @@ class Loader:
         self._shown_marks = True
         for node in self.fleet.joined():
             node.first_sent = 0
-        self.fleet.fenced_gateways.clear()
         self._assigner = Assigner()
         return Progress("")  # The answer leaves with the first assignments.
 

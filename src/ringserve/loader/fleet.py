@@ -205,8 +205,6 @@ class Fleet:
         """Every node that has joined in this term, and whether it presented a mark."""
         self.caught_up: set[str] = set()
         """Hosts that have obeyed this loader. Others may run what the journal never knew of."""
-        self.fenced_gateways: set[str] = set()
-        """Likewise, since any recovery that this loader has made."""
         self.rivals: dict[tuple[NodeRole, str], float] = {}
         """When a second process last asked for a name that is in use."""
         self.unsigned: dict[tuple[NodeRole, str], float] = {}

@@ -118,8 +118,11 @@ def _complete(checks: LoadChecks) -> None:
             checks.wait(why, "silence")
             return
     if absent := _absent_since_recovery(review, live):
-        why = "a load that the store has lost may still answer: it needs word from"
-        checks.wait(f"{why} {listed('gateway', absent)}", "silence")
+        why = "a load that the store has lost may still answer"
+        if awaited := [name for name in absent if name in state.gateways]:
+            checks.wait(f"{why}: it needs word from {listed('gateway', awaited)}", "silence")
+        else:
+            checks.waits.append(f"{why} for up to {MEMO_S:g} s, if a forgotten gateway restarts")
         return
     _await_stops(checks)
     if not (live.complete or checks.waits):
@@ -131,7 +134,7 @@ def _absent_since_recovery(review: Review, live: LiveLoad) -> list[str]:
     state = review.state
     if not state.recoveries or live.generation <= (recovery := state.recoveries[-1]).at:
         return []
-    absent = (state.gateways.keys() & recovery.gateways) - review.fleet.fenced_gateways
+    absent = state.gateways_unfenced
     loads: Iterable[LiveLoad | LoadRow] = chain(
         state.live.values(), (past.row for past in state.past.values())
     )

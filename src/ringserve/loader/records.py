@@ -44,6 +44,8 @@ class Recovery(Struct, frozen=True, tag=True):
     """Unix time."""
     gateways: tuple[str, ...]
     agents: tuple[str, ...]
+    dropped_gateways: tuple[str, ...] = ()
+    """Those that were forgotten during the halt, or left out."""
 
 
 class NumbersRaised(Struct, frozen=True, tag=True):
@@ -146,6 +148,8 @@ class Silenced(Struct, frozen=True, tag=True):
     """These retired rings can no longer get an answer to a client."""
 
     rings: tuple[tuple[int, str], ...]
+    gateways: tuple[str, ...] = ()
+    """Nor can a ring that the store has lost, through these."""
 
 
 class StagesGone(Struct, frozen=True, tag=True):

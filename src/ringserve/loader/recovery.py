@@ -183,10 +183,13 @@ def _roster(review: Review, role: NodeRole) -> tuple[str, ...]:
     if role == "gateway":
         # Safeguard: a gateway that was stopped is asked for its keys
         names.update(name for name, at in stopped if at > review.journal.unix_time - RETENTION_S)
+    return tuple(sorted((names - _forgotten_in_halt(state, role)) | state.roster(role).keys()))
+
+
+def _forgotten_in_halt(state: State, role: NodeRole) -> set[str]:
     in_halt = takewhile(lambda event: event.action != "halt", reversed(state.events))
-    forgotten = {event.detail for event in in_halt if event.action == "forget"}
-    kept = {name for name in names if f"{role} {name}" not in forgotten}
-    return tuple(sorted(kept | state.roster(role).keys()))
+    nodes = (event.detail.partition(" ") for event in in_halt if event.action == "forget")
+    return {name for its_role, _, name in nodes if its_role == role}
 
 
 def offer(review: Review, request: operator.GetOffer | operator.Recover) -> operator.Offer:
@@ -288,8 +291,10 @@ def recover(
     journal.term = term
     # Safeguard: the sequence passes the time
     after = max([now * SEQUENCES_PER_S, *(each.sequence for each in known)])
+    gateways = {*_roster(review, "gateway"), *_forgotten_in_halt(state, "gateway")}
+    dropped = tuple(sorted(gateways.difference(offered.gateways)))
     journal.write(
-        records.Recovery(journal.unix_time, offered.gateways, offered.agents), after=after
+        records.Recovery(journal.unix_time, offered.gateways, offered.agents, dropped), after=after
     )
     journal.write(records.TermBegan(loader, journal.term))
     kept = [] if request.start_empty else [load.generation for load in offered.loads]

@@ -67,6 +67,8 @@ def confirm(review: Review) -> None:
     state = review.state
     if silenced := tuple(k for k, ring in state.unsilenced.items() if _silenced(review, ring)):
         review.journal.write(records.Silenced(silenced))
+    if fenced := tuple(n for n in sorted(state.gateways_unfenced) if _is_past_recovery(review, n)):
+        review.journal.write(records.Silenced((), fenced))
     gone = []
     for host, generations in state.leftovers.items():
         if agent := review.fleet.agents.get(host):
@@ -78,6 +80,13 @@ def confirm(review: Review) -> None:
             gone += [(host, g) for g, at in generations.items() if agent.has(at) and g not in left]
     if gone:
         review.journal.write(records.StagesGone(tuple(gone)))
+
+
+def _is_past_recovery(review: Review, name: str) -> bool:
+    if name not in review.state.gateways:
+        return review.waited("memo", name) >= MEMO_S
+    gateway = review.fleet.gateways.get(name)
+    return gateway is not None and gateway.has(review.state.terms[0].sequence)
 
 
 def unfenced_gateways(review: Review, ring: LiveRing) -> list[str]:

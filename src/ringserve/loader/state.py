@@ -64,6 +64,8 @@ class State(Struct):
     """See `records.NodeJoined.away`."""
     gateways_stopped: dict[str, float] = {}
     """When each left in good order, for as long as its log may have keys that are in force."""
+    gateways_unfenced: frozenset[str] = frozenset()
+    """Those that may still use a ring of which the last recovery knew nothing."""
     sources: dict[tuple[NodeRole, str], str] = {}
     adopted_places: dict[str, tuple[str, str]] = {}
     """`Standing.gateway_places` as a recovery found them, until each gateway next joins."""
@@ -174,6 +176,7 @@ class State(Struct):
             case records.Recovery():
                 self.halted = ""
                 self.recoveries += (record,)
+                self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways}
                 self.terms = []
                 self.gateways_stopped = {}  # The operator has named them, or left them out.
             case records.NumbersRaised():
@@ -229,6 +232,7 @@ class State(Struct):
                 self.tombstones = self.tombstones.merge(record.tombstones)
                 self._retire()
             case records.Silenced():
+                self.gateways_unfenced -= set(record.gateways)
                 for key in record.rings:
                     del self.unsilenced[key]
             case records.StagesGone():
@@ -400,6 +404,7 @@ class State(Struct):
             self.gateways_stopped = {name: t for name, t in earlier if t > at - RETENTION_S}
             if record.stopped:
                 self.gateways_stopped[record.name] = at
+                self.gateways_unfenced -= {record.name}
 
     def _note_new_machine(self, host: str) -> None:
         for ring in (*self.rings(), *self.unsilenced.values()):
