@@ -182,3 +182,10 @@ def test_a_gateway_that_is_turned_away_does_not_hold_up_a_recovery_with_a_plan(w
     assert world.recover(start_empty=True, plan=plan("b"), gateways=("g1",)) == op.Done()
     world.run(6)
     assert "g1" in world.core.fleet.gateways
+
+
+def test_a_halted_loader_says_when_no_gateway_is_connected(world):
+    world["g1"].up = False
+    world.lose_journal()
+    world.run(3)
+    assert list(world.problems()) == ["halted", "no_gateway"]

@@ -28,6 +28,7 @@ from ringserve.loader.live import LiveRing
 from ringserve.loader.records import NodeRole
 from ringserve.loader.review import Review, listed
 from ringserve.loader.state import State
+from ringserve.loader.symptoms import NO_GATEWAY
 from ringserve.protocol import operator
 from ringserve.protocol.control import AssignedLoad, Assignment, Load
 from ringserve.protocol.fence import RingId, Tombstones
@@ -98,6 +99,8 @@ def outage(review: Review) -> Iterator[operator.Problem]:
     gateways = review.fleet.gateways.values()
     reports = (report for node in review.fleet.agents.values() for report in node.reports.values())
     if any(report.healthy for report in reports):
+        if not gateways:
+            yield NO_GATEWAY
         return
     has_rings = any(node.known or node.claims_more for node in gateways)
     if has_rings and all(node.news is not None and not node.healthy for node in gateways):

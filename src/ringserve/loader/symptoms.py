@@ -23,6 +23,7 @@ NEARLY_FULL = 0.9
 COSTLIER = 1.3
 SLOW_LINK_RATIO = 4
 """A link is slow if it limits its ring, and the ring's median link is this many times as fast."""
+NO_GATEWAY = Problem("no_gateway", "no gateway is connected, so clients may have no way in")
 
 
 def traffic(fleet: Fleet, *, before: bool = False) -> Iterator[TrafficRow]:
@@ -81,7 +82,7 @@ def problems(review: Review) -> Iterator[Problem]:
     if not review.state.live:
         yield Problem("nothing_loaded", "nothing is loaded; `ringserve load PLAN` starts a model")
     elif not fleet.gateways and any(report.healthy for _, report in reports):
-        yield Problem("no_gateway", "no gateway is connected, so clients may have no way in")
+        yield NO_GATEWAY
     elif (healthy := [ring for ring, report in reports if report.healthy]) and not any(
         _can_use(gateway, ring) for gateway in fleet.gateways.values() for ring in healthy
     ):
