@@ -195,6 +195,7 @@ and not all of those have an entry.
 - [After a restore, a load completed while an absent gateway served a lost one](store/load-completes-beside-a-lost-ring.md)
 - [After a loader's restart, a load waited for a gateway that had obeyed the recovery](store/load-waits-for-a-gateway-that-recover-had.md)
 - [A replica whose files went back under its running member was promoted](store/old-files-under-a-running-member.md)
+- [`promote` was confirmed though only one server had it](store/promote-is-confirmed-by-one-server.md)
 - [`recover` stopped a canary that had been promoted since the backup](store/recover-stops-a-promoted-canary.md)
 - [A recovery made a spare of a host that the operator had replaced](store/recovery-undoes-a-replace.md)
 - [A repeated `recover` ignored its options](store/repeated-recover-ignores-options.md)

@@ -19,7 +19,19 @@ from ringserve.loader.store import Store
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import Bind
-from ringserve.protocol.operator import Amend, Settled, Unload, Unloaded, Wait
+from ringserve.protocol.operator import (
+    Abort,
+    Amend,
+    Drain,
+    Forget,
+    Promote,
+    Settled,
+    Share,
+    Undrain,
+    Unload,
+    Unloaded,
+    Wait,
+)
 from ringserve.system import sql, sql_worker
 from ringserve.system.sql import Database, StoreError
 from tests.loader.stores import joined, lacking, lead, lead_once, set_on, weakness
@@ -111,6 +123,27 @@ def test_while_a_replica_lags_no_plan_is_saved_but_unload_succeeds():
     assert isinstance(world.ask(Unload(1)), Unloaded)
     world.core.fleet.replica_lags = False
     assert isinstance(world.load(plan("b")), Settled)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        Promote(2),
+        Share(2, 0.5),
+        Drain(hosts=("h4",)),
+        Undrain(hosts=("h4",)),
+        Forget("agent", "h9"),
+    ],
+)
+def test_while_a_replica_lags_no_change_but_an_unload_or_a_move_is_confirmed(change):
+    world = World()
+    world.load(plan("a", {"east": "h1"}))
+    world.load(plan("b", {"east": "h2"}), share=0.1)
+    world.core.fleet.replica_lags = True
+    events = list(world.core.state.events)
+    assert "synchronous_standby_names" in why(world.ask(change))
+    assert world.core.state.events == events
+    assert isinstance(world.ask(Abort(2)), Unloaded)
 
 
 def test_a_deadline_still_comes_when_every_commit_is_slow():

@@ -391,6 +391,7 @@ def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progr
 
 def _set_share(review: Review, change: Change, live: LiveLoad, share: float) -> None:
     if live.load.share != share:
+        check_store(review)
         review.journal.intend(live.lineage, replace(review.state.intent(live), share=share))
         note(review, change, "share", live.generation, f"{share * 100:g}%")
 
@@ -401,6 +402,7 @@ def promote(review: Review, request: operator.Promote, link: int) -> Saved | Pro
     models.guard(state, request, live.lineage)
     intent = state.intent(live)
     if was_held := live.held:
+        check_store(review)
         if intent.canary_before:
             return Progress(f"waiting for the amendment of generation {live.generation} to settle")
         now, then = len(intent.want.plan.rings) if intent.want else 0, len(live.load.plan.rings)
