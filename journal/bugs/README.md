@@ -519,6 +519,8 @@ and not all of those have an entry.
 - [A very intricate schema ended in `model_error`](models/intricate-schema-ends-in-an-error.md)
 - [A continued message did not go on thinking](models/continued-thinking-stopped.md)
 - [Half of a pair of calls passed for a sound answer](models/call-with-no-opening-marker.md)
+- [A message that was continued after `<tool_call>` finished with `length`](models/continued-call-finished-with-length.md)
+- [A model that cannot think answered nothing after a `thinking` block](models/continued-thought-hid-the-answer.md)
 - [Numbers that a mask still mishandles (open)](models/numbers-that-a-mask-mishandles.md)
 - [An overlapping oneOf was taken for anyOf in keys](models/one-of-in-keys.md)
 - [A past `thought</think>answer` kept its thought in the prompt](models/past-thought-with-no-opening-tag.md)

@@ -21,8 +21,8 @@ PUBLISHED = {
 TEMPLATES = {f"own_{name}": source for name, source in CALLING_TEMPLATES.items()} | PUBLISHED
 
 
-def tokenizer_of(folder, name):
-    (scripted_model(folder, [["<:>"]]) / "chat_template.jinja").write_text(TEMPLATES[name])
+def tokenizer_of(folder, name, *tokens):
+    (scripted_model(folder, [["<:>", *tokens]]) / "chat_template.jinja").write_text(TEMPLATES[name])
     edit_json(folder / "tokenizer_config.json", bos_token="<|start|>")
     return Reference(folder).tokenizer
 

@@ -19,7 +19,7 @@ from ringserve.gateway.api.tool_calls import Calling
 from tests.api.answers import CALLS, TOOL, by_chat, by_messages, read, sent
 from tests.api.conversations import NAMES, TEMPLATES, prepared, tokenizer_of
 from tests.api.grammars import compiled, takes
-from tests.api.turns import HI, THINKS, say, scripted
+from tests.api.turns import HI, THINKS, prompt, say, scripted
 
 MARKED = ["hermes", "mistral", "mistral_args"]
 CONTINUES = {"continue_final_message": True, "separate_reasoning": False}
@@ -155,13 +155,31 @@ def test_a_message_that_is_cut_within_a_tag_goes_on_with_nothing_lost_or_repeate
 def test_a_message_that_was_cut_in_its_thinking_block_goes_on_thinking(tmp_path, name):
     def asked(*blocks, kind="adaptive"):
         begun = [{"role": "assistant", "content": blocks}] * bool(blocks)
-        body = {"messages": HI + begun, "max_tokens": 9, "thinking": {"type": kind}}
+        body = {"messages": HI + begun, "max_tokens": 9, "thinking": kind and {"type": kind}}
         ask = parse(json.dumps(body).encode())
         return ask, prepare(ask, tokenizer, 8192, bytes(16))
 
-    tokenizer, block = tokenizer_of(tmp_path, name), {"type": "thinking", "thinking": "So"}
+    tokenizer = tokenizer_of(tmp_path, name, *["<think>"] * (name == "own_hermes"))
+    block = {"type": "thinking", "thinking": "So"}
     first, again = (tokenizer.decode(asked(*b)[1].tokens.tolist()) for b in ([], [block]))
     assert again.removeprefix(first) in ("So", "<think>So", "<think>\nSo")
     assert by_messages(*sent(*asked(block), [b"on.</think>12"]))[:2] == ("on.", "12")
     assert not asked(block, {"type": "text", "text": "1"})[1].style.thinking.opened
     assert not asked(block, kind="disabled")[1].style.thinking.opened
+    assert not asked(block, kind=None)[1].style.thinking.opened
+
+
+@pytest.mark.parametrize(
+    ("switch", "effort", "goes_on"),
+    [
+        ("", "high", False),
+        ("{% if thinking %}End your thought with </think>.{% endif %}", None, False),
+        ("{% if thinking %}End your thought with </think>.{% endif %}", "high", True),
+    ],
+)
+def test_a_thinking_block_stays_open_only_if_the_model_thinks(tmp_path, switch, effort, goes_on):
+    template = switch + "{% for each in messages %}{{ each.content }}{% endfor %}"
+    model = scripted(tmp_path, ["<:>"], template=template)
+    begun = {"role": "assistant", "content": [{"type": "thinking", "thinking": "So"}]}
+    text = prompt(model, [*HI, begun], continue_final_message=True, reasoning_effort=effort)
+    assert text.endswith("<think>So") == goes_on

@@ -179,29 +179,37 @@ def test_openai_s_stream_helper_counts_each_log_probability_once(gateway):
         assert [e.token for e in one.logprobs.content] == [e.token for e in other.logprobs.content]
 
 
-GATHER = """
+STREAM = """
 import OpenAI from "openai";
 const client = new OpenAI({ baseURL: process.argv[1], apiKey: "none" });
 const stream = client.chat.completions.stream(JSON.parse(process.argv[2]));
-let deltas = "";
-stream.on("chunk", ({ choices: [one] }) => (deltas += (!one.index && one.delta.reasoning) || ""));
-const { message } = (await stream.finalChatCompletion()).choices[0];
-console.log(JSON.stringify([message.reasoning_content, deltas, message.content ?? ""]));
+"""
+GATHER = "process.stdout.write((await stream.finalMessage()).reasoning_content);"
+RELAY = """
+import { ChatCompletionStream } from "openai/lib/ChatCompletionStream";
+const relayed = ChatCompletionStream.fromReadableStream(stream.toReadableStream());
+process.stdout.write(await relayed.finalContent());
 """
 
 
-@pytest.mark.parametrize("cue", ["<first>", "<late>"])
-@pytest.mark.parametrize("more", [{}, {"max_tokens": 4}, {"n": 2, "logprobs": True}])
-def test_the_stream_helper_for_node_gathers_all_the_thinking(gateway, cue, more):
+def from_node_s_helper(gateway, script):
     if not (shutil.which("node") and Path(sys.prefix, "node_modules/openai").exists()):
         pytest.skip("needs Node.js and its openai package")
     body = {"model": "m", "messages": HI, "temperature": 0}
-    body |= {"chat_template_kwargs": {"cue": cue}, **more}
-    whole = httpx.post(f"{gateway}/v1/chat/completions", json=body, timeout=None).json()
-    thought, said = map(whole["choices"][0]["message"].get, ("reasoning", "content"))
-    argv = ["node", "--input-type=module", "-e", GATHER, f"{gateway}/v1", json.dumps(body)]
-    gathered = json.loads(subprocess.check_output(argv, cwd=sys.prefix))
-    assert thought and gathered == [thought, thought, said]
+    body["chat_template_kwargs"] = {"cue": "<first>"}
+    argv = ["node", "--input-type=module", "-e", STREAM + script, f"{gateway}/v1", json.dumps(body)]
+    return subprocess.check_output(argv, cwd=sys.prefix, text=True)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="it overwrites the fields that it does not know"
+)
+def test_the_stream_helper_for_node_gathers_all_the_thinking(gateway):
+    assert from_node_s_helper(gateway, GATHER) == "".join(SCRIPTS[4][2:5])
+
+
+def test_a_stream_that_node_s_helper_passes_on_has_its_text_once(gateway):
+    assert from_node_s_helper(gateway, RELAY) == "I will not."
 
 
 @pytest.mark.parametrize("said", [[], [{"type": "text", "text": "Well."}]])
@@ -224,3 +232,24 @@ def test_a_call_with_no_opening_marker_is_said_to_be_malformed(cluster):
         answer = httpx.post(f"{cluster.gateways[0]}/v1/chat/completions", json=body, timeout=None)
         [found] = answer.json()["choices"]
         assert (found["finish_reason"], len(found["message"]["tool_calls"])) == ("length", 1)
+
+
+@pytest.mark.parametrize("cut", ["<tool_", "<tool_call>"])
+def test_a_call_whose_marker_is_in_the_continued_message_is_not_malformed(cluster, cut):
+    folder, rest = cluster.root / "rest", CALL.removeprefix(cut)
+    scripted(folder, [cut, rest])
+    cluster.up(cluster.plan(ring("r", "h1", 3), model=folder))
+    body = {"messages": [*HI, {"role": "assistant", "content": cut}], "tools": tools()}
+    body |= {"continue_final_message": True, "temperature": 0}
+    answer = httpx.post(f"{cluster.gateways[0]}/v1/chat/completions", json=body, timeout=None)
+    [found] = answer.json()["choices"]
+    assert (found["finish_reason"], found["message"]["content"]) == ("stop", rest)
+
+
+def test_a_block_of_thinking_hides_no_answer_if_no_thinking_is_asked_for(gateway):
+    def answer(**more):
+        body = {"messages": [*HI, begun], "max_tokens": 30, "temperature": 0, **more}
+        return httpx.post(f"{gateway}/v1/messages", json=body, timeout=None).json()["content"]
+
+    begun = {"role": "assistant", "content": [{"type": "thinking", "thinking": "I will"}]}
+    assert answer() == answer(thinking={"type": "disabled"}) != [{"type": "text", "text": ""}]

@@ -167,11 +167,18 @@ try {
   console.log("cut");
 }
 """
+UNMARKED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a mark that Node notices breaks simple readers"
+)
 
 
 @pytest.mark.parametrize(
     ("api", "connection"),
-    [("completions", "keep-alive"), ("responses", "keep-alive"), ("completions", "close")],
+    [
+        pytest.param("completions", "keep-alive", marks=UNMARKED),
+        pytest.param("responses", "keep-alive", marks=UNMARKED),
+        ("completions", "close"),
+    ],
 )
 def test_node_sees_a_cut_behind_two_nginx_and_on_a_connection_that_closes(cluster, api, connection):
     if not (shutil.which("node") and Path(sys.prefix, "node_modules/openai").exists()):
@@ -183,3 +190,16 @@ def test_node_sees_a_cut_behind_two_nginx_and_on_a_connection_that_closes(cluste
         assert node.stdout.readline() in ("length\n", "response.incomplete\n")
         cluster.kill("gw1")
         assert node.stdout.read() == "cut\n"
+
+
+def test_node_s_events_behind_nginx_have_only_the_usual_lines(cluster):
+    """A program's own `fetch`, such as `examples/resuming.mjs`, may read them before the client."""
+    cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
+    url, chat = nginx(cluster), {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 20}
+    bodies = {"chat/completions": chat, "messages": chat}
+    bodies["responses"] = {"input": "Hi", "max_output_tokens": 20}
+    with httpx.Client(headers={"X-Stainless-Lang": "js"}, timeout=HANG_S) as client:
+        for path, body in bodies.items():
+            text = client.post(f"{url}/v1/{path}", json=body | {"stream": True}).text
+            events = text.replace(": keep-alive\n", "")
+            assert re.fullmatch(r"((id: .+\n)?(event: .+\n)?data: .+\n\n+)+", events), path

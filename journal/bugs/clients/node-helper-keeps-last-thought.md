@@ -1,14 +1,16 @@
 # OpenAI's stream helper for Node kept only the last piece of the thinking
 
-Found by an independent tester, a model: part `clients`, script `node-helper-keeps-last-thought.py`.
+Tried, and undone. Found by an independent tester, a model: part `clients`, script `node-helper-keeps-last-thought.py`.
 
 **Cause.** The helper overwrites each field of a delta that it does not know.
 
-**Fix.** It names itself in `X-Stainless-Helper-Method`, and takes a choice's `message` in place of what it has gathered. So for it
-alone, the first chunk after thinking also has the message so far. The deltas add up as before.
+**Tried.** The helper takes a choice's `message` in place of what it has gathered. So with
+[a patch](../../experiments/node_marks_and_restated_thinking.patch), the first chunk after thinking also had the message so far.
+But the helper appends deltas to that very object, so the chunk had changed when `toReadableStream()` passed it on. A second helper then
+gathered `1212 euros` for `12 euros`. A tester, a model, found that: `fixes-text`, `relayed-node-stream-repeats-text.py`.
 
 **Weighed.** One delta with all the thinking would stop it from streaming. Deltas that repeat it would break listeners that join them.
+A whole `message` in the last chunk was not tried: it would replace the text and calls that the helper has gathered and parsed.
 
-**Test.** `test_the_stream_helper_for_node_gathers_all_the_thinking`, on real processes.
-
-**Cost.** The gateway keeps such a stream's thinking until its end, and sends it once more.
+**Tests.** `test_the_stream_helper_for_node_gathers_all_the_thinking` is expected to fail.
+`test_a_stream_that_node_s_helper_passes_on_has_its_text_once` fails with the patch. Both use real processes.

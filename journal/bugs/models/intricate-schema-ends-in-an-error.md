@@ -16,3 +16,4 @@ refused or not by the machine's speed. With twenty times the fuel, a step of 262
 `test_a_part_that_nothing_fits_is_left_out_after_thousands_that_need_a_check` is expected to fail.
 
 **Cost.** A costly mask runs longer before it is given up, and so does the search in a huge schema.
+Schemas with hundreds of bounded numbers take [about three times as long](number-ran-on.md).

@@ -24,4 +24,6 @@ the same to a mask. `1.0` would reach clients as a float where they asked for an
 **Tests.** `test_a_number_cannot_run_on_for_ever`. `test_a_valid_number_may_be_spelled_in_any_way` and
 `test_a_valid_value_may_be_spelled_in_any_way` are expected to fail.
 
-**Cost.** A number with a longer run cannot be written.
+**Cost.** A number with a longer run cannot be written. Since the wider exponents and [the further checks](intricate-schema-ends-in-an-error.md),
+schemas with hundreds of bounded numbers take about three times as long. A tester measured 5.6 s for 900, against 1.6 s in 0.9.0.
+The two changes were not timed apart.

@@ -9,8 +9,6 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from itertools import groupby, islice
 
-from msgspec.structs import replace
-
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.ids import CompletionId
@@ -18,7 +16,6 @@ from ringserve.gateway.api.response import Heading
 from ringserve.gateway.api.streams import EventIds
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.conversation import answer_key
-from ringserve.gateway.cut_marks import CutMark, cut_mark
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.web.connection import Connection
@@ -28,6 +25,10 @@ JSON = b"Content-Type: application/json\r\n"
 EVENTS = b"Content-Type: text/event-stream\r\nCache-Control: no-cache\r\nX-Accel-Buffering: no\r\n"
 KEEP_ALIVE = b": keep-alive\n"
 """Once OpenAI's client has seen an id, it takes a blank line after a comment for an empty event."""
+UNFINISHED, ITS_END = b": \xe2\x80", b"\xa6\n"
+"""A comment, divided within a character. A proxy that speaks HTTP/1.0 on both sides ends a cut
+stream as it would a whole one. The official Python clients raise if one ends like this. Other
+clients are not sent it, since some decode each read by itself."""
 BEHIND_BYTES = 256 << 10
 """A stream that falls further behind is dropped if its tenant has no room."""
 SEPARATE_PIECES = 512
@@ -108,8 +109,7 @@ class Reply:
         self._ids = EventIds(arrival.position, self._api.numbered)
         self._ring = 0
         self._waiting = _Queue()
-        self._mark = CutMark()
-        self._is_unfinished = self._gathers = False
+        self._marks_cuts = self._is_unfinished = False
 
     @property
     def answers(self) -> set[int]:
@@ -122,10 +122,8 @@ class Reply:
         if not self.streaming:
             self.streaming = True
             asked = self.connection.current
-            language = asked.headers.get(b"x-stainless-lang")
-            self._gathers = language == b"js" and b"x-stainless-helper-method" in asked.headers
-            if asked.http_1_0:
-                self._mark = cut_mark(language, self.arrival.ask.endpoint, self.arrival.position)
+            is_python = asked.headers.get(b"x-stainless-lang") == b"python"
+            self._marks_cuts = asked.http_1_0 and is_python
             # A resend by an id that has yet to gain its cached count could not state that.
             names = (
                 _names(name, has_id=bool(self.heading) or name.cached is not None) if name else b""
@@ -133,15 +131,14 @@ class Reply:
             self.connection.begin_response(EVENTS + names)
 
     def keep_alive(self) -> None:
-        would_end_event = self.arrival.ask.event_ids or self._mark.start
-        comment = KEEP_ALIVE if would_end_event else KEEP_ALIVE + b"\n"
+        comment = KEEP_ALIVE if self.arrival.ask.event_ids else KEEP_ALIVE + b"\n"
         self.connection.stream(self._marked(comment))
 
     def _marked(self, data: bytes, *, is_last: bool = False) -> bytes:
-        if not self._mark.start:
+        if not self._marks_cuts:
             return data
-        before, self._is_unfinished = self._mark.rest * self._is_unfinished, not is_last
-        return before + data + self._mark.start * self._is_unfinished
+        before, self._is_unfinished = ITS_END * self._is_unfinished, not is_last
+        return before + data + UNFINISHED * self._is_unfinished
 
     def placed(self, ring: int) -> None:
         self._ring = ring
@@ -152,11 +149,12 @@ class Reply:
         self.heading = heading
         ask = self.arrival.ask
         created = heading.id.born // 1000 or int(self.arrival.unix_time)
-        if ask.stream:
-            self.placed(self._ring)
-            self.announce(heading.id)
-        self._writer = writer_for(replace(heading, restates_thinking=self._gathers), created, ask)
-        if ask.stream and (position := self.arrival.position) and position.start:
+        self._writer = writer_for(heading, created, ask)
+        if not ask.stream:
+            return
+        self.placed(self._ring)
+        self.announce(heading.id)
+        if (position := self.arrival.position) and position.start:
             self._writer.chunk(known, position.start, 0, b"")
 
     def fail(self, error: ApiError) -> None:

@@ -123,8 +123,8 @@ class ChatTemplate:
         has_think_token = vocabulary.tokenizer.token_to_id(think) is not None
         if on == off and re.search("[\"']none[\"']", sources["default"]):
             self._efforts = self._probe_efforts(on)
-        can_think = has_think_token or thought in self.literals
-        self._thinks_unasked = on == off and can_think and not self._efforts
+        self._can_think = has_think_token or thought in self.literals
+        self._thinks_unasked = on == off and self._can_think and not self._efforts
 
     def _probe_efforts(self, usual: str) -> dict[str, str]:
         prompts = {
@@ -186,15 +186,24 @@ class ChatTemplate:
         return text if rest.startswith(" ") else text.rstrip()
 
     def _render_thinking_block(self, chat: Chat) -> str | None:
-        """Leave open the block in which the last message ends, unless thinking is turned off."""
+        """Leave open the block in which the last message ends, if the model is to think.
+
+        Otherwise the model would not close it, and its whole answer would pass for thinking.
+        """
         think, thought = self._think_tags
         earlier, begun = chat.messages[:-1], chat.begun_thought
-        if not (begun and earlier and chat.may_think) or chat.at_once or thought in begun:
+        is_off = chat.effort == UNASKED or chat.at_once or not chat.may_think
+        if is_off or thought in begun or not (begun and earlier):
             return None
-        asked = self._render_whole(replace(chat, messages=earlier, add_generation_prompt=True))
+        asking = replace(chat, messages=earlier, add_generation_prompt=True)
+        asked = self._render_whole(asking)
         if asked.rstrip().endswith(think) and not chat.begun:
             return asked + begun
-        if asked.rstrip().endswith(self._think_tags):
+        if asked.rstrip().endswith(self._think_tags) or not self._can_think:
+            return None
+        switches = chat.variables | dict.fromkeys(_THINKING_SWITCHES, False)
+        off = replace(asking, may_think=False, variables=switches)
+        if not self._thinks_unasked and asked == self._render_whole(off):
             return None
         return asked + chat.begun + think + "\n" * (f"{think}\n" in self.literals) + begun
 

@@ -117,39 +117,12 @@ class ChatEncoder(ChoiceEncoder):
     NOTES = ChatNotes
     CHUNK = "chat.completion.chunk"
     WHOLE = "chat.completion"
-    _has_calls = _is_thinking = False
-    _thought = _said = ""
-    _restated = b""
+    _has_calls = False
 
     def chunk(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
         # OpenAI's stream helpers count the log probabilities of a choice's first chunk twice.
         role = super().chunk([], tokens, b"") if notes and not self._begun else b""
-        if self._heading.restates_thinking:
-            return role + self._restating(events, tokens, notes)
         return role + super().chunk(events, tokens, notes)
-
-    def _restating(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
-        """The first chunk after thinking also has the `message` so far, which has no call yet.
-
-        OpenAI's helper for Node takes that in place of its own. The deltas still add up.
-        """
-        end = max((at for at, each in enumerate(events, 1) if type(each) is Reasoning), default=0)
-        thinking, rest = events[:end], events[end:]
-        self._said += _text(thinking if end or self._thought else rest, Content)
-        self._thought += _text(thinking, Reasoning)
-        self._is_thinking |= bool(thinking)
-        if not (self._is_thinking and rest):
-            return super().chunk(events, tokens, notes)
-        data = super().chunk(thinking, tokens, b"")
-        message = {"role": "assistant", "content": self._said or None}
-        message["reasoning"] = message["reasoning_content"] = self._thought
-        self._restated = b',"message":' + encode(message)
-        data += super().chunk(rest, tokens, notes)
-        self._restated, self._is_thinking = b"", False
-        return data
-
-    def _closing(self, end: End | None, notes: bytes) -> bytes:
-        return self._restated + super()._closing(end, notes)
 
     def _delta(self, events: list[Event]) -> bytes:
         if self._begun and len(events) == 1 and type(only := events[0]) is Content:

@@ -35,7 +35,7 @@ from ringserve.gateway.api.request import PLAIN, Ask, Extras
 from ringserve.gateway.api.response import Heading
 from ringserve.gateway.api.text import AnswerText
 from ringserve.gateway.api.thinking import Thinking, thinking_after
-from ringserve.gateway.api.tool_calls import Calling
+from ringserve.gateway.api.tool_calls import Calling, ends_in_call
 from ringserve.rows import TokenIds
 from ringserve.system.confined import Postponed, postponable
 
@@ -329,6 +329,7 @@ def _calling(extras: Extras, features: Features, thinking: Thinking) -> Calling 
         or_json=constraint.schema is not None,
         tags=thinking.tags,
         lead=opener * (opener in said) + said[1 - len(opener) :],
+        begins_in_call=ends_in_call(said, features.call_format),
     )
 
 

@@ -31,8 +31,6 @@ class Heading(Struct, frozen=True):
     several: Several | None = None
     choice: int = 0
     """Which of those this encoder writes."""
-    restates_thinking: bool = False
-    """The client gathers a chat's deltas, but keeps only the last piece of its thinking."""
 
     def names(self) -> bytes:
         """The fields by which an answer names itself, its model and its generation."""

@@ -57,6 +57,13 @@ def read_arguments(text: str) -> dict[str, Any] | None:
         return None
 
 
+def ends_in_call(text: str, call_format: CallFormat) -> bool:
+    """Whether it has an opening marker that nothing closes, or ends within one."""
+    opener, closer = _FRAMES[call_format]
+    starts = tuple(opener[:end] for end in range(1, len(opener)))
+    return text.rfind(opener) > text.rfind(closer) or text.endswith(starts)
+
+
 class Calling(msgspec.Struct, frozen=True):
     format: CallFormat
     names: frozenset[str]
@@ -68,6 +75,8 @@ class Calling(msgspec.Struct, frozen=True):
     tags: ThinkTags = (THINK, THOUGHT)
     lead: str = ""
     """Of a text that the answer continues, as much as decides whether a tag is still open."""
+    begins_in_call: bool = False
+    """That text has the marker that the answer's first closing marker belongs to."""
 
 
 class _Doubt(msgspec.Struct):
@@ -120,6 +129,7 @@ class CallParser:
         """What has followed a marker that stood where a call would, but had no object."""
         self._unmarked: list[str] = []
         """The text since the last marker of either kind."""
+        self._in_continued_call = calling.begins_in_call
         self._events: list[Event] = []
         for character in calling.lead:
             self._watch_tags(character)
@@ -179,7 +189,8 @@ class CallParser:
         if text == ">" and "".join(self._unmarked[-len(self._closer) :]).endswith(self._closer):
             said = "".join(self._unmarked).removesuffix(self._closer).partition("{")[2]
             self._unmarked = []
-            if said.rstrip().endswith("}") and not self._may_think:
+            was_opened, self._in_continued_call = self._in_continued_call, False
+            if said.rstrip().endswith("}") and not (self._may_think or was_opened):
                 self._malformed |= not self._calling.names.isdisjoint(_NAME_MEMBER.findall(said))
 
     def _end(self, finish: int) -> None:
@@ -279,7 +290,7 @@ class CallParser:
             return
         if self._held.endswith(self._opener):
             if self._closer:  # The last marker's frame was never closed, so it was a mention.
-                self._unbraced, self._unmarked = None, []
+                self._unbraced, self._unmarked, self._in_continued_call = None, [], False
             self._close_unbraced()
             if self._after_tag and not self._doubt:
                 self._doubt = _Doubt([self._held[:-1]], self.calls, self._malformed)
