@@ -10,31 +10,51 @@ export function resuming(gateways, silentMs = 10_000) {
   let turn = 0;
   return async (url, init) => {
     let headers = new Headers(init.headers);
-    let at = turn++, stop, failedAt, begun, isLeft = init.signal.aborted;
+    let at = turn++, stop, doubted, triedAt, failedAt, begun, isLeft = init.signal.aborted;
     // The connection must close when the caller leaves, or the answer runs on and is billed.
-    const hangUp = () => ((isLeft = true), stop?.abort(init.signal.reason));
+    const hangUp = () => ((isLeft = true), stop?.abort(init.signal.reason), doubted?.abort(init.signal.reason));
     init.signal.addEventListener("abort", hangUp);
-    async function send() {
-      for (let tries = 1; ; tries++) {
+    // A takeover, or a break after long work, is a new fault. Only so many count, so that the tries still end.
+    let faults = 0;
+    function noteFault(isTakenOver) {
+      const isNew = isTakenOver || Date.now() > triedAt + 2 * silentMs;
+      if (failedAt && isNew && faults++ < gateways.length) failedAt = Date.now();
+    }
+    // Ask the others too, which may refuse. The first answer counts.
+    async function race(answer, mine, tries) {
+      doubted = mine;
+      const rival = { isOver: false }, other = send(tries + 1, rival).catch((error) => ({ error }));
+      const good = (each) => each.then((it) => (it.ok ? [each] : Promise.reject()));
+      const [winner] = await Promise.any([answer, other].map(good)).catch(() => [other]);
+      rival.isOver = true;
+      (winner === answer ? stop : mine).abort();
+      if (winner === answer) stop = mine;
+      return winner;
+    }
+    async function send(tries = 1, rival) {
+      for (; !rival?.isOver; tries++) {
+        triedAt = Date.now();
         const gateway = gateways[at++ % gateways.length];
         const mine = (stop = new AbortController());
         if (isLeft) hangUp();
-        let closed = 0, isWaiting = true;
+        let closed = 0, isWaiting = true, relieve;
+        const relief = new Promise((go) => (relieve = go));
         const ask = (url) => fetch(url, { method: "HEAD", signal: AbortSignal.timeout(silentMs / 2) });
         const leave = () => isWaiting && mine.abort(new Error(`${gateway} is silent`));
         const watch = setInterval(() => {
           // A gateway that stops in good order closes its port, and still answers what it has taken.
-          // It may have hung since, so after a while it is left for one that is healthy.
+          // It may have hung since, so after a while one that is healthy is asked too.
           ask(`${gateway}/live`).catch((error) => (error.cause?.code === "ECONNREFUSED" ? (closed ||= 1) : leave()));
-          if (!closed || closed++ < 4 || headers.has("Ringserve-Generation")) return; // Another may refuse that.
-          for (const other of gateways) if (other !== gateway) ask(`${other}/health`).then((it) => it.ok && leave(), () => {});
+          if (!closed || closed++ < 4 || rival) return;
+          for (const other of gateways) if (other !== gateway) ask(`${other}/health`).then((it) => it.ok && relieve(), () => {});
         }, silentMs / 2);
-        const got = await fetch(gateway + new URL(url).pathname, { ...init, headers, signal: mine.signal })
+        const answer = fetch(gateway + new URL(url).pathname, { ...init, headers, signal: mine.signal })
           .catch((error) => ({ error, status: 503 }))
-          .finally(() => clearInterval(watch));
-        isWaiting = false;
-        const mayPass = [502, 503, 504].includes(got.status) || (failedAt && got.status === 429);
-        const isLast = failedAt ? Date.now() > failedAt + 30_000 : tries === gateways.length;
+          .finally(() => (clearInterval(watch), (isWaiting = false)));
+        const got = (await Promise.race([answer, relief])) ?? (await race(answer, mine, tries));
+        const mayPass = [409, 502, 503, 504].includes(got.status) || (failedAt && got.status === 429);
+        if (got.error || got.status === 409) noteFault(!got.error);
+        const isLast = failedAt ? Date.now() > failedAt + 30_000 : tries >= gateways.length;
         if (!mayPass || isLast || isLeft) return got.error ? Promise.reject(got.error) : got;
         await got.body?.cancel();
         if (tries % gateways.length === 0) await new Promise((go) => setTimeout(go, 1000));
@@ -54,12 +74,13 @@ export function resuming(gateways, silentMs = 10_000) {
               if (PASSING_ERROR.test(event)) throw new Error(event);
               const id = event.match(/(?:^|\n)id: ([^\n]*)/);
               if (id) (headers = new Headers(init.headers)).set("Last-Event-ID", id[1]);
-              [failedAt, begun] = [undefined, true];
+              [failedAt, begun, faults] = [undefined, true, 0];
               yield Buffer.from(`${event}\n\n`);
               if (LAST_EVENT.test(event)) return;
             }
           }
         } catch (error) {
+          noteFault(false);
           failedAt ??= Date.now();
           const isLost = (begun && !headers.has("Last-Event-ID")) || Date.now() > failedAt + 30_000;
           if (isLeft || isLost) throw error;

@@ -154,7 +154,7 @@ def test_a_stopping_gateway_is_kept_until_another_has_answered(monkeypatch, othe
             return httpx2.Response(200, text=host)
 
         transport = AsyncTransport(["http://gw1", "http://gw2"])
-        transport._http = httpx2.MockTransport(gateway)
+        transport._http = transport._probing = httpx2.MockTransport(gateway)
         async with httpx2.AsyncClient(transport=transport) as client:
             reply = await client.post("http://any/v1/completions")
             return reply.status_code, reply.text, set(still_open)

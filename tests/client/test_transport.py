@@ -3,6 +3,7 @@
 import subprocess
 import sys
 
+import httpx2
 import openai
 import pytest
 
@@ -41,6 +42,27 @@ def test_a_request_with_no_answer_yet_is_sent_to_the_other_gateway(script, read,
 def test_a_gateway_that_is_alive_may_take_its_time_over_the_status_line(script, read):
     script.steps = [1.5 * SILENT_S, [event(1), DONE, b""]]
     assert (read(script.urls), script.ids) == ("1", [None])
+
+
+def test_a_resend_that_is_taken_over_before_its_status_line_is_sent_again(script, read):
+    script.steps = [[event(1)], 409, [event(2), DONE, b""]]
+    assert (read(script.urls), script.ids) == ("12", [None, "e1", "e1"])
+
+
+def test_a_takeover_renews_the_patience_once_for_each_gateway(script, monkeypatch):
+    monkeypatch.setattr(failover, "PATIENCE_S", SILENT_S / 2)
+    script.steps = [[event(1)], *[0.6 * SILENT_S, 409] * 3]
+    with pytest.raises(openai.APIError, match="code_409"):
+        in_python(script.urls[:1])
+    assert script.ids == [None, "e1", "e1"]
+
+
+def test_a_full_pool_of_connections_is_no_silence_of_the_gateway(script):
+    script.steps = [2 * SILENT_S, [event(1), DONE, b""]]
+    transport = Transport(script.urls, limits=httpx2.Limits(max_connections=1))
+    with httpx2.Client(transport=transport, timeout=None) as client:
+        assert client.post("http://any/v1/completions", json=ASK).content == event(1) + DONE
+    assert script.ids == [None]
 
 
 def test_a_broken_stream_outlasts_refusals_that_pass(script, read):

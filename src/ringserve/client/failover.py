@@ -23,6 +23,8 @@ PATIENCE_S = 30.0
 PAUSE_S = 1.0
 """About how long a broken stream waits, once every gateway has turned it away."""
 UNAVAILABLE = (502, 503, 504)
+TAKEN_OVER = 409
+"""`stream_resumed`, for a resend that had not yet caught up, and so had no status line."""
 PORT_CLOSED = -1
 """Stands for a status. A gateway that stops in good order closes its port, and still answers what
 it has taken. One that has died resets those connections too."""
@@ -147,14 +149,16 @@ class Attempts:
 
     def may_pass(self, status: int) -> bool:
         """Whether another try may fare better. A new request's 429 is for its caller to handle."""
-        return status in UNAVAILABLE or (status == 429 and bool(self.last_event_id))
+        return status in (*UNAVAILABLE, TAKEN_OVER) or (status == 429 and bool(self.last_event_id))
 
-    async def move_on(self, *, refused: bool = False) -> bool:
+    async def move_on(self, refusal: int = 0) -> bool:
         """Leave this gateway for the next `url`. Return False if it is time to give up.
 
         A request with no answer yet tries each gateway once. One with a part tries them in rounds.
+        `refusal` is the status with which the try ended, unless it broke.
         """
-        has_worked = not refused and time.monotonic() - self._tried_at > 2 * SILENT_S
+        was_long = time.monotonic() - self._tried_at > 2 * SILENT_S
+        has_worked = refusal == TAKEN_OVER or (was_long and not refusal)
         if has_worked and self._give_up_at > -math.inf and self.url not in self._worked_on_it:
             # This is a new fault. Each gateway may have one, so that the tries still end.
             self._worked_on_it.add(self.url)

@@ -43,6 +43,9 @@ class AsyncTransport(httpx2.AsyncBaseTransport):
         """`options`, such as `verify`, are those of `httpx2.AsyncHTTPTransport`."""
         self._gateways = Gateways(gateways, self._status_of)
         self._http = httpx2.AsyncHTTPTransport(**_DEFAULTS | options)
+        # A probe that queued behind the caller's requests would pass for a silent gateway.
+        unlimited = {"limits": _DEFAULTS["limits"]}
+        self._probing = httpx2.AsyncHTTPTransport(**_DEFAULTS | options | unlimited)
         self._exchanges: WeakSet[_Exchange] = WeakSet()
 
     async def handle_async_request(self, request: httpx2.Request) -> httpx2.Response:
@@ -53,12 +56,13 @@ class AsyncTransport(httpx2.AsyncBaseTransport):
     async def aclose(self) -> None:
         await asyncio.gather(*(exchange.aclose() for exchange in self._exchanges))
         await self._gateways.close()
+        await self._probing.aclose()
         await self._http.aclose()
 
     async def _status_of(self, url: str) -> int:
         for _ in range(2):  # A gateway that stops may close an idle connection just as it is used.
             try:
-                response = await self._http.handle_async_request(httpx2.Request("GET", url))
+                response = await self._probing.handle_async_request(httpx2.Request("GET", url))
                 await response.aread()
                 return response.status_code
             except _BROKEN as error:
@@ -128,7 +132,7 @@ class _Exchange(httpx2.AsyncByteStream):
             try:
                 response = await self._try()
                 may_pass = attempts.may_pass(response.status_code)
-                if not (may_pass and await attempts.move_on(refused=True)):
+                if not (may_pass and await attempts.move_on(response.status_code)):
                     return response
                 await self._hang_up()
             except _BROKEN:

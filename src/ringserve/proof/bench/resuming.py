@@ -32,7 +32,7 @@ class ResumingClient:
                 got = await self._try(call, attempts)
                 has_failed = got.outcome in ("broken", "cut")
                 may_pass = has_failed or attempts.may_pass(got.status)
-                if not (may_pass and await attempts.move_on(refused=not has_failed)):
+                if not (may_pass and await attempts.move_on(0 if has_failed else got.status)):
                     break
                 if call.chunks:
                     call.resumes += 1
