@@ -15,6 +15,7 @@ and not all of those have an entry.
 - [`load --amend` succeeded for a ring that could not start](loads/amendment-reports-success.md)
 - [An amendment changed the model's folder unchecked](loads/amendment-to-wrong-folder.md)
 - [After a blip in a drain, a gateway refused the old generation for good](loads/blip-in-a-drain-ends-resuming.md)
+- [A connection that broke during a reload lost its stream](loads/cut-stream-is-lost-in-a-reload.md)
 - [A brief drain made a failed load the standing one for good](loads/brief-drain-made-a-failed-load-standing.md)
 - [A canary's failed amendment was never undone](loads/canary-amendment-is-never-undone.md)
 - [A canary was placed on a drained ring](loads/canary-on-drained-ring.md)
@@ -49,6 +50,7 @@ and not all of those have an entry.
 - [The rings of a failed load took all traffic](loads/failed-rollout-takes-all-traffic.md)
 - [Three ways in which a failed swap left nothing to answer](loads/failed-swap-leaves-nothing.md)
 - [A forgotten gateway that still runs serves old weights (open)](loads/forgotten-gateway-that-still-runs.md)
+- [A gateway that restarts with no loader refuses all after 60 s (open)](loads/restarted-gateway-s-lease-ends.md)
 - [A paused gateway gave new requests to rejected weights](loads/gateway-misses-rollback.md)
 - [A host that served the newest generation was treated as given up (open)](loads/given-up-host-that-serves.md)
 - [A rollback that failed on its second ring could not be repeated](loads/half-failed-rollback.md)
@@ -342,6 +344,8 @@ and not all of those have an entry.
 - [After a lost store, a host that returned stopped every keyed request](resends/returning-host-holds-keys.md)
 - [A new store dropped keys that a slow clock had dated](resends/slow-clock-loses-keys.md)
 - [A key that was never answered got 410](resends/unanswered-key-gets-410.md)
+- [A gateway whose disk fails refuses keyed requests (open)](resends/failed-disk-refuses-keys.md)
+- [A key gets 410 if its gateway died between binding and answering (open)](resends/key-of-a-gateway-that-died-unanswered.md)
 
 ## The gateway
 
@@ -687,3 +691,6 @@ and not all of those have an entry.
 - [The transport gave up without trying a healthy gateway](clients/no-second-failover.md)
 - [The Node example ended a stream early with no error](clients/node-example-ends-early.md)
 - [The transports hung up on a gateway that was stopping in good order](clients/stopping-gateway-is-abandoned.md)
+- [A stream that loses its ring and its gateway is silent for minutes (open)](clients/stream-that-loses-ring-and-gateway.md)
+- [With `max_connections`, the transport took healthy gateways for dead](clients/full-pool-passes-for-a-dead-gateway.md)
+- [The transports gave a stream up if `stream_resumed` came as a 409](clients/transport-gives-up-on-409.md)

@@ -160,3 +160,12 @@ def test_a_swap_waits_for_a_silent_gateway_that_has_yet_to_read_an_answer_s_end(
             assert any(stage.generation == 1 for stage in cluster.stages())
         assert "data: [DONE]" in list(lines)
     wait_for(lambda: state(cluster, -1) == "serving", "generation 2")
+
+
+def test_a_drain_s_only_stream_can_be_resumed_after_its_connection_broke(cluster):
+    with stream_in_a_drain(cluster) as first:
+        pass
+    back_at = now() + 1
+    wait_for(lambda: now() > back_at, "the client's next try")
+    with event_ids(cluster.gateways[1], **{"Last-Event-ID": first}) as ids:
+        assert all(next(ids, None) for _ in range(25))

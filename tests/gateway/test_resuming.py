@@ -176,6 +176,17 @@ def test_a_draining_ring_is_kept_for_as_long_as_a_stream_may_be_resumed_there(sw
     assert other.status.drained
 
 
+@pytest.mark.parametrize("swap", [False, True])
+def test_a_cut_stream_keeps_a_draining_ring_unless_that_prolongs_an_outage(swap):
+    other = Gateway(load(1, a=SERVING))
+    other.report(1, "a", was_cut=True)
+    other.assign(load(1, a=DRAINING), load(2, swap=swap, a=WAITING if swap else SERVING))
+    other.wait(2)
+    assert bool(other.status.drained) == swap
+    other.report(1, "a")
+    assert other.status.drained
+
+
 def test_a_gateway_that_starts_in_a_swap_s_drain_waits_to_hear_what_the_ring_holds():
     event_id = Gateway(load(1, a=SERVING)).send().run([b" a"], end=False).events[0][0]
     fresh = Gateway(load(2, swap=True, a=WAITING))

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.head import holding
-from ringserve.protocol.sessions import HOLD_S, Cancel, Ended, Held, Resume, tokens_of
+from ringserve.protocol.sessions import CUT_S, HOLD_S, Cancel, Ended, Held, Resume, tokens_of
 from tests.head.ring import RING, Pipeline
 
 OTHER_GATEWAY, NEW_ID = 1, 10**6
@@ -107,6 +107,20 @@ def test_a_cancelled_stream_stops_at_once_and_is_not_held():
     request = ring.stream(500)
     ring.head.cancel(Cancel(RING, request.session))
     assert not ring.head.work.sessions and ring.resume(request) == "not_held"
+
+
+@pytest.mark.parametrize("transcript", [b"", None], ids=["with event ids", "without"])
+def test_a_head_tells_for_a_while_that_a_stream_which_can_be_resumed_was_cut(transcript):
+    ring = Ring()
+    request = ring.ask(40, 500, transcript=transcript)
+    ring.run(1)
+    assert not ring.head.report(True, ring.now).was_cut
+    ring.head.cancel(Cancel(RING, request.session))
+    for seconds in 0, CUT_S - 1:
+        ring.run(seconds)
+        assert ring.head.report(True, ring.now).was_cut == (transcript is not None)
+    ring.run(2)
+    assert not ring.head.report(True, ring.now).was_cut
 
 
 def test_a_ring_is_needed_until_the_gateway_has_confirmed_an_answer_s_end():

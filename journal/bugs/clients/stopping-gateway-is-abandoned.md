@@ -23,4 +23,6 @@ port closes, and a successor needs it. The tests are `test_a_gateway_that_hangs_
 
 **A bug that this caused in turn.** The other gateway refused a pinned request that the first would have finished (a model's
 `transport-leaves-a-finishing-answer.py`). The Python transports now keep the first connection, and take the first success:
-`test_a_stopping_gateway_is_kept_until_another_has_answered`. The Node example only keeps a pinned request where it is.
+`test_a_stopping_gateway_is_kept_until_another_has_answered`. The Node example at first only kept a pinned request where it was,
+so another gateway's 429 lost the answer. After a lead of the part `clients` it does the same:
+`test_node_keeps_a_stopping_gateway_until_another_has_answered`.

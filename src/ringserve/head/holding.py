@@ -19,7 +19,14 @@ from ringserve.backends.answer import Finish
 from ringserve.head.group import Group
 from ringserve.head.session import Session
 from ringserve.head.states import State
-from ringserve.protocol.sessions import HOLD_S, MAX_TRANSCRIPT_BYTES, RETURN_S, Tokens, transcribed
+from ringserve.protocol.sessions import (
+    CUT_S,
+    HOLD_S,
+    MAX_TRANSCRIPT_BYTES,
+    RETURN_S,
+    Tokens,
+    transcribed,
+)
 
 MAX_BYTES = 64 << 20
 """For all of a ring's transcripts. Those of finished answers make room, oldest first."""
@@ -69,10 +76,15 @@ class Holding:
         self._readers: dict[int, _Reader] = {}
         self._awaits_reader = False
         self._allowance = float(SENT_BYTES_PER_S)
+        self._since_cut_s = math.inf
 
     @property
     def is_needed(self) -> bool:
         return bool(self._running or self._unconfirmed or self._awaits_reader)
+
+    @property
+    def was_cut(self) -> bool:
+        return self._since_cut_s < CUT_S or any(map(_is_cut, self._running.values()))
 
     def follow(self, session: Session | Group) -> None:
         asked = session.request
@@ -148,7 +160,10 @@ class Holding:
         self._readers = {g: r for g, r in self._readers.items() if served_s < r.heard_s + stall_s}
         silent = (each for each in self._readers.values() if served_s > each.heard_s + RETURN_S)
         self._awaits_reader = any(each.unread for each in silent)
+        self._since_cut_s += passed_s
         for session, stream in list(self._running.items()):
+            if _is_cut(stream):
+                self._since_cut_s = 0
             # Safeguard: a held session stops
             if stream.until < served_s or _is_closed(stream):
                 self._drop(session)
@@ -170,6 +185,10 @@ class Holding:
 
 def _is_closed(stream: Stream) -> bool:
     return stream.session is not None and stream.session.state is State.CLOSED
+
+
+def _is_cut(stream: Stream) -> bool:
+    return _is_closed(stream) and bool(stream.transcript)
 
 
 def _is_usable(stream: Stream) -> bool:

@@ -51,5 +51,6 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
         mirrored=service.mirrors.share(work.sessions.values()),
         host_cache=work.tier.use,
         resumable=service.holding.is_needed,
+        was_cut=service.holding.was_cut,
         slow_stages=costs.slow_stages,
     )

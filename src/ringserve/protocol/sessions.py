@@ -21,6 +21,9 @@ RETURN_S = 2.0
 """After a ring's recovery, its streams are back from their gateways within this long."""
 HOLD_S = 30.0
 """A stream can be taken up for this long after its gateway was lost, or after its last token."""
+CUT_S = 5.0
+"""A stream whose connection closed may come back, so a drain beside a successor waits this long.
+Most such clients have left for good, and the load waits too."""
 MAX_TRANSCRIPT_BYTES = 1 << 20
 """A longer answer is not held. That is about 80,000 tokens, or 1,500 with 20 alternatives each."""
 _TOKEN = struct.Struct("<II")
@@ -301,6 +304,8 @@ class RingReport(Struct, frozen=True, tag=True):
     """Some stream runs, or has ended and its gateway has not been heard from since."""
     tenants: dict[str, Holdings] = {}
     """For one gateway: what each tenant that has limits holds through the other gateways."""
+    was_cut: bool = False
+    """Within `CUT_S`, a stream was closed part way, and its client may have an event's id."""
 
 
 class Freed(Struct, frozen=True, tag=True):
