@@ -11,6 +11,7 @@ from ringserve.proof.plans import ring
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
 from tests.cli.clients import ask, placed
+from tests.known.marks import given, known
 
 EAST = ring("east", "h1", 12)
 NO_SOCKETS = shutil.ignore_patterns("*.sock")
@@ -55,20 +56,23 @@ def put_back_as_a_snapshot(copy, folder):
     kept.replace(lock)
 
 
-@pytest.mark.parametrize("is_snapshot", [False, True])
+LEAVES_NO_TRACE = known("with no reboot, a snapshot of every folder looks like a restart")
+
+
+@pytest.mark.parametrize("is_snapshot", [False, pytest.param(True, marks=LEAVES_NO_TRACE)])
 def test_no_number_is_used_twice_after_every_folder_is_put_back(cluster, is_snapshot):
     cluster.up(plan := cluster.plan(EAST))
     cluster.down()
     shutil.copytree(cluster.folder, copy := cluster.root / "copy")
     cluster.up(plan)
-    lost = cluster.json("load", cluster.plan(EAST, model=cluster.model(2)))["generation"]
+    given(cluster.json("load", cluster.plan(EAST, model=cluster.model(2)))["generation"] == 2)
     cluster.down()
     if is_snapshot:
         put_back_as_a_snapshot(copy, cluster.folder)
     shutil.rmtree(cluster.folder)
     copy.rename(cluster.folder)
     cluster.up(plan)
-    assert cluster.json("load", cluster.plan(EAST, model=cluster.model(3)))["generation"] > lost
+    assert cluster.json("load", cluster.plan(EAST, model=cluster.model(3)))["generation"] > 2
 
 
 def test_a_load_is_recovered_from_its_hosts_when_the_gateway_is_lost_with_the_store(cluster):

@@ -124,8 +124,7 @@ def test_a_used_folder_resumes_from_the_journal_on_the_same_ports(cluster):
     stop(cluster)
 
     cluster.up(cluster.plan(EAST, model=cluster.model(seed=3)))
-    _, _, third = cluster.json("history")["loads"]
-    assert answered_by(cluster) == third["generation"] > 2
+    assert answered_by(cluster) == 3
 
 
 def test_encrypt_rows_links_agents_between_different_addresses(cluster):
@@ -215,7 +214,7 @@ def test_the_plan_of_an_interrupted_up_is_not_resumed_in_place_of_the_one_given(
     stop(cluster)
     wrong = cluster.plan(EAST, model=cluster.model(seed=2), stand_in={"load_s": 600})
     cluster.launcher = cluster.spawn(cluster.argv("up", wrong, "--port", 0))
-    assert any(" is saved" in line for line in cluster.launcher.stderr)
+    assert any("generation 2 is saved" in line for line in cluster.launcher.stderr)
     stop(cluster)
     cluster.up(right)
     newest = cluster.json("status")["loads"][-1]

@@ -61,13 +61,18 @@ def test_a_copied_store_waits_for_every_node(world):
 
 @pytest.mark.xfail(strict=True, reason="a snapshot of a whole disk looks like a restart")
 def test_a_snapshot_is_noticed_though_no_node_in_contact_knows_better(world):
-    unload_that_only_h4_hears(world, "same")
+    unload_that_only_h4_hears(world, "restarted")
     assert not world.core.sure
 
 
 @pytest.mark.parametrize(
     ("origin", "nodes_restart", "jumps"),
-    [("copied", False, True), ("same", True, True), ("same", False, False)],
+    [
+        ("copied", False, True),
+        ("restarted", True, True),
+        ("restarted", False, False),
+        ("same", True, False),
+    ],
 )
 def test_numbers_skip_ahead_if_every_disk_may_have_gone_back(world, origin, nodes_restart, jumps):
     for node in world.nodes.values():

@@ -127,9 +127,9 @@ def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(cluster, release
     cluster.run("promote", 4)
     assert ask(cluster, seed=3)[0] == 4
     cluster.run("rollback")
-    assert (first := ask(cluster, seed=1)[0]) > 4
+    assert ask(cluster, seed=1)[0] == 5
     cluster.run("rollback", 2)
-    assert ask(cluster, seed=2)[0] == first + 1
+    assert ask(cluster, seed=2)[0] == 6
 
 
 @pytest.mark.parametrize("release", ["0.5.0", "0.7.0", "c23142a"])

@@ -27,9 +27,9 @@ from ringserve.protocol.operator import Event, Problem
 PARTS: tuple[Part, ...] = get_args(Part)
 NAMES = {"journal": "journal", "keys": "key store", "ledger": "ledger"}
 
-Origin = Literal["same", "copied"]
+Origin = Literal["same", "restarted", "copied"]
 """What has become of the store since a loader was last sure of it. A snapshot of a whole disk looks
-the same."""
+like a restart of its machine or server."""
 
 
 def is_forgiven(state: State, mark: Mark) -> bool:
@@ -166,14 +166,10 @@ class Marks:
         return [f"{role} {name}" for role, name in sorted(enrolled - heard.keys())]
 
     def skip_doubtful_numbers(self) -> None:
-        """Call it once no node is awaited. Only a process that ran on vouches for the next number.
-
-        Every disk may have gone back with the store's, in a way that leaves no trace.
-        """
+        """Call it once no node is awaited. Every disk may have gone back with the store's."""
         journal = self._journal
         ran_on = any(node.hello.incarnation in self._earlier_runs for node in self._fleet.joined())
-        is_new = not (self._enrolled or journal.state.highest_generation)
-        is_doubtful = self.origin == "copied" or not (ran_on or is_new)
+        is_doubtful = self.origin == "copied" or (self.origin == "restarted" and not ran_on)
         if is_doubtful and not journal.state.halted:
             journal.write(records.NumbersRaised(0, int(journal.unix_time) + 1))
 

@@ -207,8 +207,12 @@ class Store:
             self._note_whereabouts()
         if database.lock_path and sql_seal.counted(database.lock_path) > self._beat:
             database.execute("DELETE FROM whereabouts")  # The next commit lowers that count.
-        noted = dict(database.execute("SELECT * FROM whereabouts"))
-        self.origin = "same" if database.whereabouts("leader") in noted else "copied"
+        here = database.whereabouts("leader")
+        noted = dict(database.execute("SELECT place, start FROM whereabouts"))
+        if here[0] not in noted:
+            self.origin = "copied"
+        else:
+            self.origin = "same" if here in noted.items() else "restarted"
         self.signed_with = bytes.fromhex(noted.get("key", ""))
         self.renewed = msgspec.json.decode(noted.get("renewed", "{}"), type=Renewed)
 
@@ -223,7 +227,7 @@ class Store:
         if database.lock_path:
             sql_seal.seal(database.lock_path, self._beat)
         database.execute("DELETE FROM whereabouts")
-        rows = [(database.whereabouts("leader"), ""), ("key", self.signed_with.hex())]
+        rows = [database.whereabouts("leader"), ("key", self.signed_with.hex())]
         rows.append(("renewed", msgspec.json.encode(self.renewed).decode()))
         database.execute_many("INSERT INTO whereabouts VALUES (?, ?)", rows)
 

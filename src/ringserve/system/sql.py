@@ -22,6 +22,7 @@ from ringserve.system import clock, sql_seal, store_url
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import sync_folder
 
+BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 CONNECT_S = 2
 STALLED_MS = 2000
 """PostgreSQL ends a session that idles this long in a transaction, as a paused loader's does."""
@@ -254,16 +255,17 @@ class Database:
             return f"the primary has {following} of its {wanted} replicas; bring the others back"
         return ""
 
-    def whereabouts(self, table: str) -> str:
-        """Inside `transaction`: what no copy of the folder or dump keeps."""
+    def whereabouts(self, table: str) -> tuple[str, str]:
+        """Inside `transaction`: what no copy of the folder or dump keeps, and no restart."""
         if self.lock_path:
-            return sql_seal.identity(self.lock_path)
-        [(identity,)] = self.execute(
-            "SELECT oid || ' ' || to_regclass(?)::oid"
+            return sql_seal.identity(self.lock_path), BOOT_ID.read_text()
+        [(identity, start)] = self.execute(
+            "SELECT oid || ' ' || to_regclass(?)::oid,"
+            " extract(epoch FROM pg_postmaster_start_time())::text"
             " FROM pg_database WHERE datname = current_database()",
             (table,),
         )
-        return str(identity)
+        return identity, start
 
     def hold_room(self, room_bytes: int) -> int:
         """Keep this much room inside the SQLite files, if the disk has it. Return what there is.

@@ -83,7 +83,7 @@ class Store(Process):
     def put_back(self, journal: Journal) -> None:
         self.journal = journal
         # Half are copies of the files, and half are snapshots of the disk.
-        journal.origin = "copied" if journal.sequence % 2 else "same"
+        journal.origin = "copied" if journal.sequence % 2 else "restarted"
         self._site.limits.journal_put_back(self.records())
         for notify in self.on_loss:
             notify()
