@@ -154,6 +154,7 @@ and not all of those have an entry.
 - [A leader that was cut off from every node kept the lead](store/cut-off-leader-keeps-the-lead.md)
 - [A cut-off loader keeps the lead the second time](store/cut-off-loader-keeps-the-lead-again.md)
 - [A backup copied a tenant's damaged name](store/damaged-tenant-name.md)
+- [`status` advised deleting an assignment that then came back](store/deleted-assignment-comes-back.md)
 - [After a lost journal, `drain` refused a real host](store/drain-refuses-real-host.md)
 - [A dump under a running leader left every loader crashing](store/dump-doubles-the-ledger.md)
 - [A dump that was restored under a running leader went unnoticed](store/dump-restored-under-a-leader.md)

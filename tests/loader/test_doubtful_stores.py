@@ -1,9 +1,13 @@
 """What a loader does where its evidence about the store is short of proof."""
 
+import re
+
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from ringserve.host.keeper.holdings import ORPHAN_S
+from ringserve.loader.retirement import MEMO_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.signing import Signer
 from tests.loader.world import World, plan, why
@@ -194,3 +198,12 @@ def test_a_halted_loader_says_when_no_gateway_is_connected(world):
     world.lose_journal()
     world.run(3)
     assert list(world.problems()) == ["halted", "no_gateway"]
+
+
+def test_the_advice_on_unsigned_news_outlasts_the_memos(world):
+    world.load(plan("b"))
+    world.signer = Signer(Ed25519PrivateKey.generate())
+    world.lose_journal()
+    for advice in why(world.recover()), world.problems()["unsigned_news"]:
+        [seconds] = re.findall(r"start it (\d+) s later", advice)
+        assert int(seconds) > max(MEMO_S, ORPHAN_S)

@@ -28,9 +28,11 @@ from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
 from ringserve.protocol.weights import Shares
 
+CLEAR_MEMORY = "delete its assignment.json, and start it 70 s later"
+"""Until then it could go on from its memo, which a gateway's lease or an agent's keeper holds."""
 UNSIGNED = (
     "remembers changes that the journal lacks, and that this loader's keys did not sign; if its "
-    "credential was stolen, rotate, and otherwise delete its assignment.json and restart it"
+    f"credential was stolen, rotate, and otherwise stop it, {CLEAR_MEMORY}"
 )
 
 _shared_set = lru_cache(maxsize=4)(frozenset[RingId])

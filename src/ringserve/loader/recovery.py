@@ -23,7 +23,7 @@ from ringserve.loader import (
     records,
     standbys,
 )
-from ringserve.loader.fleet import Node
+from ringserve.loader.fleet import CLEAR_MEMORY, Node
 from ringserve.loader.live import LiveRing
 from ringserve.loader.records import NodeRole
 from ringserve.loader.review import Review, listed
@@ -255,8 +255,8 @@ def check_unproven(
     if len(doubted) > sum(node.known is not None for node in fleet.joined()):
         raise RingserveError(
             f"nothing was changed, since this loader cannot verify the memory of "
-            f"{listed('node', sorted(doubted))}, as after two rotations: stop each, delete its "
-            "assignment.json, start it, and then name what is to run with --plan"
+            f"{listed('node', sorted(doubted))}, as after two rotations: stop each, "
+            f"{CLEAR_MEMORY}; then name what is to run with --plan"
         )
 
 
