@@ -1,5 +1,6 @@
 """A log that came after an export stays in the next bill, also in a ledger that is rebuilt."""
 
+import shutil
 import time
 
 import pytest
@@ -75,6 +76,30 @@ def test_what_a_killed_run_left_keeps_its_side_of_an_export(is_late):
     assert books.rows(until=end) == rows == 10 - books.rows(since=end) == (0 if is_late else 10)
 
 
+UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have been exported")
+
+
+@pytest.mark.parametrize("was_exported", [True, pytest.param(False, marks=UNKNOWN)])
+def test_a_log_that_is_away_from_one_restore_to_the_next_is_in_one_bill(was_exported):
+    books = Books(InMemory())
+    books.checkpoint(10)
+    backup = books.db.image()
+    books.silent = set() if was_exported else {"g", "h6"}
+    books.send(1)
+    books.checkpoint(600)
+    one = books.now if was_exported else None
+    bills = books.bill(until=one) if was_exported else []
+    books.checkpoint(10)
+    books.silent = {"g", "h6"}
+    books.lose_ledger(backup)
+    books.checkpoint(600)
+    books.accept_all()
+    bills += books.bill(since=one, until=(two := books.now))
+    books.witness()
+    rebuild(books, backup)
+    assert bills + books.bill(since=two) == [(10, 3, 1)]
+
+
 def test_a_node_cannot_put_usage_off_into_the_future(books):
     books.ledger.positions([], [Delay(run, 0, LOG_END, 1e11) for run in books.runs.values()])
     books.send(1)
@@ -106,27 +131,58 @@ def test_a_ledger_of_format_8_keeps_its_final_periods_and_absences():
     assert after == before
 
 
+def accept_all(cluster):
+    for gap in cluster.json("usage")["gap_details"]:
+        if not gap["accepted"]:
+            cluster.run("usage", "--accept", gap["id"], "--reason", "a test")
+
+
+def rows(cluster, *period):
+    return sum(each["rows"] for each in cluster.json("usage", *period)["stages"])
+
+
 def test_a_host_that_returns_as_the_ledger_is_rebuilt_is_in_the_next_bill(cluster):
-    def accept_all():
-        for gap in cluster.json("usage")["gap_details"]:
-            if not gap["accepted"]:
-                cluster.run("usage", "--accept", gap["id"], "--reason", "a test")
-
-    def rows(*period):
-        return sum(each["rows"] for each in cluster.json("usage", *period)["stages"])
-
     cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 2)
     cluster.json("usage")
     cluster.kill("loader")
     ask(cluster, 3)
     cluster.kill("h1")
     cluster.restart("loader")
-    accept_all()
-    assert not rows("--until", end := time.time(), "--require-complete")
+    accept_all(cluster)
+    assert not rows(cluster, "--until", end := time.time(), "--require-complete")
     cluster.wipe("loader")
     cluster.make_journal()
     cluster.restart("h1")
     cluster.restart("loader")
     cluster.recover()
-    wait_for(rows, "the host's log")
-    assert not rows("--until", end) and rows("--since", end)
+    wait_for(lambda: rows(cluster), "the host's log")
+    assert not rows(cluster, "--until", end) and rows(cluster, "--since", end)
+
+
+def restore(cluster, backup):
+    cluster.kill("loader")
+    folder = cluster.node("loader").state_dir
+    for path in folder.glob("*.sqlite*"):
+        path.unlink()
+    for path in backup.glob("*.sqlite*"):
+        shutil.copy(path, folder)
+
+
+def test_a_host_that_was_off_during_the_first_of_two_restores_is_billed_once(cluster, tmp_path):
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 2)
+    cluster.json("usage")
+    cluster.run("backup", backup := tmp_path / "backup")
+    ask(cluster, 3)
+    assert rows(cluster, "--until", end := time.time(), "--require-complete")
+    cluster.kill("h1")
+    restore(cluster, backup)
+    cluster.restart("loader")
+    cluster.recover()
+    accept_all(cluster)
+    assert not rows(cluster, "--since", end, "--until", time.time(), "--require-complete")
+    restore(cluster, backup)
+    cluster.restart("h1")
+    cluster.restart("loader")
+    cluster.recover()
+    wait_for(lambda: rows(cluster), "the host's log")
+    assert not rows(cluster, "--since", end)

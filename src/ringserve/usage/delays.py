@@ -33,8 +33,9 @@ def add(db: Database, delays: Iterable[Delay]) -> bool:
     return True
 
 
-def note_export(db: Database, until: float) -> None:
+def note_export(db: Database, until: float, lost_at: float) -> None:
+    """A log that has been away since a loss gets none: the lost ledger may have exported it."""
     away = read_accounts(db, (run for (run,) in db.execute("SELECT run FROM usage_absences")))
     unfinished = (each for each in away.values() if each.may_send_more and not each.whole)
-    behind = (each for each in unfinished if each.booked_through < until)
+    behind = (each for each in unfinished if lost_at <= each.booked_through < until)
     add(db, (Delay(each.run.number, each.position, LOG_END, until) for each in behind))
