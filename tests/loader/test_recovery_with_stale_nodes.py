@@ -203,3 +203,14 @@ def test_one_of_two_moves_that_an_unnoticed_copy_gave_one_number_is_left(returni
     assert world.recover() == op.Done()
     world.run(2)
     assert in_force(world)[1] == "h8" and world.placed() == {(1, "east", "h8")}
+
+
+def test_recovery_keeps_a_drain_that_one_gateway_missed(lose):
+    world, copy = loaded(gateways="g1 g2")
+    world["g1"].up = False
+    world.ask(op.Drain(rings=("east",)))
+    world.run(1)
+    world["g1"].up = True
+    lose(world, copy)
+    world.recover()
+    assert [ring.drained for ring in world.status().rings] == [True, False]
