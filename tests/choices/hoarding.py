@@ -8,9 +8,9 @@ from tests.head.ring import Pipeline
 class HoardingRing(Pipeline):
     """Each token takes a MiB, so that a few hundred reach the limits on memory."""
 
-    def __init__(self):
+    def __init__(self, **settings):
         self.made = 0
-        super().__init__(1, 0.001, 0.001, queue_s=600)
+        super().__init__(1, 0.001, 0.001, queue_s=600, **settings)
 
     def _sample(self, table, attached):
         tokens = super()._sample(table, attached)

@@ -10,6 +10,8 @@ from ringserve.backends.reference import Reference
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import parse
+from ringserve.head.states import State
+from ringserve.protocol.sessions import Cancel, Ended
 from tests.choices.joined import Joined
 
 TEXT = "<|start|>Scores of a prompt, café, do not depend on how its rows were batched. "
@@ -146,15 +148,23 @@ def test_what_passes_a_limit_is_refused_by_name(tiny, body, param):
     assert (caught.value.status, caught.value.param) == (400, param)
 
 
-def test_a_list_that_is_dropped_for_memory_is_replayed_exactly(tiny, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_list_whose_choices_rest_for_memory_is_exact(tiny, tmp_path, monkeypatch, is_lost):
     ring = Joined(tiny, tmp_path, row_s=0.001)
     monkeypatch.setattr("ringserve.head.group.MAX_RING_BYTES", 0)
-    call = ring.post(SCORED | {"prompt": ["ab", TEXT * 6, TEXT * 6], "max_tokens": 3})
-    while ring.head.work.sessions:
+    monkeypatch.setattr("ringserve.head.group.LEAD_BYTES", 0)
+    call = ring.post(SCORED | {"prompt": ["ab", TEXT * 6, TEXT * 6], "max_tokens": 12, "n": 2})
+    while not any(each.state is State.RESTING for each in ring.head.work.sessions.values()):
+        assert ring.head.work.sessions
         ring.run(0.01)
-    monkeypatch.undo()
-    ring.report()
+    if is_lost:
+        opened = ring.opens[-1]
+        ring.head.cancel(Cancel(opened.ring, opened.session))
+        ring.head.out.append((0, Ended(opened.ring, opened.session, "lost")))
+        ring.run(0.3)
+        ring.report()
     ring.run_dry()
     expected = ring.expected(call.body)
-    assert ring.opens[-1].generated and call.answer["choices"] == expected["choices"]
+    assert bool(ring.opens[-1].generated) == is_lost
+    assert call.answer["choices"] == expected["choices"]
     assert ring.usage()["prompt_tokens"] == expected["usage"]["prompt_tokens"]

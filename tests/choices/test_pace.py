@@ -108,11 +108,21 @@ def test_tokens_that_were_held_back_go_with_their_gateway_after_every_choice_has
     assert len(request.tokens) == sent and not request.finished
 
 
-def test_a_list_ends_as_soon_as_it_holds_back_more_than_the_limit():
-    ring = HoardingRing()
+def most_held(ring):
+    """Run to the end, and return the most memory that tokens took before they left."""
+    most, until = 0, ring.now + 1000
+    while ring.running and ring.now < until:
+        ring.run(0.05)
+        most = max(most, ring.made - sum(len(each.tokens) for each in ring.requests.values()))
+    return most << 20
+
+
+@pytest.mark.parametrize("cache_rows", [100_000, 8100])
+def test_a_list_that_would_hold_back_more_than_the_limit_waits_and_finishes(cache_rows):
+    ring = HoardingRing(cache_rows=cache_rows, checks=True)
     request = ring.hoard(400)
-    ring.run_dry()
-    assert request.ended == "too_large" and ring.made << 20 < 1.5 * MAX_GROUP_BYTES
+    assert most_held(ring) < 1.5 * MAX_GROUP_BYTES
+    assert request.finished and len(request.tokens) == 401
 
 
 def test_a_tenant_that_holds_back_more_than_is_free_is_refused_at_once_and_no_other():
@@ -126,9 +136,10 @@ def test_a_tenant_that_holds_back_more_than_is_free_is_refused_at_once_and_no_ot
     assert all(each.finished for each in taken) and not ring.hoard(10).ended
 
 
-def test_a_ring_that_holds_back_too_much_ends_a_list_of_the_tenant_that_holds_most():
+@pytest.mark.parametrize("more", [0, 3])
+def test_a_list_that_a_ring_has_accepted_is_not_ended_for_the_lists_beside_it(more):
     ring = HoardingRing()
-    other, own = ring.hoard(100, tenant="other"), [ring.hoard(90), ring.hoard(70)]
-    assert MAX_RING_BYTES < (100 + 90 + 70) << 20
-    ring.run(100)
-    assert own[0].ended == "overloaded" and own[1].finished and other.finished
+    lists = [ring.hoard(100, tenant="other"), ring.hoard(90), ring.hoard(70)]
+    lists += (ring.hoard(100, tenant=f"t{each}") for each in range(more))
+    assert MAX_RING_BYTES < most_held(ring) < 1.5 * MAX_RING_BYTES
+    assert all(each.finished for each in lists)

@@ -106,37 +106,39 @@ class Merger:
         """Start after `given` entries, which have brought the choices as far as `made`."""
         made = made or [Made()] * choices.count
         self._queues: list[deque[Entry]] = [deque() for _ in made]
-        self._firsts = self._queues[:: choices.n]
+        self._firsts = range(0, len(made), choices.n)
         self._scores_left = choices.scores_left(given)
         self._has_tokens = given > choices.scores
         turns = sorted((each.tokens, at) for at, each in enumerate(made) if not each.has_ended)
         self._turns = deque(choice for _, choice in turns)
-        self.held_bytes = 0
+        self.held_bytes = [0] * len(made)
+        """By choice. The next entry is never awaited from one that holds any."""
 
     def add(self, choice: int, token: int, text: bytes, finish: int) -> None:
         """A prompt's scores are added to its first choice."""
         self._queues[choice].append((token, bytes((choice, finish)) + text, finish))
-        self.held_bytes += HELD_ENTRY_BYTES + len(self._queues[choice][-1][1])
+        self.held_bytes[choice] += HELD_ENTRY_BYTES + len(self._queues[choice][-1][1])
 
-    def _pop(self, queue: deque[Entry]) -> Entry:
-        self.held_bytes -= HELD_ENTRY_BYTES + len(queue[0][1])
-        return queue.popleft()
+    def _pop(self, choice: int) -> Entry:
+        entry = self._queues[choice].popleft()
+        self.held_bytes[choice] -= HELD_ENTRY_BYTES + len(entry[1])
+        return entry
 
     def take(self) -> Iterator[Entry]:
         if not self._has_tokens:
-            for prompt, queue in enumerate(self._firsts):
+            for prompt, first in enumerate(self._firsts):
                 while self._scores_left[prompt]:
-                    if not queue:
+                    if not self._queues[first]:
                         return
                     self._scores_left[prompt] -= 1
-                    yield *self._pop(queue)[:2], 0
+                    yield *self._pop(first)[:2], 0
             # All prompts are billed with the first token, less what each one found in the cache.
             # Safeguard: no token leaves until every prompt is read
-            self._has_tokens = all(self._firsts)
+            self._has_tokens = all(self._queues[first] for first in self._firsts)
         turns = self._turns
         while self._has_tokens and turns and self._queues[turns[0]]:
             choice = turns.popleft()
-            token, text, finish = self._pop(self._queues[choice])
+            token, text, finish = self._pop(choice)
             if not finish:
                 turns.append(choice)
             yield token, text, 0 if turns else finish

@@ -92,6 +92,19 @@ class Allocator:
         self.preemptions += session.priority is not Priority.WARMING
         self.stop(session, State.PREEMPTED)
 
+    def rest(self, session: Session) -> None:
+        """Stop a session until `wake`. It gives up its blocks, which the awaited one may need."""
+        session.rests = True
+        self.turns.pop(session, None)
+        if session.state is State.WAITING:
+            self._queues.move(session, State.RESTING)
+        elif session.state is not State.PREEMPTED:
+            self.preempt(session)
+
+    def wake(self, session: Session) -> None:
+        session.rests = False
+        self._queues.move(session, State.WAITING)
+
     def release_if_settled(self, session: Session) -> None:
         # Safeguard: blocks and seats are freed once rows are back
         if not session.started or session.returned != session.sent:
@@ -107,7 +120,7 @@ class Allocator:
             self._room.forecast.add(session)
             if session.ending.count:
                 session.priority, session.deadline = Priority.PREEMPTED, session.opened_at
-            self._queues.move(session, State.WAITING)
+            self._queues.move(session, State.RESTING if session.rests else State.WAITING)
 
     def make_room(self) -> None:
         """Find blocks for the streams that have filled theirs, and then for the turns."""

@@ -35,6 +35,8 @@ MAX_GROUP_BYTES = 128 << 20
 MAX_RING_BYTES = 256 << 20
 """The memory of the entries that await their turn, for one group and for all. It is counted as it
 fills, since `max_tokens` is often the whole context and says little of what a group will hold."""
+LEAD_BYTES = 4 << 10
+"""Beyond those limits, a choice rests if it holds more. Choices that keep pace hold less."""
 MAX_COPIED_TOKENS = 1 << 28
 """The later choices' copies of their prompts, for all groups. They take 4 bytes each."""
 
@@ -94,11 +96,20 @@ class Group:
 
     @property
     def held_bytes(self) -> int:
-        return self._merger.held_bytes
+        return sum(self._merger.held_bytes)
 
-    @property
-    def is_too_large(self) -> bool:
-        return self.held_bytes > MAX_GROUP_BYTES
+    def limit_leads(self, served_s: float, *, ring_is_full: bool) -> None:
+        """While memory is short, choices that are ahead rest until all that they hold has left."""
+        is_short = ring_is_full or self.held_bytes > MAX_GROUP_BYTES
+        for session in self.sessions:
+            assert session.choice
+            held = self._merger.held_bytes[session.choice.number]
+            if session.state is State.RESTING:
+                if not held:
+                    session.silent_since = served_s
+                    self._work.allocator.wake(session)
+            elif is_short and held > LEAD_BYTES and session.state is not State.CLOSED:
+                self._work.allocator.rest(session)
 
     def close(self) -> None:
         self.state = State.CLOSED
@@ -286,12 +297,8 @@ def has_memory_for(tenant: str, groups: Collection[Group]) -> bool:
     return all(held[tenant] <= max(0, most - held.total()) for held, most in limits)
 
 
-def over_memory(groups: Collection[Group]) -> Group | None:
-    """Return a group that must end. On a full ring it is one of the tenant that holds most."""
-    held = _held_by_tenant(groups)
-    if held.total() > MAX_RING_BYTES:
-        return max(groups, key=lambda each: (held[each.request.tenant], each.held_bytes))
-    return next((each for each in groups if each.is_too_large), None)
+def is_over_memory(groups: Collection[Group]) -> bool:
+    return sum(group.held_bytes for group in groups) > MAX_RING_BYTES
 
 
 def _held_by_tenant(groups: Collection[Group]) -> Counter[str]:

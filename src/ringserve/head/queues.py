@@ -60,7 +60,7 @@ class Queues:
             state = session.state
             assert session in self._in_state[state]
             assert (session in self.waiting_for(session)) == (state in AWAITS_PREFILL)
-            assert session.started == (state is not State.WAITING)
+            assert session.started == (state not in (State.WAITING, State.RESTING))
             assert state is State.PREEMPTED or (state in sent_all) == (not session.unsent_rows)
         assert self.streams == sum(session.state in STREAMING for session in sessions)
         self.waiting.check_invariants()

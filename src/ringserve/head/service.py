@@ -12,7 +12,7 @@ from ringserve.backends.choices import SCORED, Choices
 from ringserve.backends.interface import Token
 from ringserve.head.admission import Admission
 from ringserve.head.epoch import Flight
-from ringserve.head.group import MAX_GROUP_BYTES, Followers, Group, has_memory_for, over_memory
+from ringserve.head.group import Followers, Group, has_memory_for, is_over_memory
 from ringserve.head.holding import Holding
 from ringserve.head.mirroring import Mirrors
 from ringserve.head.own_rows import OwnRows
@@ -42,10 +42,6 @@ RECENT_CONVERSATIONS = 4096
 MOST_LEAD_S = 1.2
 """How far ahead of the inter-token target, or behind it, a stream is counted. The most urgent go
 first, so a wider range would leave some streams silent for long."""
-HOLDS_TOO_MUCH = (
-    f"over {MAX_GROUP_BYTES >> 20} MiB of this request's tokens were waiting for its slowest "
-    "choice; ask for fewer choices, tokens or log probabilities"
-)
 
 
 @dataclass(slots=True)
@@ -94,6 +90,7 @@ class Service:
         """A clock that stops while the ring does, so that a pause makes no prompt overdue."""
         self._admission = Admission(work)
         self._groups: dict[int, Group] = {}
+        self._holds_too_much = False
         self._followers = Followers()
         self._for_groups: list[tuple[Session, int, bytes, int]] = []
         """The tokens and scores of a step that are not for a gateway as they are."""
@@ -241,17 +238,11 @@ class Service:
         self.work.tick(self.limits, served_s, self.served_s, now)
         self._followers.open_some(self.served_s)
         self.make_room()
+        # Safeguard: the tokens that are held back have a limit
+        self._holds_too_much = is_over_memory(self._groups.values())
         for group in list(self._groups.values()):
             group.tick(served_s)
             self._pass_on(group, now)
-        # Safeguard: the tokens that are held back have a limit
-        while over := over_memory(self._groups.values()):
-            self._close(over)
-            if over.is_too_large:
-                self._tell(over, "too_large", why=HOLDS_TOO_MUCH)
-            else:
-                self.totals.refused += 1
-                self._tell(over, "overloaded", max(1, self.limits.queue_s / 2))
         for session in self._admission.overdue(self.limits, now):
             if session.state is not State.CLOSED:  # It is if another of its group was overdue.
                 self._close(session.whole)
@@ -329,6 +320,7 @@ class Service:
             self._out.append((group.gateway, message))
             if message.tokens[-1][-1]:
                 self._close(group)
+        group.limit_leads(self.served_s, ring_is_full=self._holds_too_much)
 
     def _time_trip(self, flight: Flight, now: float) -> None:
         trip_s = now - flight.sent_at

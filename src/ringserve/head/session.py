@@ -151,6 +151,8 @@ class Session:
         """What it counts as in the limits on sessions: itself, and the choices that await it."""
         self.is_under_way = False
         """Another session of its request has begun."""
+        self.rests = False
+        """It is `RESTING`, or will be once its rows are back."""
 
         # Its rows in the KV cache.
         self.cached = 0

@@ -30,6 +30,8 @@ class State(IntEnum):
     """The session sits out a few rounds, because its tenant is beyond its share."""
     PREEMPTED = auto()
     """The session gives up its blocks as soon as none of its rows is in flight."""
+    RESTING = auto()
+    """The session is too far ahead of its request's other choices. It holds no seat or block."""
     CLOSED = auto()
     """The session has ended. It holds its blocks until none of its rows is in flight."""
 
@@ -41,7 +43,7 @@ _HAS_TOKEN = {_S.READY, _S.NEEDS_BLOCK, _S.THROTTLED}
 
 LIFE: dict[State, set[State]] = {
     _S.NEW: {_S.WAITING},
-    _S.WAITING: {_S.PREFILL, _S.CLOSED},
+    _S.WAITING: {_S.PREFILL, _S.RESTING, _S.CLOSED},
     _S.PREFILL: {_S.PREFILLED, _S.CATCHING_UP} | _STOPPED,
     _S.PREFILLED: _HAS_TOKEN | _REWOUND | _STOPPED,
     _S.READY: {_S.DECODING, _S.CATCHING_UP} | _STOPPED,
@@ -49,7 +51,8 @@ LIFE: dict[State, set[State]] = {
     _S.CATCHING_UP: {_S.DECODING} | _REWOUND | _STOPPED,
     _S.NEEDS_BLOCK: {_S.READY} | _REWOUND | _STOPPED,
     _S.THROTTLED: {_S.READY, _S.CATCHING_UP} | _STOPPED,
-    _S.PREEMPTED: {_S.WAITING, _S.CLOSED},
+    _S.PREEMPTED: {_S.WAITING, _S.RESTING, _S.CLOSED},
+    _S.RESTING: {_S.WAITING, _S.CLOSED},
     _S.CLOSED: set(),
 }
 """The states that may follow each one."""
