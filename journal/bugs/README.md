@@ -410,6 +410,10 @@ and not all of those have an entry.
 - [A prompt that was paused in mid-step crashed the head](admission/paused-prompt-crashes-the-head.md)
 - [Two long prompts kept another tenant out of the cache](admission/pressed-prompts-keep-the-cache.md)
 - [A ring that had slowed refused streams after their 200](admission/refusal-after-the-status-line.md)
+- [An accepted list was ended part way](admission/accepted-list-ended-for-memory.md)
+- [A long prompt delayed the refusals of a full ring](admission/long-prompt-delays-refusals.md)
+- [Some first tokens are later than they were in 0.7.0](admission/late-first-tokens.md)
+- [First tokens stay late after losses near capacity](admission/late-after-losses.md)
 - [Refusals went on for four minutes after a small crowd](admission/refusals-outlast-a-small-crowd.md)
 - [A request that was repeated often froze the head later](admission/repeated-request-freezes-head.md)
 - [Two rings passed a prompt to and fro for ever](admission/rings-pass-a-prompt-round.md)

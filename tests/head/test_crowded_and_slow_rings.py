@@ -1,5 +1,7 @@
 """What a crowd or a slow ring costs clients, and what the ring says of it. Time is simulated."""
 
+import pytest
+
 from ringserve.backends.answer import Options
 from ringserve.backends.choices import Choices
 from ringserve.gateway.answers import ANNOUNCE_S
@@ -49,6 +51,31 @@ def test_a_ring_that_has_slowed_refuses_a_stream_before_its_gateway_would_send_a
     loop(ring, [(120, 150)])
     refused = [each for each in ring.requests.values() if each.ended]
     assert max((each.ended_at - each.arrived for each in refused), default=0) < ANNOUNCE_S
+
+
+@pytest.mark.parametrize(("clients", "at_s"), [(55, 38), (120, 41)])
+def test_a_ring_that_has_paused_serves_the_streams_that_have_had_their_200(clients, at_s):
+    ring = slow_ring()
+    ring.after(at_s, setattr, ring, "stopped", True)
+    ring.after(at_s + 12, setattr, ring, "stopped", False)
+    loop(ring, [(clients, 90)])
+    requests = ring.requests.values()
+    assert any(each.times[0] - each.arrived > ANNOUNCE_S for each in requests if each.finished)
+    assert all(each.ended_at - each.arrived < ANNOUNCE_S for each in requests if each.ended)
+
+
+def test_a_long_prompt_delays_no_refusal_of_those_that_streams_shut_out():
+    ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
+    long = ring.ask(30_000, 10)
+    ring.run(0.5)
+    for _ in range(2500):
+        ring.ask(50, 300, generated=5)
+    while ring.head(1).work.waiting.replaying or not ring.plan.crowded:
+        assert ring.now < 30
+        ring.run(0.25)
+    short = ring.ask(400, 100)
+    ring.run(Limits().queue_s + 1)
+    assert short.arrived < short.refused < ring.now < long.refused
 
 
 def test_a_request_for_choices_is_refused_at_once_or_has_no_long_pause():

@@ -20,7 +20,7 @@ def test_lifting_a_true_overload_makes_under_3_percent_of_prompts_late():
     assert sum(each.on_time for each in taken) > 0.97 * len(taken)
 
 
-@known("a prompt that is already late gets only what the others leave")
+@known("long prompts that have started share an eighth of each round")
 def test_a_first_token_or_a_refusal_comes_within_20_s_while_streams_fill_every_round():
     ring = ModelRing(Shape(limits=Limits(cache_rows=8_000_000), check_order=False))
     long = ring.ask(30_000, 10)

@@ -36,8 +36,9 @@ MOST_WEIGHED = 64
 """A new prompt is judged against so many of a queue's last ones. Those before them count as a sum
 of rows that is ahead of it, or a burst would cost the head its size squared."""
 JUDGED_AGAIN_S = 36.0
+JUDGED_UNTIL_S = 40.0
 """A prompt that has waited so long is refused if it would not start within the longest wait either.
-Its gateway sends a stream's status line after 40 s, and can then give no 429."""
+After that its gateway has sent a stream's status line and can give no 429, so no guess ends it."""
 MOST_WARMING = 256
 """The most sessions that only fill the prefix cache."""
 
@@ -51,6 +52,7 @@ class Admission:
         self._backlogs: dict[str, Backlog] = {}
         self._recent_rows_per_s = 0.0
         self._judged_again: list[TenantQueue] = []
+        self._shut_out: set[Tenant] = set()
 
     def judge(self, session: Session, limits: Limits, trip_s: float, now: float) -> float | None:
         """Give a new session its deadlines. To refuse it, return when its client should retry."""
@@ -217,6 +219,19 @@ class Admission:
             known = self._backlogs.get(tenant.name)
             tenant.flooded = bool(known and known.is_flood(before))
             tenant.stuck_s = self._stuck_s(tenant, served_s)
+        self._time_shut_out(served_s)
+
+    def _time_shut_out(self, passed_s: float) -> None:
+        """On a full ring, new prompts wait for streams to end. No other prompt's rows help them."""
+        work, plan = self._work, self._work.capacity.plan
+        queues = work.waiting.queues.values() if plan and plan.crowded else ()
+        shut_out = {q.tenant for q in queues if not all(map(work.shares.is_owed, q.sessions))}
+        for tenant in self._shut_out - shut_out:
+            tenant.shut_out_s = 0
+        self._shut_out = shut_out
+        for tenant in () if work.waiting.replaying else shut_out:
+            tenant.shut_out_s += passed_s
+            tenant.stuck_s = max(tenant.stuck_s, tenant.shut_out_s)
 
     def _stuck_s(self, tenant: Tenant, passed_s: float) -> float:
         waiting = self._work.waiting
@@ -238,6 +253,8 @@ class Admission:
             since = session.opened_at if session.resumed else session.silent_since
             if self._served_s - since > limits.longest_wait_s:
                 return True
+            if self._served_s - session.silent_since >= JUDGED_UNTIL_S:
+                return False
             # Letting others pass excuses a long wait only while some do pass.
             stuck_s = min(session.tenant.stuck_s, self._served_s - session.opened_at)
             is_stuck = (
@@ -281,7 +298,7 @@ class Admission:
         for session in queue.sessions:
             if session in waited_s:
                 left_s = limits.longest_wait_s - waited_s[session]
-                if rows * row_s > left_s:
+                if rows * row_s > left_s and waited_s[session] < JUDGED_UNTIL_S:
                     yield session
                     continue
                 queue.is_pressed |= OVERDUE_QUEUES * rows * row_s + limits.first_token_s > left_s

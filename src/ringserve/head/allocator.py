@@ -258,6 +258,8 @@ class Allocator:
         self._room.forecast.remove(session)
         self._cache.allocate(session, prefix)
         self._tier.fetch(session)
+        if session.refusable:
+            session.tenant.shut_out_s = 0
         if not session.attempt:
             session.cached = session.sent
         elif not session.made:  # While it was preempted, another prompt may have got further.

@@ -73,6 +73,8 @@ class Tenant:
     """How many should be."""
     stuck_s: float = 0
     """For how long it has had sessions waiting, and none of their rows has left."""
+    shut_out_s: float = 0
+    """For how long streams have filled the ring, and none of its new prompts has started."""
     is_behind: bool = False
     """Its next replay is of an answer that has been silent for too long."""
     flooded: bool = False
