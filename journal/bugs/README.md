@@ -213,6 +213,7 @@ and not all of those have an entry.
 - [Rotation left the replicated store open to a leaked folder](store/rotation-leaves-the-store-open.md)
 - [Each step of a rotation restarted the members of the store](store/rotation-restarts-the-store.md)
 - [After a rotation, the loader ignored proof of what its store had lost](store/rotation-silences-witnesses.md)
+- [A second restart of the loader cancelled the jump in numbers](store/second-restart-repeats-a-generation.md)
 - [Slow commits kept the loader's timers from running out](store/slow-commits.md)
 - [A replica that lacked confirmed commits was promoted](store/stale-replica-is-promoted.md)
 - [A store that was stopped in good order needed its last primary](store/stopped-store-needs-its-last-primary.md)

@@ -2,7 +2,9 @@
 
 import json
 import shutil
+import sqlite3
 import subprocess
+from contextlib import closing
 
 import pytest
 
@@ -10,6 +12,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
+from ringserve.system.sql import BOOT_ID
 from tests.cli.clients import ask, placed
 from tests.known.marks import given, known
 
@@ -73,6 +76,28 @@ def test_no_number_is_used_twice_after_every_folder_is_put_back(cluster, is_snap
     copy.rename(cluster.folder)
     cluster.up(plan)
     assert cluster.json("load", cluster.plan(EAST, model=cluster.model(3)))["generation"] > 2
+
+
+def test_numbers_jump_after_a_reboot_though_the_loader_restarts_as_it_awaits_marks(cluster):
+    cluster.up(cluster.plan(both := ring("east", "h1 h2", 12)))
+    for name in "loader", "gw1", "h1", "h2":
+        cluster.kill(name, whole_host=True)
+    with closing(sqlite3.connect(cluster.node("loader").state_dir / "journal.sqlite")) as db, db:
+        db.execute(
+            "UPDATE whereabouts SET start = 'another' WHERE start = ?", [BOOT_ID.read_text()]
+        )
+    for name in "loader", "gw1":
+        cluster.restart(name)
+
+    def awaits_only_hosts():
+        said = cluster.run("status", "--json", check=False).stdout
+        return "not an old copy" in said and "gateway gw1" not in said
+
+    wait_for(awaits_only_hosts, "the gateway to join")
+    cluster.kill("loader")
+    for name in "loader", "h1", "h2":
+        cluster.restart(name)
+    assert cluster.json("load", cluster.plan(both, model=cluster.model(2)))["generation"] > 2
 
 
 def test_a_load_is_recovered_from_its_hosts_when_the_gateway_is_lost_with_the_store(cluster):

@@ -86,6 +86,19 @@ def test_numbers_skip_ahead_if_every_disk_may_have_gone_back(world, origin, node
     assert (world.load(plan("b")).generation > 2) == jumps
 
 
+@pytest.mark.parametrize("nodes_restart", [False, True])
+def test_a_second_restart_of_a_loader_in_doubt_changes_no_number(world, nodes_restart):
+    for node in world.nodes.values():
+        node.incarnation += 100 * nodes_restart
+    for are_up in False, True:
+        world.set_up(are_up, "h1", "h2", "h3", "h4")
+        world.restart()
+        world.core.marks.origin = "restarted"
+        world.run(6)
+        assert world.core.sure == are_up
+    assert (world.load(plan("b")).generation > 2) == nodes_restart
+
+
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_a_recovery_from_a_stale_gateway_makes_no_spare_of_a_replaced_host(is_replaced):
     world = World()

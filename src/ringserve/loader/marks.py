@@ -14,7 +14,7 @@ from collections.abc import Iterator
 from typing import Literal, get_args
 
 from ringserve.loader import records
-from ringserve.loader.fleet import Fleet
+from ringserve.loader.fleet import Fleet, Node
 from ringserve.loader.journal import Journal
 from ringserve.loader.records import NodeRole
 from ringserve.loader.review import listed
@@ -168,10 +168,16 @@ class Marks:
     def skip_doubtful_numbers(self) -> None:
         """Call it once no node is awaited. Every disk may have gone back with the store's."""
         journal = self._journal
-        ran_on = any(node.hello.incarnation in self._earlier_runs for node in self._fleet.joined())
+        ran_on = any(map(self._has_run_on, self._fleet.joined()))
         is_doubtful = self.origin == "copied" or (self.origin == "restarted" and not ran_on)
         if is_doubtful and not journal.state.halted:
             journal.write(records.NumbersRaised(0, int(journal.unix_time) + 1))
+
+    def _has_run_on(self, node: Node) -> bool:
+        """A loader that is in doubt journals a process too, but gives it no assignment."""
+        run = node.hello.incarnation
+        joined_at = self._journal.state.runs_joined_at.get(run, 0)
+        return run in self._earlier_runs and bool(node.known and node.known.sequence >= joined_at)
 
     def waiting(self) -> Problem:
         who = "all" if self.origin == "copied" else "most"

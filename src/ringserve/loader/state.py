@@ -84,6 +84,8 @@ class State(Struct):
     changes: dict[int, int] = {}
     """The ids of the latest requests that must not be made twice. See `records.ChangeBegan`."""
     runs: dict[int, Run] = {}
+    runs_joined_at: dict[int, int] = {}
+    """The entry that first noted each run. A snapshot of 0.9.0 lacks them."""
 
     def load(self, generation: int) -> LiveLoad | None:
         return self.live.get(generation) or self.recent.get(generation)
@@ -245,9 +247,12 @@ class State(Struct):
             case records.NodeLeft():
                 self._leave(record, entry.at)
             case records.RunsNoted():
+                new = (run.number for run in record.runs if run.number not in self.runs)
+                self.runs_joined_at |= dict.fromkeys(new, self.sequence)
                 self.runs |= {run.number: run for run in record.runs}
                 for number in record.dropped:
                     del self.runs[number]
+                    self.runs_joined_at.pop(number, None)
             case records.Slowed():
                 slot = record.model, record.ring, record.stage
                 self.slowdowns[slot] = record
