@@ -158,6 +158,7 @@ and not all of those have an entry.
 - [After a lost journal, `drain` refused a real host](store/drain-refuses-real-host.md)
 - [A dump under a running leader left every loader crashing](store/dump-doubles-the-ledger.md)
 - [A dump that was restored under a running leader went unnoticed](store/dump-restored-under-a-leader.md)
+- [After `recover`, an emptied gateway counted as another machine](store/emptied-gateway-is-a-stranger.md)
 - [A leaked loader's key could retire every load after a rotation](store/ended-key-is-believed.md)
 - [A host that was given up before `recover` never became a spare](store/given-up-host-forgotten.md)
 - [The store did not fail over while a member ran 0.9.0](store/half-upgraded-store-does-not-fail-over.md)

@@ -67,7 +67,9 @@ def note_strangers(journal: Journal, fleet: Fleet) -> None:
         address = state.roster(role).get(name)
         if address and not remembers and any(name in roster for roster in rosters):
             source = state.sources.get((role, name), "")
-            journal.write(records.NodeJoined(role, name, address, True, source))
+            places = {standing_of(known).gateway_places.get(name) for known in memories}
+            if role == "agent" or places != {(address, source)}:
+                journal.write(records.NodeJoined(role, name, address, True, source))
 
 
 def drop_doubts(journal: Journal, *, start_empty: bool) -> None:
