@@ -69,6 +69,16 @@ def test_a_forbidden_new_file_is_noticed_where_missing_files_are_forbidden_too(w
     assert not pin_unless_refused(plan(web.url))
 
 
+@known("the missing file that it is compared with has a like name, and is forbidden too")
+def test_a_new_file_is_noticed_where_every_name_like_it_is_forbidden(web, plan):
+    (web.folder / TEMPLATE).unlink(missing_ok=True)
+    (web.folder / MANIFEST).write_text(make_manifest(plan(web.folder)).encode())
+    given(pin_unless_refused(plan(web.url)))
+    (web.folder / TEMPLATE).write_text("{{ messages }}")
+    web.admits, web.refusal = lambda request: TEMPLATE not in request.path, 403
+    assert not pin_unless_refused(plan(web.url))
+
+
 @known("offline, nothing says which files the commit has")
 def test_offline_a_model_that_only_another_tool_fetched_in_part_is_refused(
     tmp_path, hub, plan, monkeypatch

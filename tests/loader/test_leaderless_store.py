@@ -86,7 +86,6 @@ def test_an_old_disk_does_not_hide_a_commit_that_the_primary_had_yet_to_note(mon
     ends = {"heir": 5, "old": 2, "last": 6}
     logs = {host: promotion.Replica((1, end), frozenset()) for host, end in ends.items()}
     late = logs.pop("last")
-    monkeypatch.setattr(promotion, "PATIENCE_S", 0.5)
     monkeypatch.setattr(promotion, "tell", lambda _: logs.update(last=late))
     monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
     monkeypatch.setattr(disk.etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)

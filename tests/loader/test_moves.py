@@ -7,6 +7,7 @@ import pytest
 from ringserve.host.keeper.holdings import ORPHAN_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import AgentStatus
+from tests.known.marks import known
 from tests.loader.scenes import (
     FOUR_STAGES,
     TWO,
@@ -330,11 +331,17 @@ def stop(world, host):
     world.hang_up(host)
 
 
-@pytest.mark.parametrize("strategy", ["overlap", "swap"])
-def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy):
+MAY_RETURN = known("for a minute, a crashed agent may yet return to its streams")
+
+
+@pytest.mark.parametrize(
+    ("strategy", "crashes"),
+    [("overlap", False), ("swap", False), pytest.param("swap", True, marks=MAY_RETURN)],
+)
+def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy, crashes):
     world = with_standbys("")
     world["g1"].busy = True
-    stop(world, "h2")
+    world.hang_up("h2") if crashes else stop(world, "h2")
     lose(world, "h2")
     began = world.now
     settled = world.load(plan("a", {"east": "h1 h7 h7 h3"}, strategy=strategy))

@@ -144,9 +144,9 @@ def test_the_operator_is_shown_who_is_absent_and_confirms_only_what_was_shown(be
 def test_a_load_that_only_hosts_know_is_not_stopped_unless_the_operator_says_so(lose):
     world = only_hosts_know(lose, lambda world: world.set_up(False, "h3"))
     assert "hosts hold generation 2" in why(world.recover())
-    assert world["h2"].running()
+    assert world.placed() == {(2, "east", "h2")}
     assert world.recover(start_empty=True) == op.Done()
-    assert not world["h2"].running()
+    assert world.placed() == set()
 
 
 def only_hosts_know(lose, then=lambda _: None, **options):

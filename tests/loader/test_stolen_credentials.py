@@ -25,6 +25,9 @@ from tests.loader.world import PIN, World, plan
 OLD_KEY_COUNTS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="only the old key may prove what a store has lost"
 )
+KEY_IS_GONE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="after two rotations a witness's word stops no stage"
+)
 
 
 @pytest.fixture
@@ -91,7 +94,7 @@ def test_an_old_store_shows_after_a_rotation_that_no_node_has_heard_of(folder):
     assert "serving" not in world.states().values()
 
 
-@pytest.mark.parametrize("steps", [3, 4])
+@pytest.mark.parametrize("steps", [3, 4, pytest.param(6, marks=KEY_IS_GONE)])
 def test_after_a_rotation_one_witness_keeps_an_old_store_from_undoing_an_unload(folder, steps):
     world = World("h1 h2", signer=credentials.signer(folder))
     world.load(plan("a", {"east": "h1 h2"}))
