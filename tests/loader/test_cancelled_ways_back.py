@@ -4,7 +4,7 @@ import pytest
 
 from ringserve.protocol import operator as op
 from tests.known.marks import known
-from tests.loader.scenes import EAST, PAIR, begin, loaded, roll_back, serving
+from tests.loader.scenes import EAST, PAIR, TWO, begin, loaded, previous, roll_back, serving
 from tests.loader.world import plan
 
 
@@ -63,3 +63,28 @@ def test_a_cancelled_swap_leaves_the_default_of_rollback_alone(model):
     assert serving(world) == {("b", "h1")}
     roll_back(world)
     assert serving(world) == {("a", "h1")}
+
+
+@pytest.mark.parametrize("model", ["b", "d"])
+def test_a_cancelled_load_leaves_the_way_back_from_weights_that_serve_on_one_ring(model):
+    world = loaded("ab", TWO)
+    world["h2"].slow_starts.add("c")
+    begin(world, plan("c", TWO, strategy="swap"))
+    world.run(5)
+    assert serving(world) == {("c", "h1")}
+    for host in "h1", "h2":
+        world[host].slow_starts.update("bd")
+    begin(world, plan(model, TWO, strategy="swap"))
+    world.ask(op.Unload(4))
+    assert serving(world) == {("c", "h1")}
+    assert previous(world) == "b"
+
+
+def test_an_aborted_canary_does_not_make_a_rollback_of_a_cancelled_swap():
+    world = loaded("ab")
+    world.load(plan("c", EAST), share=0.5)
+    world.ask(op.Abort(3))
+    world["g1"].busy = True
+    begin(world, plan("d", EAST, strategy="swap"))
+    cancel(world, 4)
+    assert previous(world) == "a"

@@ -74,7 +74,8 @@ def after_outcome(state: State, before: Intent, after: Intent) -> Intent:
     """
     want, good = before.want, before.good
     is_cancelled = False
-    if good and not want and (restored := state.load(good.generation)):
+    restored = state.load(good.generation) if good and not want else None
+    if good and restored and not _has_given_way(state, restored):
         ended = (n for n, each in state.recent.items() if each.lineage == restored.lineage)
         if (unloaded := max(ended, default=0)) > good.generation:
             want = state.recent[unloaded].target
@@ -84,6 +85,15 @@ def after_outcome(state: State, before: Intent, after: Intent) -> Intent:
     if is_cancelled or _changes_only_the_plan(state, before, want):
         return replace(after, previous=before.previous)
     return after
+
+
+def _has_given_way(state: State, good: LiveLoad) -> bool:
+    """Once other weights have served in its place, a return to it is a true rollback."""
+    return any(
+        _has_served(each) and not each.held and not _are_alike(state, number, good.generation)
+        for number, each in (state.recent | state.live).items()
+        if each.lineage == good.lineage and number > good.generation
+    )
 
 
 def _has_served(load: LiveLoad) -> bool:

@@ -1,0 +1,30 @@
+"""Which weights follow a cancelled swap, on real processes."""
+
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from tests.faults.test_faults_in_a_drain import event_ids
+
+EAST, WEST = ring("east", "h1", 2), ring("west", "h2", 2)
+
+
+def swap(cluster, seed, *rings):
+    tables = {"stand_in": {"batch_ms": 20}, "reload": {"strategy": "swap"}}
+    return cluster.plan(*rings, model=cluster.model(seed, 2), **tables)
+
+
+def states(cluster):
+    return {load["generation"]: load["state"] for load in cluster.json("status")["loads"]}
+
+
+def test_rollback_skips_no_weights_after_a_load_was_cancelled_in_a_half_done_swap(cluster):
+    cluster.up(swap(cluster, 1, EAST, WEST))
+    cluster.load(swap(cluster, 2, EAST, WEST))
+    cluster.run("drain", "--ring", "east")
+    with event_ids(cluster.gateways[0]) as ids:
+        next(ids)
+        cluster.run("undrain", "--ring", "east")
+        cluster.load(swap(cluster, 3, EAST, WEST), "--no-wait")
+        wait_for(lambda: states(cluster)[2] == "draining", "west's drain")
+        cluster.load(swap(cluster, 4, EAST, WEST), "--no-wait")
+        cluster.run("unload", 4)
+        assert "rollback to generation 2" in cluster.run("rollback", "--no-wait").stdout
