@@ -56,3 +56,15 @@ def test_keep_hosts_keeps_a_spare_whose_stages_a_plan_gave_to_another_standby(am
     world.run(70)
     lose(world, "h2", 20)
     assert in_force(world, last) == (1, "h7 h1 h3")
+
+
+def test_a_replace_after_keep_hosts_leaves_the_recovered_host_a_spare():
+    rings = {"east": "h1 h2"}
+    world = with_standbys("h3", rings)
+    pause(world, "h2", 20)
+    world.run(70)
+    world.load(plan("b", {"east": "h1 h3"}, "h3"))
+    assert world.ask(op.Replace("h3", "h7")) == op.Done()
+    lose(world, "h3")
+    lose(world, "h1", 20)
+    assert in_force(world, 2) == (2, "h2 h7")

@@ -70,6 +70,7 @@ def dismiss_unplanned(review: Review) -> None:
     written = [ring for target in targets for ring in target.written.rings]
     named = {host for ring in written for host in ring.hosts + ring.standby}
     named.update(host for ring in state.rings() for host in ring.hosts)
+    named.update(host for target in targets for ring in target.plan.rings for host in ring.standby)
     heirs = {host for ring in written if _is_on_todays_hosts(ring) for host in ring.hosts}
     for host in sorted(state.given_up.keys() - named):
         is_inherited = state.replaced.get(host) in heirs
