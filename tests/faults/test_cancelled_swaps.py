@@ -28,3 +28,14 @@ def test_rollback_skips_no_weights_after_a_load_was_cancelled_in_a_half_done_swa
         cluster.load(swap(cluster, 4, EAST, WEST), "--no-wait")
         cluster.run("unload", 4)
         assert "rollback to generation 2" in cluster.run("rollback", "--no-wait").stdout
+
+
+def test_weights_that_are_unloaded_after_their_swap_was_cancelled_do_not_start_again(cluster):
+    cluster.up(swap(cluster, 1, EAST))
+    with event_ids(cluster.gateways[0]) as ids:
+        next(ids)
+        cluster.load(swap(cluster, 2, EAST), "--no-wait")
+        wait_for(lambda: states(cluster)[1] == "draining", "the drain")
+        cluster.run("unload", 2)
+        cluster.run("unload", 1)
+    assert not {"placing", "serving"} & set(states(cluster).values())

@@ -4,7 +4,18 @@ import pytest
 
 from ringserve.protocol import operator as op
 from tests.known.marks import known
-from tests.loader.scenes import EAST, PAIR, TWO, begin, loaded, previous, roll_back, serving
+from tests.loader.scenes import (
+    EAST,
+    PAIR,
+    TWO,
+    begin,
+    fail_a_swap,
+    loaded,
+    never_starts,
+    previous,
+    roll_back,
+    serving,
+)
 from tests.loader.world import plan
 
 
@@ -88,3 +99,23 @@ def test_an_aborted_canary_does_not_make_a_rollback_of_a_cancelled_swap():
     begin(world, plan("d", EAST, strategy="swap"))
     cancel(world, 4)
     assert previous(world) == "a"
+
+
+@pytest.mark.parametrize("swaps", [1, 2])
+def test_unloading_what_a_cancelled_swap_drains_ends_its_restoration(swaps):
+    world = loaded("a", strategy="swap")
+    world["g1"].busy = True
+    for _ in range(swaps):
+        cancel(world, begin(world, plan("b", EAST, strategy="swap")).generation)
+    world.ask(op.Unload(1))
+    never_starts(world, "a")
+    world.run(10)
+    assert not serving(world) and not world.core.state.live
+
+
+def test_unloading_a_generation_leaves_its_restoration_once_that_serves():
+    world = loaded("a")
+    fail_a_swap(world)
+    world.ask(op.Unload(1))
+    world.run(10)
+    assert serving(world) == {("a", "h1")}

@@ -458,6 +458,10 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
         if generation in state.live and not state.live[generation].failed:
             review.journal.write(records.LoadStopped(generation, UNLOADED))
         for lineage, intent in cleared.items():
+            for each in state.intents[lineage].wanted():
+                if each.generation != generation and each not in intent.wanted():
+                    outcome = f"{UNLOADED} with generation {generation}"
+                    review.journal.write(records.LoadStopped(each.generation, outcome))
             review.journal.intend(lineage, intent)
         review.journal.retire_generations(generation, generation)
         note(review, request, "unload", generation)

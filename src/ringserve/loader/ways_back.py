@@ -10,7 +10,7 @@ from ringserve.loader import models
 from ringserve.loader.intent import Intent, Target
 from ringserve.loader.live import LiveLoad
 from ringserve.loader.state import State
-from ringserve.protocol.control import RingState
+from ringserve.protocol.control import BY_LOADER, RingState
 from ringserve.protocol.plan.diff import same_weights
 
 
@@ -100,6 +100,14 @@ def _has_served(load: LiveLoad) -> bool:
     return any(ring.served for ring in load.rings.values())
 
 
+def _is_to_restore(state: State, copy: int, generation: int) -> bool:
+    """Whether the loader itself saved the generation again as `copy`, which has yet to serve."""
+    while (each := state.load(copy)) and each.load.by == BY_LOADER and not _has_served(each):
+        if (copy := each.load.rolls_back) == generation:
+            return True
+    return False
+
+
 def after_unload(state: State, generation: int) -> dict[int, Intent]:
     """The intents that change, so that no earlier load of those weights starts again unnamed.
 
@@ -119,6 +127,9 @@ def after_unload(state: State, generation: int) -> dict[int, Intent]:
     heirs = {load.lineage, *map(models.known(state).get, _names(state, load.lineage))}
     for lineage, before in state.intents.items():
         intent = intents.unload(before, generation)
+        for copy in before.targets():
+            if _is_to_restore(state, copy.generation, generation):
+                intent = intents.unload(intent, copy.generation)
         good = intent.good.generation if intent.good else 0
         later = (each.generation for each in intent.wanted() if each.generation > rejected)
         is_named_since = any(_are_alike(state, number, generation) for number in later)
