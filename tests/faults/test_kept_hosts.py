@@ -34,3 +34,16 @@ def test_a_recovered_host_takes_over_after_its_stand_in_was_replaced(cluster):
     cluster.kill("h3", whole_host=True)
     lose(cluster, "h1", "h2 h7")
     assert hosts(cluster) == "h2 h7"
+
+
+def test_the_written_plan_loads_after_four_takeovers(cluster):
+    cluster.up(plan(cluster, 1, "h7 h8"))
+    lose(cluster, "h1", "h7 h2")
+    lose(cluster, "h2", "h7 h8")
+    bring_back(cluster, "h1")
+    cluster.load(plan(cluster, 2, "h7 h8"), "--keep-hosts")
+    lose(cluster, "h8", "h7 h1")
+    cluster.restart("h8")
+    lose(cluster, "h1", "h7 h8")
+    cluster.load(plan(cluster, 3, "h7 h8"))
+    assert set(hosts(cluster).split()) == {"h7", "h8"}

@@ -68,3 +68,18 @@ def test_a_replace_after_keep_hosts_leaves_the_recovered_host_a_spare():
     lose(world, "h3")
     lose(world, "h1", 20)
     assert in_force(world, 2) == (2, "h2 h7")
+
+
+def test_a_plan_loads_though_one_standby_was_the_last_to_relieve_both_its_lost_hosts():
+    rings = {"east": "h1 h2"}
+    world = with_standbys("h7 h8", rings)
+    lose(world, "h1", 20)
+    lose(world, "h2", 20)
+    world["h1"].up = True
+    world.run(70)
+    world.load(plan("b", {"east": "h7 h8"}, "h7 h8"))
+    pause(world, "h8", 20)
+    lose(world, "h1", 20)
+    assert in_force(world, 2) == (2, "h7 h8")
+    assert isinstance(world.load(plan("c", rings, "h7 h8")), op.Settled)
+    assert sorted(in_force(world, 3)[1].split()) == ["h7", "h8"]

@@ -40,6 +40,8 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
             new = replaced[old]
             # A host of the plan may have come back as the standby, and then taken these stages.
             named = unclaimed if new in ring.hosts else {new}.intersection(ring.standby)
+            if new in substitutions.values():  # It took over from both, so another has stages too.
+                named = [host for host in unclaimed if host in in_use]
             taken = {*ring.hosts, *substitutions.values(), *busy}
             standby = next((host for host in named if host not in taken), None)
             if old in review.fleet.agents and not (standby and old in review.state.given_up):
