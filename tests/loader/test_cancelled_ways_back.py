@@ -3,7 +3,7 @@
 import pytest
 
 from ringserve.protocol import operator as op
-from tests.known.marks import known
+from tests.known.marks import given, known
 from tests.loader.scenes import (
     EAST,
     PAIR,
@@ -119,3 +119,12 @@ def test_unloading_a_generation_leaves_its_restoration_once_that_serves():
     world.ask(op.Unload(1))
     world.run(10)
     assert serving(world) == {("a", "h1")}
+
+
+@known("the loader's own rollback overwrites the default")
+def test_rollback_passes_over_a_change_of_plan_that_follows_a_failed_swap():
+    world = loaded("ab")
+    fail_a_swap(world)
+    world.load(plan("b", PAIR))
+    given(serving(world) == {("b", "h1", "h2")})
+    assert previous(world) == "a"
