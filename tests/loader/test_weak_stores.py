@@ -95,6 +95,9 @@ def test_an_archiver_of_the_log_is_no_replica(request, name, role):
 
 
 def test_a_role_that_cannot_see_the_replicas_says_so(cluster):
+    def status():
+        return cluster.run("status", "--check", check=False)
+
     with closing(Postgres()) as primary:
         primary.execute("CREATE ROLE plain LOGIN")
         primary.execute("GRANT CREATE ON SCHEMA public TO plain")
@@ -110,7 +113,11 @@ def test_a_role_that_cannot_see_the_replicas_says_so(cluster):
             set_on(primary, "synchronous_standby_names", "*")
             primary.execute("GRANT pg_read_all_stats TO plain")
             cluster.up(cluster.plan(ring("east", "h1", 12)), "--store", url)
-            wait_for(lambda: not cluster.problems(), "the grant to take effect")
+            wait_for(lambda: not status().returncode, "a sound store")
+            primary.execute("REVOKE pg_read_all_stats FROM plain")
+            wait_for(lambda: "pg_read_all_stats" in status().stderr, "the advice")
+            primary.execute("GRANT pg_read_all_stats TO plain")
+            wait_for(lambda: not status().returncode, "the grant to take effect")
 
 
 def test_while_a_replica_lags_no_plan_is_saved_but_unload_succeeds():
