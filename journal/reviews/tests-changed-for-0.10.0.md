@@ -1,6 +1,6 @@
 # The tests that changed for 0.10.0
 
-A model that wrote none of the changes read `780bd9d8..50bdaf5e`, and ran the old forms of the doubtful tests on the new code.
+A model that wrote none of the changes read `780bd9d8..3826628d`, and ran the old forms of the doubtful tests on the new code.
 It did not read files that only gained tests. Nobody else has checked what it restored.
 
 ## Weaker, and restored
