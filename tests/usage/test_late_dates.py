@@ -141,15 +141,20 @@ def rows(cluster, *period):
     return sum(each["rows"] for each in cluster.json("usage", *period)["stages"])
 
 
-def test_a_host_that_returns_as_the_ledger_is_rebuilt_is_in_the_next_bill(cluster):
-    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 2)
-    cluster.json("usage")
+def export_without_the_host(cluster):
     cluster.kill("loader")
     ask(cluster, 3)
     cluster.kill("h1")
     cluster.restart("loader")
     accept_all(cluster)
     assert not rows(cluster, "--until", end := time.time(), "--require-complete")
+    return end
+
+
+def test_a_host_that_returns_as_the_ledger_is_rebuilt_is_in_the_next_bill(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 2)
+    cluster.json("usage")
+    end = export_without_the_host(cluster)
     cluster.wipe("loader")
     cluster.make_journal()
     cluster.restart("h1")
@@ -186,3 +191,32 @@ def test_a_host_that_was_off_during_the_first_of_two_restores_is_billed_once(clu
     cluster.recover()
     wait_for(lambda: rows(cluster), "the host's log")
     assert not rows(cluster, "--since", end)
+
+
+UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness has offered")
+
+
+@pytest.mark.parametrize("recovers_first", [False, pytest.param(True, marks=UNHEARD)])
+def test_a_late_log_that_is_first_to_reach_a_restored_loader_is_in_the_next_bill(
+    cluster, tmp_path, recovers_first
+):
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 2)
+    cluster.json("usage")
+    cluster.run("backup", backup := tmp_path / "backup")
+    end = export_without_the_host(cluster)
+    for gateway in cluster.role("gateway"):
+        cluster.kill(gateway)
+    restore(cluster, backup)
+    cluster.restart("h1")
+    cluster.restart("loader")
+    wait_for(lambda: "reads no log" in cluster.logs() or rows(cluster), "the host's offer")
+    if recovers_first:
+        cluster.recover()
+        wait_for(lambda: rows(cluster), "the host's log")
+    for gateway in cluster.role("gateway"):
+        cluster.restart(gateway)
+    wait_for(cluster.all_joined, "the gateways")
+    if not recovers_first:
+        cluster.recover()
+    wait_for(lambda: rows(cluster), "the host's log")
+    assert not rows(cluster, "--until", end) and rows(cluster, "--since", end)

@@ -10,7 +10,7 @@ which stretch of which log came after which export.
 
 **Fix.** The ledger notes a `Delay`, which is a stretch of a log and its earliest date. It does so when it books a stretch late,
 and at an export for the rest of each log that is away. Nodes store these from `Booked` and `Witness`, and offer them to every
-ledger. After a loss, a ledger reads no log until most nodes have offered, or 8 s have passed.
+ledger. After a loss, a ledger reads no log [until most nodes have offered](late-log-is-read-before-its-delay.md).
 
 **Wrong guesses.** The first design told only the late node. That misses a log which only the rebuilt ledger ever gets. A plain
 "from this position on" is wrong twice: what a killed run left is in the next run's log, and a fast clock's date can be taken back.

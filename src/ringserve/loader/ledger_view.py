@@ -44,6 +44,8 @@ class Word(Struct, frozen=True, tag=True):
     term: int
     witnesses: int
     """So many nodes must store a mark, for any majority to have it. Or all that are in touch."""
+    enrolled: int
+    """How many nodes the journal knows."""
     journaled: Journaled | None
     """None if it is as in the word before."""
 
@@ -74,10 +76,11 @@ class Answers:
             Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named), assigned),
         )
         nodes = core.fleet.nodes.values()
+        enrolled = len(state.agents) + len(state.gateways)
         return Word(
             core.sure, bool(state.halted), state.highest_generation > 0, core.runs_known_at,
             core.unix_time(0), core.announced, to_announce, core.term,
-            min((len(state.agents) + len(state.gateways) + 1) // 2, sum(map(len, nodes))),
+            min((enrolled + 1) // 2, sum(map(len, nodes))), enrolled,
             None if told == self._told else self._told,
         )  # fmt: skip
 

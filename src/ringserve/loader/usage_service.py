@@ -313,7 +313,7 @@ class LedgerService:
             self._offered_delays = merged({*self._offered_delays, *message.delays})
             booked = await self._positions(message.runs)
             self._send_collect(node)  # The ledger is open now, so this one has the horizon.
-            await self._await_delays()
+            await self._await_delays(node, message.runs)
         elif self._stopped:
             raise LinkError("this loader no longer leads")
         else:
@@ -341,8 +341,20 @@ class LedgerService:
         node.link.send(booked)
         node.free_since = clock.now()
 
-    async def _await_delays(self) -> None:
-        """After a loss, no log is read until a witness of each export has had time to offer."""
+    async def _await_delays(self, node: _Node, runs: tuple[int, ...]) -> None:
+        """After a loss, no log is read until a witness of each export has had time to offer.
+
+        Until `recover`, a restored ledger knows of no loss. But its loader is not sure of it.
+        """
+        is_told = False
+        while not await self._wait_for(
+            lambda word: word.sure or 2 * len(self._on_disk) > word.enrolled
+        ):
+            if self._stopped or node not in self._nodes.values():
+                raise LinkError("the ledger has hung up")
+            if not is_told:
+                log.warning("the ledger reads no log of %s %s until most nodes join", *node.name)
+            is_told = True
         if self._shared is None or self._losses:
             await self._wait_for(
                 lambda word: (
@@ -350,8 +362,8 @@ class LedgerService:
                     or len(self._on_disk) >= word.witnesses
                 )
             )
-            if self._losses:  # The last offers may not be in the store yet.
-                await self._call(partial(self._ledger.positions, (), self._offered_delays))
+        if self._offered_delays:  # The last offers may not be in the store yet.
+            await self._positions(runs)
 
     async def _positions(self, runs: tuple[int, ...]) -> wire.Booked:
         """All nodes ask at once after a change of leader, so they share transactions."""
