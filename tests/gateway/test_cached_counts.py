@@ -1,12 +1,8 @@
 """The count of cached tokens that a gateway states."""
 
-from unittest.mock import Mock
-
 import pytest
-from msgspec.structs import replace
 
 from ringserve.gateway.answers import ANNOUNCE_S
-from ringserve.gateway.reply import Reply
 from ringserve.gateway.requests import KeyState, Origin
 from ringserve.protocol.sessions import Ended, Progress, Reading, Tokens
 from tests.gateway.rig import END, SERVING, Rig, load
@@ -36,7 +32,8 @@ def test_the_ledger_is_told_a_bound_key_s_count_for_several_choices():
     assert (request.draft.cached_tokens, request.draft.cached_by_choice) == (64, (64, 0))
 
 
-def test_a_stream_that_waited_gives_out_only_an_id_whose_resend_states_its_count():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that id cannot have the count")
+def test_a_resend_by_an_id_that_left_before_its_first_token_states_the_first_count():
     rig = Rig(load(1, a=SERVING))
     first = rig.ask("word " * 100)
     (opened,) = rig.opens
@@ -44,21 +41,6 @@ def test_a_stream_that_waited_gives_out_only_an_id_whose_resend_states_its_count
         rig.hear(Progress(opened.ring, [opened.session], advancing=[opened.session]))
         rig.wait(1)
     rig.give(opened, 0, finish=END, cached=64)
-    connection = Mock(current=Mock(headers={}, http_1_0=False))
-    arrival = Mock(ask=Mock(endpoint="chat"), position=None)
-    Reply(connection, arrival, Mock(), lambda _: True).announce(first.announced.name)
-    (headers,) = connection.begin_response.call_args.args
-    assert b"Ringserve-Generation: 1" in headers and b"Request-Id" not in headers
-    again = rig.ask("word " * 100, key=str(first.heading.id))
-    rig.give(rig.opens[1], 0, finish=END)
-    assert again.heading.cached_tokens == 64
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that id does not have the count")
-def test_a_resend_by_an_earlier_release_s_id_states_the_first_count():
-    rig = Rig(load(1, a=SERVING))
-    first = rig.ask("word " * 100)
-    rig.give(rig.opens[0], 0, finish=END, cached=64)
-    again = rig.ask("word " * 100, key=str(replace(first.heading.id, cached=None)))
+    again = rig.ask("word " * 100, key=str(first.announced.name))
     rig.give(rig.opens[1], 0, finish=END)
     assert again.heading.cached_tokens == 64

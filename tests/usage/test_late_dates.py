@@ -147,7 +147,8 @@ def export_without_the_host(cluster):
     cluster.kill("h1")
     cluster.restart("loader")
     accept_all(cluster)
-    assert not rows(cluster, "--until", end := time.time(), "--require-complete")
+    end = time.time()
+    assert not rows(cluster, "--until", end, "--require-complete")
     return end
 
 

@@ -25,6 +25,6 @@ and a few array operations a batch, which were not timed. Ignoring restored bloc
 
 **Left.** The bill is right, but the response can differ for [an id with no count](late-stream-s-resend-states-another-count.md), or if the
 abandoned rows came through the host tier across a restart, or are older than the head's last 32,768 prompts. Authors in the tier's labels
-were not tried, and those two cases have no test.
+were not tried. `test_a_prefill_that_the_head_has_forgotten_is_not_cached_for_its_own_resend` is expected to fail.
 
 **Cost.** Keys have format 4. An id is a few characters longer, and gains its ending only with the first token. Speed was not measured.

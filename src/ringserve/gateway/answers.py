@@ -413,6 +413,7 @@ class Answers:
             load = request.ring.generation.load
             # Safeguard: a header that names a generation fixes it
             request.fixed, name = load.generation, request.completion_id(load)
+            request.is_named = True
         self._out.append(Announce(request.arrival.client, name))
 
     def _place(self, now: float, request: Request, refusal: ApiError | None = None) -> None:

@@ -124,11 +124,7 @@ class Reply:
             asked = self.connection.current
             is_python = asked.headers.get(b"x-stainless-lang") == b"python"
             self._marks_cuts = asked.http_1_0 and is_python
-            # A resend by an id that has yet to gain its cached count could not state that.
-            names = (
-                _names(name, has_id=bool(self.heading) or name.cached is not None) if name else b""
-            )
-            self.connection.begin_response(EVENTS + names)
+            self.connection.begin_response(EVENTS + (_names(name) if name else b""))
 
     def keep_alive(self) -> None:
         comment = KEEP_ALIVE if self.arrival.ask.event_ids else KEEP_ALIVE + b"\n"
@@ -225,6 +221,5 @@ class Reply:
             self.connection.stream(self._marked(data), tokens)
 
 
-def _names(name: CompletionId, *, has_id: bool = True) -> bytes:
-    generation = b"Ringserve-Generation: %d\r\n" % name.generation
-    return generation + APIS[name.endpoint].naming(str(name)) * has_id
+def _names(name: CompletionId) -> bytes:
+    return b"Ringserve-Generation: %d\r\n" % name.generation + APIS[name.endpoint].naming(str(name))

@@ -159,6 +159,8 @@ class Request:
     sending: Sending = Sending.FIRST
     cached: int | None = None
     """The count of cached tokens that its id states."""
+    is_named: bool = False
+    """Its client has had its id, ahead of any token."""
     progress_at: float = 0
     """When its head last said that the ring is working towards its next token."""
     advanced_at: float = 0
@@ -267,7 +269,7 @@ class Request:
     def settle_cached(self, draft: Draft) -> None:
         """As the first token leaves: settle the count, or take that of an earlier sending."""
         position, found = self.arrival.position, draft.cached_by_choice
-        if not self.origin:
+        if not (self.origin or self.is_named):
             self.cached = sum(found)
         stated = position.cached_tokens if position else self.cached
         if stated is None or stated == sum(found):
