@@ -11,7 +11,6 @@ from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import LOST
 from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.log import LENGTH, pack
-from ringserve.usage.remit import Assigned
 from ringserve.usage.search import Collected, Search
 from ringserve.usage.tables import TABLES, transaction
 from tests.usage.model import RINGS, part, request_id, ring_id
@@ -40,7 +39,7 @@ class Books:
         self.positions, self.named = Counter(), ()
         self.generations, self.recovered, self.horizon = {1: ("m", 0)}, 0, 0
         self._logs, self._unsent = defaultdict(list), defaultdict(list)
-        self.delays, self.assigned = defaultdict(tuple), None
+        self.delays = defaultdict(tuple)
         for node in nodes:
             self.begin(node)
             self.report(node, rings=tuple((ring_id(name), RINGS[name]) for name in RINGS))
@@ -49,12 +48,6 @@ class Books:
         self.runs[node] = number = max(self.runs.values(), default=0) + 1
         self.journal[number] = Run(number, role_of(node), node, self.now, revised_at=self.now)
         self.share()
-
-    def assign(self, away=()):
-        """The loader is sure of `RINGS`, and in touch with all nodes but these."""
-        placements = tuple((ring_id(name), ring.hosts) for name, ring in RINGS.items())
-        in_touch = {run: node for node, run in self.runs.items() if node not in away}
-        self.assigned = Assigned(placements, in_touch)
 
     def leave(self, node):
         run = self.journal[self.runs[node]]
@@ -88,7 +81,7 @@ class Books:
             unsent = [replace_time(each, self.now) for each in self._unsent.pop(node)]
             if self.delays[node]:
                 self.ledger.positions([], self.delays[node])
-            for booked in self.ledger.book(unsent, self.assigned):
+            for booked in self.ledger.book(unsent):
                 self.delays[node] += booked.delays
 
     def checkpoint(self, later_s=0, running=()):

@@ -40,7 +40,7 @@ def test_the_answers_to_a_query_are_booked_together_though_one_is_late(story, mo
 
     booked, book = [], Ledger.book
     monkeypatch.setattr(service, "STRAGGLER_S", 60)
-    monkeypatch.setattr(Ledger, "book", lambda *args: booked.append(args[1]) or book(*args))
+    monkeypatch.setattr(Ledger, "book", lambda self, some: booked.append(some) or book(self, some))
     story(tell)
 
 

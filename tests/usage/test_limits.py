@@ -99,9 +99,9 @@ def test_a_rebuilt_ledger_bills_a_resend_anew_only_if_no_log_has_its_first_sendi
     assert books.ask(until=NOW + 50)[1].gaps, "the first period says that it may differ"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway's log may be lost")
-def test_a_host_s_credential_bills_no_rows_that_nobody_asked_for():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the ledger knows no ring's hosts")
+def test_a_host_s_credential_books_no_rows_to_another_s_ring():
+    """A log's facts are not signed, and the ledger does not know who may state which."""
     books = Books(InMemory())
-    books.assign()
-    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW)))
+    books.report("h6", part("east", 3, (1, 1, 0, 10, NOW)))
     assert books.rows() == 0

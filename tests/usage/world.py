@@ -33,9 +33,8 @@ class Journal:
         self.state = SimpleNamespace(
             runs={}, live={}, past={}, recoveries=(), halted="", highest_generation=0
         )
-        self.state.rings = list
         self.state.agents = self.state.gateways = {}
-        self.term, self.fleet = 1, SimpleNamespace(nodes={}, joined=list)
+        self.term, self.fleet = 1, SimpleNamespace(nodes={})
         self.counts = []
         self.announced = 0
         self._ahead_s = time.time() - clock.now()

@@ -28,6 +28,6 @@ other. `experiments/rings_given.patch` has it, with the tests below. It passed 2
 
 So one form drops an honest host's usage, and the other stops no thief. A fix needs a secret for each run, and signed placements and deliveries
 that outlast rotations, in a new format of the log. Even then a thief could send a log of today's format, for as long as those must be read.
-`test_a_renamed_host_s_earlier_log_is_booked` guards the honest case. It was [narrowed later](host-books-to-another-s-ring.md).
+`test_a_renamed_host_s_earlier_log_is_booked` guards the honest case. It was [tried again](host-books-to-another-s-ring.md).
 
 **Cost.** Not measured.

@@ -14,7 +14,6 @@ from ringserve.loader.core import Loader
 from ringserve.protocol.handshake import Hello, LinkError
 from ringserve.protocol.operator import Problem
 from ringserve.usage.ledger import Journaled
-from ringserve.usage.remit import Assigned
 
 ENDED = "this loader no longer leads"
 
@@ -70,10 +69,9 @@ class Answers:
         recovered = state.recoveries[-1].at if state.recoveries else 0
         named = [("agent", name) for each in state.recoveries[-1:] for name in each.agents]
         named += (("gateway", name) for each in state.recoveries[-1:] for name in each.gateways)
-        assigned = runs.assigned(state, core.fleet) if core.sure else Assigned()
         told, self._told = (
             self._told,
-            Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named), assigned),
+            Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named)),
         )
         nodes = core.fleet.nodes.values()
         enrolled = len(state.agents) + len(state.gateways)

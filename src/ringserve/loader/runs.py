@@ -17,7 +17,6 @@ from ringserve.loader.journal import Journal
 from ringserve.loader.live import LiveRing
 from ringserve.loader.state import State
 from ringserve.protocol.usage import NEVER, Run
-from ringserve.usage.remit import Assigned
 
 
 def begin(journal: Journal, number: int, role: str, name: str) -> None:
@@ -39,18 +38,6 @@ def generations(state: State) -> dict[int, tuple[str, float]]:
     known = {n: (past.row.name, past.row.saved_at) for n, past in state.past.items()}
     known |= {n: (live.load.plan.name, live.load.saved_at) for n, live in state.live.items()}
     return {number: facts for number, facts in known.items() if facts[0]}
-
-
-def assigned(state: State, fleet: Fleet) -> Assigned:
-    """Lost commits may have given other hosts a placement from before the last recovery."""
-    recovered_at = int(state.recoveries[-1].at) if state.recoveries else 0
-    placements = tuple(
-        (ring.id, ring.all_hosts)
-        for ring in state.rings()
-        if ring.state.has_stages and max(ring.id.generation, ring.id.placement) > recovered_at
-    )
-    joined = (state.runs.get(node.hello.incarnation) for node in fleet.joined())
-    return Assigned(placements, {run.number: run.name for run in joined if run})
 
 
 def follow_rings(journal: Journal, fleet: Fleet) -> None:

@@ -336,8 +336,6 @@ class LedgerService:
             if booked.positions[message.run] >= message.end:
                 node.collected = max(node.collected, min(message.collected, node.asked))
                 node.has_backlog = message.more
-            elif booked.positions[message.run] == message.after:
-                await asyncio.sleep(TICK_S)  # It is doubted, and would come again at once.
         node.link.send(booked)
         node.free_since = clock.now()
 
@@ -442,8 +440,7 @@ class LedgerService:
                 if (size := size + sum(map(len, arrival.report.entries))) >= MAX_BOOKED_BYTES:
                     self._hurry.set()
                     break
-        book = partial(self._ledger.book, [*taken.values()], self._loader.journaled.assigned)
-        replies = await self._call(book) if taken else []
+        replies = await self._call(partial(self._ledger.book, [*taken.values()])) if taken else []
         for booked, reply in zip(taken, replies, strict=True):
             if not booked.done():
                 booked.set_result(reply)

@@ -12,9 +12,8 @@
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass
-from functools import partial
 from itertools import starmap
 from typing import TYPE_CHECKING
 
@@ -44,7 +43,6 @@ from ringserve.usage.accounting import Claim, Counts, Request, Settlement, claim
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.gaps import add_gap
 from ringserve.usage.log import LENGTH
-from ringserve.usage.remit import Remit
 from ringserve.usage.runs import Account, new_account, read_accounts, write_accounts
 from ringserve.usage.spared import Key
 from ringserve.usage.tables import (
@@ -109,11 +107,8 @@ class _News(msgspec.Struct, gc=False):
 class Booking:
     """The work of one transaction. Grouping by request saves most of its reads and writes."""
 
-    def __init__(
-        self, db: Database, head: Head, now: float, runs: Iterable[int], remit: Remit
-    ) -> None:
+    def __init__(self, db: Database, head: Head, now: float, runs: Iterable[int]) -> None:
         self._db = db
-        self._remit = remit
         self._stored = read_accounts(db, runs)
         self._head = head
         # No details of the last minutes expire, so a later time is that of a faster clock.
@@ -144,21 +139,16 @@ class Booking:
         account = self._account(arrival, report.run)
         if account.run.role != arrival.role:  # Its own node may still bring that log.
             return Booked({report.run: report.end})
-        if not self._remit.may_add_to(arrival.node, account):
-            return Booked({report.run: account.position})
         # Safeguard: a ledger that went back is sent the rest again
         if report.after <= account.position < report.end:
-            entries = dict(self._unbooked(report, account.position))
-            if not all(self._is_assigned(arrival, account, e) for _, e in entries.values() if e):
-                account.note_work()  # So that reports await this log.
-                return Booked({report.run: account.position})
             # Safeguard: a hole in a log is a gap
             has_hole = report.start > account.position
             account.written_off_at = 0
-            for position, (is_old, entry) in entries.items():
-                if entry:
-                    self._take_entry(arrival, account, position, entry, is_old, has_hole)
-                has_hole = not entry
+            position = report.start
+            for packed in report.entries:
+                if position >= account.position:
+                    has_hole = self._take_packed(arrival, account, position, packed, has_hole)
+                position += LENGTH.size + len(packed)
             if has_hole:
                 self._note_hole(account, arrival.at)
             account.position = report.end
@@ -180,43 +170,16 @@ class Booking:
         since = max(account.booked_through, self._head.closed)
         add_gap(self._db, account.run.name, cause, None, since, max(since, until))
 
-    def _unbooked(
-        self, report: Report, booked: int
-    ) -> Iterator[tuple[int, tuple[bool, Entry | None]]]:
-        position = report.start
-        for packed in report.entries:
-            if position >= booked:
-                yield position, self._unpacked(packed)
-            position += LENGTH.size + len(packed)
-
-    def _unpacked(self, packed: bytes) -> tuple[bool, Entry | None]:
-        """Whether it has format 1, and the entry unless it is damaged."""
+    def _take_packed(
+        self, arrival: Arrival, account: Account, position: int, packed: bytes, has_hole: bool
+    ) -> bool:
+        """Return whether a hole remains to be noted."""
         try:
             data = zlib.decompressobj().decompress(packed, MAX_ENTRY_BYTES)
             is_old = data[0] >= _FIRST_ARRAY_BYTE
-            return is_old, self._old_entries().decode(data) if is_old else _decode_entry(data)
+            entry = self._old_entries().decode(data) if is_old else _decode_entry(data)
         except (zlib.error, msgspec.DecodeError, IndexError):
-            return False, None
-
-    def _is_assigned(self, arrival: Arrival, account: Account, entry: Entry) -> bool:
-        entry = self._within_role(arrival, entry)
-        earlier = self._account(arrival, entry.left_by or account.run.number)
-        authors = [account, earlier] if self._remit.may_add_to(arrival.node, earlier) else [account]
-        return all(
-            any(self._remit.may_have_run(arrival.node, author, part.ring) for author in authors)
-            for part in entry.parts
-            if part.ranges  # One with none has no placement.
-        )
-
-    def _take_entry(
-        self,
-        arrival: Arrival,
-        account: Account,
-        position: int,
-        entry: Entry,
-        is_old: bool,
-        has_hole: bool,
-    ) -> None:
+            return True
         now = arrival.at
         has_hole |= arrival.role != "agent" and bool(entry.parts)
         entry = self._within_role(arrival, entry)
@@ -238,8 +201,7 @@ class Booking:
         if has_facts:
             earliest = max(earliest, self._delay(account.run.number, position, author, now))
         for ring_id, ring in entry.rings:
-            if self._remit.may_have_run(arrival.node, account, ring_id):
-                put_ring(self._db, ring_id, ring)
+            put_ring(self._db, ring_id, ring)
         for number, name, since in entry.gateways if arrival.role == "agent" else ():
             gateway = self._account(Arrival("gateway", name, now, arrival.report), number)
             gateway.run = replace(gateway.run, since=min(gateway.run.since, since, now))
@@ -267,6 +229,7 @@ class Booking:
             account.ended_at = NEVER
         for closed in entry.closed:
             self._close(arrival, closed, min(entry.at or now, now))
+        return False
 
     def _delay(self, run: int, position: int, author: Account, now: float) -> float:
         """Return the time to which any ledger has delayed this entry, and note it if this does."""
@@ -293,19 +256,11 @@ class Booking:
         if not (entry.left_by or entry.closed):
             return entry
         known = read_accounts(self._db, {entry.left_by, *(each.run for each in entry.closed)})
-        foreign = {
-            number
-            for number, each in known.items()
-            if each.run.role != arrival.role or not self._remit.may_speak_for(arrival.node, each)
-        }
-        if entry.left_by in foreign:  # As from a clone of a running host, which logs those itself.
-            may_have_run = partial(
-                self._remit.may_have_run, arrival.node, self._accounts[arrival.report.run]
-            )
-            parts = tuple(part for part in entry.parts if may_have_run(part.ring))
-            entry = replace(entry, left_by=0, parts=parts)
+        foreign = {number for number, each in known.items() if each.run.role != arrival.role}
         return replace(
-            entry, closed=tuple(each for each in entry.closed if each.run not in foreign)
+            entry,
+            left_by=0 if entry.left_by in foreign else entry.left_by,
+            closed=tuple(each for each in entry.closed if each.run not in foreign),
         )
 
     def _close(self, arrival: Arrival, closed: Closed, at: float) -> None:

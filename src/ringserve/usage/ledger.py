@@ -11,7 +11,6 @@ from ringserve.protocol.usage import NEVER, Booked, Delay, Gap, Run
 from ringserve.system.sql import Database
 from ringserve.usage import absent, delays, expiry, gaps, rewind, tables
 from ringserve.usage.booking import Arrival, Booking
-from ringserve.usage.remit import Assigned, Remit
 from ringserve.usage.runs import Account, new_account, read_accounts, write_accounts
 from ringserve.usage.tables import transaction, update
 
@@ -27,7 +26,6 @@ class Journaled:
     """The time of the last recovery."""
     named: tuple[absent.Node, ...] = ()
     """The nodes that it named."""
-    assigned: Assigned = field(default_factory=Assigned)
 
 
 class Ledger:
@@ -115,11 +113,10 @@ class Ledger:
             known, delayed = read_accounts(db, runs), delays.read(db)
         return Booked({run: known[run].position if run in known else 0 for run in runs}, delayed)
 
-    def book(self, arrivals: Sequence[Arrival], assigned: Assigned | None = None) -> list[Booked]:
-        remit = Remit(assigned or Assigned())
+    def book(self, arrivals: Sequence[Arrival]) -> list[Booked]:
         with transaction(self._db) as head:
             now = min((arrival.at for arrival in arrivals), default=NEVER)
-            booking = Booking(self._db, head, now, (each.report.run for each in arrivals), remit)
+            booking = Booking(self._db, head, now, (each.report.run for each in arrivals))
             replies = [booking.take(arrival) for arrival in arrivals]
             booking.write()
         return replies

@@ -257,7 +257,7 @@ class Books:
         if core and linked:
             self._share(core)
             for node in linked:
-                self._report(self._runs[node], core)
+                self._report(self._runs[node])
             self._has_booked = True
             # A real report waits for a commit, which shows that this loader still leads.
             if ask and core.sure and core.state.sequence >= self.store.journal.sequence:
@@ -276,18 +276,14 @@ class Books:
         journaled = Journaled(dict(state.runs), runs.generations(state), recovered)
         core.drop_runs(Ledger(self._db).follow_journal(journaled, self._now))
 
-    def _report(self, run: _Run, core: Core) -> None:
+    def _report(self, run: _Run) -> None:
         ledger = Ledger(self._db)
         scribe = run.scribe
         if run.is_stale:
             scribe.take(ledger.positions([*scribe.log.ends, run.number], scribe.delays_file.delays))
             run.is_stale = False
-        assigned = runs.assigned(core.state, core.fleet) if core.sure else None
         while scribe.log.owed(scribe.booked):
-            report = scribe.report()
-            (booked,) = ledger.book([Arrival(run.role, run.name, self._now, report)], assigned)
-            is_doubted = booked.positions[report.run] == report.after < report.end
-            self._world.require(not is_doubted, f"the ledger doubts the log of {run.name}")
+            (booked,) = ledger.book([Arrival(run.role, run.name, self._now, scribe.report())])
             scribe.take(booked)
 
     def _search(self, query: Query) -> tuple[list[Line], list[Gap]]:
