@@ -2,13 +2,12 @@
 
 import shutil
 import subprocess
-from pathlib import Path
 
 import pytest
 
 from ringserve.proof.local import HANG_S
+from tests.client.node_example import EXAMPLE
 
-EXAMPLE = Path(__file__).parents[2] / "examples/resuming.mjs"
 CALLER = """
 import http from "node:http";
 const [example, how] = process.argv.slice(1);

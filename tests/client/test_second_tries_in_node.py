@@ -6,7 +6,7 @@ import subprocess
 import pytest
 
 from ringserve.proof.local import HANG_S
-from tests.client.test_cancelled_in_node import EXAMPLE
+from tests.client.node_example import EXAMPLE
 
 pytestmark = pytest.mark.skipif(not shutil.which("node"), reason="needs Node.js")
 STOPPING = """

@@ -2,7 +2,7 @@
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
-from tests.faults.test_faults_in_a_drain import event_ids
+from tests.faults.endless import event_ids
 
 EAST, WEST = ring("east", "h1", 2), ring("west", "h2", 2)
 

@@ -1,6 +1,5 @@
 """One fault in a drain loses no stream, on real processes."""
 
-import re
 from contextlib import ExitStack, contextmanager
 
 import httpx
@@ -10,20 +9,12 @@ from ringserve.loader.drains import UNHEARD_S
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
+from tests.faults.endless import ENDLESS, event_ids
 
-ENDLESS = {"prompt": "Hello", "max_tokens": 20_000, "ignore_eos": True, "stream": True}
 KEY = {"Idempotency-Key": "k"}
 
 
 @contextmanager
-def event_ids(gateway, body=ENDLESS, **headers):
-    url = f"{gateway}/v1/completions"
-    with httpx.stream("POST", url, json=body, headers=headers, timeout=HANG_S) as response:
-        assert response.is_success, response.read()
-        found = (re.match("id: (.*)", line) for line in response.iter_lines())
-        yield (each[1] for each in found if each)
-
-
 def state(cluster, index=0):
     return cluster.json("status")["loads"][index]["state"]
 

@@ -201,7 +201,8 @@ def _has_streams(now: float, ring: RingView) -> bool:
     may_wait = now < broken_at + generation.limits.stall_s or generation.is_coming(now)
     may_wait &= report.gateways != 1  # A lone gateway knows of all that wait.
     for each in generation.rings:
-        is_in_use = each.report.running or each.report.waiting or each.report.was_cut
+        was_cut = each.report.was_cut and each.healthy  # A broken ring never forgets a cut.
+        is_in_use = each.report.running or each.report.waiting or was_cut
         if each.id.ring == ring.id.ring and is_in_use:
             return each.healthy or may_wait
     if not may_wait or broken_at < ring.draining_since:

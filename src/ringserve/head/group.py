@@ -31,7 +31,8 @@ ENTRY_BYTES = 32
 """About what an entry takes besides its text."""
 SWAP_S = 3.0
 """After so long with no entry, choices that lack room in the cache get that of those ahead."""
-MAX_GROUP_BYTES = 128 << 20
+MAX_GROUP_BYTES = 112 << 20
+"""Well under half of the ring's, at which one resting group would shut out its tenant's others."""
 MAX_RING_BYTES = 256 << 20
 """The memory of the entries that await their turn, for one group and for all. It is counted as it
 fills, since `max_tokens` is often the whole context and says little of what a group will hold."""

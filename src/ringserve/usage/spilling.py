@@ -185,7 +185,7 @@ class SpillingRecord(Record):
             self._caught_up()
             return
         if not self._lacking:
-            with suppress(TimeoutError):
+            with suppress(OSError):  # The disk may refuse the flag, as well as stall.
                 # Safeguard: a record that is behind its spill is flagged
                 self._flagger.submit(self._raise_flag).result(PATIENCE_S)
         self._lacking.update(slots.tolist())
