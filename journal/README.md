@@ -196,4 +196,5 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The tests that were changed for 0.9.0](reviews/tests-changed-for-0.9.0.md) | 2027-01-09 |  |
 | [Loosened and flaky tests](reviews/loosened-and-flaky-tests.md) | 2027-01-09 |  |
 | [The testers' finds for 0.9.0](reviews/finds-of-0.9.0/README.md) | 2027-01-09 | With their scripts |
+| [The testers' finds for 0.10.0](reviews/finds-of-0.10.0/README.md) | 2027-01-09 | With their scripts |
 | [The tests that were changed for 0.10.0](reviews/tests-changed-for-0.10.0.md) | 2027-01-09 |  |

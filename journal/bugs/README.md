@@ -141,6 +141,7 @@ and not all of those have an entry.
 - [The loader restored weights that were unloaded](loads/unloaded-weights-restored.md)
 - [`rollback` started unloaded weights after a later load of them was cancelled](loads/unloaded-weights-returned-after-a-cancelled-load.md)
 - [A new load took a host that had just been given up for a spare](loads/unproven-host-becomes-a-spare.md)
+- [A stream whose client had left prolonged a swap's outage by 5 s](loads/left-stream-prolongs-an-outage.md)
 
 ## The store and its leader
 
@@ -437,6 +438,7 @@ and not all of those have an entry.
 - [A tenant with prompts in two generations had two shares of the prefill](admission/two-generations-two-shares.md)
 - [Two long prompts shut out another tenant](admission/two-long-prompts-shut-out-a-tenant.md)
 - [An answer that waited for its turn got short prompts refused](admission/waiting-turn-refuses-short-prompts.md)
+- [A resting list got its tenant's other lists refused](admission/resting-list-shuts-out-others.md)
 
 ## Hosts, standbys and moves
 
@@ -488,6 +490,8 @@ and not all of those have an entry.
 - [A takeover and a stage's restart read the model's folder](hosts/takeover-reads-the-folder.md)
 - [In a ring of two hosts, a head that refused connections was never suspected](hosts/two-hosts-refused-dial.md)
 - [In a ring of two hosts, the sound one was given up](hosts/two-hosts-wrong-end.md)
+- [A disk that turned read-only killed a serving stage](hosts/read-only-disk-kills-a-stage.md)
+- [A frozen disk fails a load beside an idle standby](hosts/frozen-disk-fails-a-load.md)
 
 ## Models, schemas and tools
 

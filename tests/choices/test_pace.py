@@ -143,3 +143,13 @@ def test_a_list_that_a_ring_has_accepted_is_not_ended_for_the_lists_beside_it(mo
     lists += (ring.hoard(100, tenant=f"t{each}") for each in range(more))
     assert MAX_RING_BYTES < most_held(ring) < 1.5 * MAX_RING_BYTES
     assert all(each.finished for each in lists)
+
+
+def test_a_resting_list_leaves_room_for_its_tenant_s_next():
+    ring = HoardingRing()
+    taken = [ring.hoard(400)]
+    ring.run(5)
+    assert ring.made << 20 > MAX_GROUP_BYTES and not taken[0].tokens
+    taken.append(ring.hoard(10))
+    most_held(ring)
+    assert all(each.finished for each in taken)

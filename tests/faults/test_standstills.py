@@ -17,6 +17,7 @@ from ringserve.proof.plans import ring
 from ringserve.proof.processes import send_signal, title
 from ringserve.proof.relay import Relay
 from ringserve.proof.sickness import hang
+from tests.known.marks import given
 
 PACE = {"batch_ms": 20}
 STILL_S = 15
@@ -187,3 +188,25 @@ def test_a_stage_that_is_killed_while_its_disk_is_frozen_still_flags_its_record(
         cluster.signal_stage(stage)
     wait_for(lambda: list(folder.glob("*.behind")), "the flag")
     node.process.resume()
+
+
+@pytest.mark.xfail(
+    strict=False,  # On busy cores the host may be replaced as slow.
+    raises=AssertionError,
+    reason="a host whose stages serve on is not replaced, and a new record waits for its disk",
+)
+def test_a_load_goes_round_a_frozen_disk_if_there_is_a_standby(cluster, can_freeze):
+    east = ring("east", "h1 h2", 2, "h3")
+    cluster.up(cluster.plan(ring("east", "h1 h2 h3", 3), stand_in=PACE))
+    cluster.wipe(node := cluster.node("h2"))
+    node.argv[:0] = on_its_own_disk(node.state_dir)
+    cluster.restart(node)
+    cluster.run("load", cluster.plan(east, stand_in=PACE).path)
+    new = cluster.plan(east, stand_in={"batch_ms": 10})
+    with begun_stream(cluster) as goes_on, frozen_disk(node):
+        given(goes_on(4 * STILL_S))
+        done = cluster.run("load", new.path, "--keep-hosts", "--timeout", "35", check=False)
+        given("generation 3 is saved" in done.stderr)
+        body = {"prompt": "Hello", "max_tokens": 1}
+        answer = httpx.post(f"{cluster.gateways[0]}/v1/completions", json=body, timeout=HANG_S)
+        assert answer.headers.get("ringserve-generation") == "3"

@@ -187,6 +187,15 @@ def test_a_cut_stream_keeps_a_draining_ring_unless_that_prolongs_an_outage(swap)
     assert other.status.drained
 
 
+def test_a_cut_stream_keeps_no_broken_ring():
+    other = Gateway(load(1, a=SERVING))
+    other.report(1, "a", healthy=False, was_cut=True, resumable=True, gateways=2)
+    other.wait(1)
+    other.assign(load(1, a=DRAINING), load(2, swap=True, a=WAITING))
+    other.wait(2)
+    assert other.status.drained
+
+
 def test_a_gateway_that_starts_in_a_swap_s_drain_waits_to_hear_what_the_ring_holds():
     event_id = Gateway(load(1, a=SERVING)).send().run([b" a"], end=False).events[0][0]
     fresh = Gateway(load(2, swap=True, a=WAITING))

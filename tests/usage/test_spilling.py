@@ -94,3 +94,11 @@ def test_the_next_agent_counts_spilled_rows_or_names_a_gap(
         assert "h6 lost" in gaps if memory == "lost" else (rows, gaps) == (9, "")
 
     story(tell)
+
+
+def test_a_stage_goes_on_though_its_disk_refuses_the_flag(story, tmp_path, new_stage, monkeypatch):
+    def refuse(_):
+        raise OSError(errno.EROFS, "read-only")
+
+    monkeypatch.setattr(spilling.SpillingRecord, "_raise_flag", refuse)
+    test_rows_that_the_disk_never_took_are_counted(story, tmp_path, new_stage)
