@@ -14,7 +14,6 @@ from tests.faults.endless import ENDLESS, event_ids
 KEY = {"Idempotency-Key": "k"}
 
 
-@contextmanager
 def state(cluster, index=0):
     return cluster.json("status")["loads"][index]["state"]
 
