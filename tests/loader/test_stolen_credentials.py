@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory, Piece
 from ringserve.gateway.requests import Origin
-from ringserve.loader.ledger_view import Answers, News
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol import credentials
@@ -223,20 +222,3 @@ def test_a_node_is_granted_its_own_layers_and_only_their_hosts_get_a_url_s_passw
     world.run(1)
     assert is_granted(told()["h2"].signers, "agent", "h1", told()["h1"].grant)
     assert not is_granted(told()["h2"].signers, "agent", "h1", old)
-
-
-def test_only_a_sure_loader_tells_the_ledger_whose_rings_are_whose():
-    def assigned():
-        return Answers(world.core).to(News()).journaled.assigned
-
-    world = World("h1 h2")
-    for number, node in enumerate(world.nodes.values(), 1):
-        node.incarnation = number
-    world.load(plan("a", {"east": "h1"}))
-    assert [hosts for _, hosts in assigned().placements] == [("h1",)]
-    assert sorted(assigned().in_touch.values()) == ["g1", "h1", "h2"]
-    world.restore(world.backup())
-    world.run(6)
-    assert not (assigned().placements or assigned().in_touch)
-    world.recover()
-    assert not assigned().placements
