@@ -610,6 +610,7 @@ and not all of those have an entry.
 - [An upgrade could stop the ring that an unloaded rollback had left](upgrades/upgrade-drains-ring-after-unloaded-rollback.md)
 - [The upgrade failed a plug-in's chats with strict tools](upgrades/upgrade-fails-plug-in-tool-chats.md)
 - [`status` could not tell upgraded nodes from those of 0.6.0](upgrades/version-hides-an-upgrade.md)
+- [Two tests ran copies of one stored cluster, and starved each other](upgrades/two-copies-of-a-stored-cluster.md)
 
 ## Commands
 

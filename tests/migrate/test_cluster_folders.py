@@ -1,11 +1,14 @@
 """A cluster that an earlier release stopped starts under this one, whole and with no command."""
 
+import fcntl
 import json
 import shutil
 import sqlite3
+import tempfile
 import time
 from collections import Counter
 from contextlib import closing
+from pathlib import Path
 
 import pytest
 
@@ -23,6 +26,18 @@ from tests.migrate.write import LINES, WEST, complete
 
 DAY_S = 86_400
 BILLED = ("prompt_tokens", "completion_tokens")
+
+
+@pytest.fixture
+def only_copy(release):
+    """Wait until no other test runs this release's cluster. Ask for it before `cluster`.
+
+    Copies of a cluster share its id and its hosts' names, so their stages want the same device
+    slots of this machine. Two copies can each get some, and then neither serves.
+    """
+    with Path(tempfile.gettempdir(), f"ringserve-tests-{release}.lock").open("a") as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        yield
 
 
 def rings(status):
@@ -104,7 +119,7 @@ def ask(cluster, seed):
 
 
 @pytest.mark.parametrize("release", folders.RELEASES)
-def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(cluster, release):
+def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(only_copy, cluster, release):
     seen = folders.unpack(release, cluster.root)
     before = assigned(cluster)
     folders.start(cluster)
@@ -133,7 +148,9 @@ def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(cluster, release
 
 
 @pytest.mark.parametrize("release", ["0.5.0", "0.7.0", "c23142a"])
-def test_a_store_that_is_lost_in_the_upgrade_is_recovered_from_the_old_gateways(cluster, release):
+def test_a_store_that_is_lost_in_the_upgrade_is_recovered_from_the_old_gateways(
+    only_copy, cluster, release
+):
     seen = folders.unpack(release, cluster.root)
     store = cluster.folder / "loader-loader"
     shutil.rmtree(store)
@@ -147,8 +164,11 @@ def test_a_store_that_is_lost_in_the_upgrade_is_recovered_from_the_old_gateways(
     resend_all(cluster, seen)
 
 
-def test_keys_that_were_put_back_just_before_the_upgrade_return_from_the_logs(cluster):
-    seen = folders.unpack("0.7.0", cluster.root)
+@pytest.mark.parametrize("release", ["0.7.0"])
+def test_keys_that_were_put_back_just_before_the_upgrade_return_from_the_logs(
+    only_copy, cluster, release
+):
+    seen = folders.unpack(release, cluster.root)
     with closing(sqlite3.connect(cluster.folder / "loader-loader/keys.sqlite")) as keys, keys:
         assert keys.execute("DELETE FROM keys").rowcount
     folders.start(cluster)
