@@ -146,21 +146,29 @@ These 73 entries were matched to a test of today, mostly by their titles and old
 | [resend-counted-twice](../bugs/usage/resend-counted-twice.md) | `test_whatever_resends_gateways_admit_each_request_is_billed_once` |
 | [restored-dump-had-no-gap](../bugs/usage/restored-dump-had-no-gap.md) | `test_an_old_copy_of_the_ledger_alone_halts_the_loader_and_keeps_what_it_had_closed` |
 
-These 37 got no match. By their titles they are outages, needless refusals, revocations of keys, or parts that have gone, such as mixed releases. Only `upgrades/late-resend-billed-across-the-upgrade`
-is plainly a wrong bill, and its scene was not set again.
+Another model read the other 37 entries for 0.10.0. These 21 concern a wrong answer, a loss, a revocation or mixed releases. Only the new test was seen to fail without its rule.
 
-`admission/pressed-prompts-keep-the-cache`, `gateway/gateways-hide-a-keys-file-s-writer`, `gateway/keys-file-held-open`,
-`gateway/keys-file-of-another-user`, `gateway/readers-hide-a-keys-file-s-writer`, `hosts/open-in-health`, `loads/drain-of-last-ring-in-a-swap`,
-`loads/late-failure-after-the-drain`, `loads/late-failure-is-not-undone`, `loads/move-onto-drained-host`, `loads/old-gateway-holds-a-drain`,
-`loads/simulator-blames-a-failure-for-an-unload`, `loads/standby-waits-for-a-drain`, `loads/undone-for-the-wrong-reason`,
-`models/large-steps-refused`, `resends/keys-refused-after-a-failover-in-a-canary`, `resends/returning-host-holds-keys`,
-`store/accepted-clock-gap-faked-a-restore`, `store/cut-off-leader-keeps-the-lead`, `store/given-up-host-forgotten`,
-`store/lost-journal-loses-a-begun-move`, `store/lost-journal-loses-history`, `store/two-restarts-taken-for-a-restore`,
-`upgrades/keep-hosts-waits-for-an-older-loader`, `upgrades/late-resend-billed-across-the-upgrade`, `upgrades/moved-folder-taken-for-a-restore`,
-`upgrades/new-loader-forgets-an-older-gateway-briefly`, `upgrades/new-loader-forgets-an-older-gateway`, `upgrades/older-head-bills-a-resend-again`,
-`upgrades/older-standby-gets-no-probe`, `upgrades/resend-to-a-restarting-older-gateway`, `upgrades/resent-chat-refused-across-the-upgrade`,
-`upgrades/sick-gateway-moves-a-head`, `usage/export-lists-other-accepted-gaps`, `usage/hung-store-needless-gap`,
-`usage/periods-test-ran-rows-on-an-idle-host`, `usage/restarts-stop-expiry`.
+| Entries | What went wrong | Today |
+|---|---|---|
+| [late-resend-billed-across-the-upgrade](../bugs/upgrades/late-resend-billed-across-the-upgrade.md) | A wrong bill | **New:** `test_a_resend_that_0_7_0_left_out_is_not_billed_when_it_comes_again`, on a ledger that 0.7.0 wrote. It fails if later rows end the resend's exclusion |
+| [older-head-bills-a-resend-again](../bugs/upgrades/older-head-bills-a-resend-again.md) | A wrong bill | An older head can no longer join. `test_a_late_resend_through_a_gateway_that_was_written_off_is_a_gap` books a head's copy in each order |
+| [export-lists-other-accepted-gaps](../bugs/usage/export-lists-other-accepted-gaps.md) | An export changed | The second digest is gone, and a rebuilt ledger's JSON may list the accepted loss. `test_a_rebuilt_ledger_repeats_an_export_or_calls_it_incomplete` holds the lines |
+| [keys-file-held-open](../bugs/gateway/keys-file-held-open.md) | A revoked key worked | `test_a_file_with_only_a_comment_revokes_every_key_however_it_is_saved`, `test_appended_lines_do_not_put_off_a_revocation` |
+| [gateways-hide-a-keys-file-s-writer](../bugs/gateway/gateways-hide-a-keys-file-s-writer.md), [keys-file-of-another-user](../bugs/gateway/keys-file-of-another-user.md), [readers-hide-a-keys-file-s-writer](../bugs/gateway/readers-hide-a-keys-file-s-writer.md) | Valid keys got 401 | Gateways no longer count a file's writers. `test_a_key_that_the_writer_has_not_reached_stays_valid`, `test_a_file_that_a_failed_command_left_is_a_problem_until_it_is_mended`. A long pause is a known issue |
+| [undone-for-the-wrong-reason](../bugs/loads/undone-for-the-wrong-reason.md) | Old weights came back | `test_no_load_is_undone_for_a_cut_link_that_the_old_ring_needs_too`, `test_a_pause_undoes_no_removal_beside_a_ring_that_the_load_went_on_without` |
+| [late-failure-after-the-drain](../bugs/loads/late-failure-after-the-drain.md), [late-failure-is-not-undone](../bugs/loads/late-failure-is-not-undone.md) | Old weights came back, or nothing served | `test_maintenance_of_the_new_ring_in_a_drain_undoes_no_load`. A load that has served is no longer undone for a lost host: `test_a_host_that_dies_while_the_old_load_still_drains_is_an_ordinary_fault` |
+| [lost-journal-loses-a-begun-move](../bugs/store/lost-journal-loses-a-begun-move.md) | A confirmed move was lost | `test_a_move_that_had_only_begun_is_finished` |
+| [lost-journal-loses-history](../bugs/store/lost-journal-loses-history.md), [given-up-host-forgotten](../bugs/store/given-up-host-forgotten.md) | The history, or a spare, was lost with the store | **The fix is gone,** with the gateways' memoirs. Since 0.8.0 the guarantees say that a lost store loses its history, and `test_the_history_is_what_the_store_kept` demands it |
+| [resent-chat-refused-across-the-upgrade](../bugs/upgrades/resent-chat-refused-across-the-upgrade.md) | A true resend got 422 | `test_a_chat_with_extra_fields_has_the_hash_that_0_7_0_gave_it`. No test has the hashes of 0.6.0 for such chats |
+| [old-gateway-holds-a-drain](../bugs/loads/old-gateway-holds-a-drain.md), [keep-hosts-waits-for-an-older-loader](../bugs/upgrades/keep-hosts-waits-for-an-older-loader.md), [new-loader-forgets-an-older-gateway-briefly](../bugs/upgrades/new-loader-forgets-an-older-gateway-briefly.md), [new-loader-forgets-an-older-gateway](../bugs/upgrades/new-loader-forgets-an-older-gateway.md), [older-standby-gets-no-probe](../bugs/upgrades/older-standby-gets-no-probe.md), [resend-to-a-restarting-older-gateway](../bugs/upgrades/resend-to-a-restarting-older-gateway.md), [sick-gateway-moves-a-head](../bugs/upgrades/sick-gateway-moves-a-head.md) | Faults of mixed releases | Rolling upgrades are gone: `test_another_wire_version_is_refused_by_name` |
+
+The last 16 are outages, delays, needless refusals or gaps, and mistakes in tests. They were not matched:
+
+`admission/pressed-prompts-keep-the-cache`, `hosts/open-in-health`, `loads/drain-of-last-ring-in-a-swap`, `loads/move-onto-drained-host`,
+`loads/simulator-blames-a-failure-for-an-unload`, `loads/standby-waits-for-a-drain`, `models/large-steps-refused`,
+`resends/keys-refused-after-a-failover-in-a-canary`, `resends/returning-host-holds-keys`, `store/accepted-clock-gap-faked-a-restore`,
+`store/cut-off-leader-keeps-the-lead`, `store/two-restarts-taken-for-a-restore`, `upgrades/moved-folder-taken-for-a-restore`,
+`usage/hung-store-needless-gap`, `usage/periods-test-ran-rows-on-an-idle-host`, `usage/restarts-stop-expiry`.
 
 ## The tests that the guarantees cite
 
@@ -173,3 +181,25 @@ All were read: about 135 in the tables, and 39 in the limits. These did not asse
 | `test_two_minutes_at_three_times_what_a_slow_stage_allows` | That refusals are early, which it only records | A simulated test that asserts it is cited too |
 | `test_a_host_that_wakes_after_its_move_serves_nothing_and_stops` | That no waiting batch starts | The test of the core is cited too |
 | `test_a_stream_that_lost_its_ring_with_its_gateway_is_not_refused_for_load`, and the two tests in the limits on keys | Each shows what holds beside its limit, and not the limit | Unchanged |
+
+## The last changes to tests for 0.10.0
+
+A model that wrote none of them read `tests/loader/test_recovery.py` since 0.9.0, and each change to an existing test in the 30 commits up to `c3fd1735`.
+That includes what [the review before](tests-changed-for-0.10.0.md) had restored. Nobody else has checked the four tests that it put back.
+
+| Change | Verdict |
+|---|---|
+| `test_a_load_that_only_hosts_know_is_not_stopped_unless_the_operator_says_so` | **As strict.** Its old scene demanded the refusal that the expected failure beside it called a bug. That one now passes unchanged. The new scene has the old four assertions, and nothing else in the file lost a line |
+| `fa1880a3` removed `test_a_host_that_was_renamed_with_no_loader_has_its_rows_booked` | **Put back, and passes.** It guards an honest host, and needs nothing of the rule that was undone |
+| It also removed `test_a_host_s_credential_bills_no_rows_that_nobody_asked_for` and `test_a_clone_neither_closes_its_running_original_s_log_nor_loses_its_own` | **Put back as expected failures,** since their bugs are open. The second shows that a host can close another's log and so hide its gap, which the row now says. It was not tried with a real clone |
+| `fa1880a3` and `c3fd1735`, otherwise | They removed only tests of that rule's own parts. The expected failure of 0.9.0 is back word for word |
+| `b95c5a5b` removed `test_a_resend_by_an_earlier_release_s_id_states_the_first_count` | **Put back as an expected failure.** Its row names two cases, and had a test for one. The other removed test demanded what was undone |
+| `dbb20034` and `064c2186` made passing tests of Node and of snapshots expected failures | Each follows an undone fix, and has a row. None is looser than in 0.9.0 |
+| `test_a_message_that_was_cut_in_its_thinking_block_goes_on_thinking` | One template's model now has a `<think>` token, since a model that cannot think must not go on. A new test demands that, and no assertion went |
+| `test_pace.py`, `test_echo.py` | The old ones demanded that an accepted list be ended. The replay is still tested. The ring's memory may reach 1.5 times the point at which choices rest |
+| `test_a_ring_that_stops_refuses_no_stream_after_its_gateway_has_sent_a_200` | Stricter. Its old 60 s now pass, with a last refusal at 39.3 s, and its 70 s fail |
+| `f5f7dfd4`, `81c54571` | Each is as strict as the old form that it restores |
+| Four entries of the safeguards' table name another test or text | Each mutation was run, and was caught |
+| Moved helpers, mocks and imports | No assertion changed |
+
+A script looked up each test that the manual names, and each that an entry of `journal/bugs` has named since 0.8.0. All exist, but for one that is vLLM's.

@@ -1,7 +1,7 @@
 # The tests that changed for 0.10.0
 
 A model that wrote none of the changes read `780bd9d8..3826628d`, and ran the old forms of the doubtful tests on the new code.
-It did not read files that only gained tests. Nobody else has checked what it restored.
+It did not read files that only gained tests. Another model [has checked](loosened-and-flaky-tests.md#the-last-changes-to-tests-for-0100) what it restored.
 
 ## Weaker, and restored
 

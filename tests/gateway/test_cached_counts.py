@@ -1,6 +1,7 @@
 """The count of cached tokens that a gateway states."""
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.gateway.answers import ANNOUNCE_S
 from ringserve.gateway.requests import KeyState, Origin
@@ -42,5 +43,15 @@ def test_a_resend_by_an_id_that_left_before_its_first_token_states_the_first_cou
         rig.wait(1)
     rig.give(opened, 0, finish=END, cached=64)
     again = rig.ask("word " * 100, key=str(first.announced.name))
+    rig.give(rig.opens[1], 0, finish=END)
+    assert again.heading.cached_tokens == 64
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that id does not have the count")
+def test_a_resend_by_an_earlier_release_s_id_states_the_first_count():
+    rig = Rig(load(1, a=SERVING))
+    first = rig.ask("word " * 100)
+    rig.give(rig.opens[0], 0, finish=END, cached=64)
+    again = rig.ask("word " * 100, key=str(replace(first.heading.id, cached=None)))
     rig.give(rig.opens[1], 0, finish=END)
     assert again.heading.cached_tokens == 64

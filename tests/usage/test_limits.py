@@ -105,3 +105,10 @@ def test_a_host_s_credential_books_no_rows_to_another_s_ring():
     books = Books(InMemory())
     books.report("h6", part("east", 3, (1, 1, 0, 10, NOW)))
     assert books.rows() == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway's log may be lost")
+def test_a_host_s_credential_bills_no_rows_that_nobody_asked_for():
+    books = Books(InMemory())
+    books.report("h6", part("solo", 0, (1, 1, 0, 10, NOW)))
+    assert books.rows() == 0

@@ -22,7 +22,7 @@ from ringserve.usage.gaps import LOST
 from ringserve.usage.log import Disk
 from ringserve.usage.record_reader import FIRST, RecordReader
 from ringserve.usage.scribe import Scribe
-from tests.usage.books import NOW, Books, restore
+from tests.usage.books import NOW, Books, ended, restore
 from tests.usage.model import part
 
 HERE = Path(__file__)
@@ -115,6 +115,24 @@ def test_closed_periods_keep_their_bytes_whatever_is_booked_later(db, monkeypatc
     books.checkpoint(1)
     assert_exports(books, kept)
     assert {line["model"] for line in books.ask("model", until=NOW + 3600)[0]} == {"m"}
+
+
+@pytest.mark.parametrize("rows_come_first", [False, True])
+def test_a_resend_that_0_7_0_left_out_is_not_billed_when_it_comes_again(db, rows_come_first):
+    """Request 4 was billed in the first hour, and resent after its details had expired."""
+    restore(db, HERE.with_name("format-6"))
+    books = Books(db, nodes=())
+    books.now += 18_200
+    bill = books.bill()
+    books.runs |= {"h6": 98, "g": 99}
+    facts = [
+        lambda: books.report("h6", part("solo", 0, (4, 999, 0, 4, books.now))),
+        lambda: books.deliver(ended(4, "completed", began=books.now, tokens=4, born=NOW + 5)),
+    ]
+    for book in facts if rows_come_first else reversed(facts):
+        book()
+        books.checkpoint(10)
+        assert books.bill() == bill
 
 
 def test_a_backup_that_an_earlier_release_took_is_a_loss(tmp_path):

@@ -1,11 +1,16 @@
 """The ledger takes from a node only what its role can know."""
 
+import json
+
 import pytest
 from msgspec.structs import replace
 
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
 from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import Closed
 from ringserve.usage.booking import Arrival
+from tests.cli.clients import ask
 from tests.usage.books import NOW, Books
 from tests.usage.model import RINGS, part, ring_id
 
@@ -43,3 +48,32 @@ def test_a_renamed_host_s_earlier_log_is_booked():
     report = books.arrival("h6", part("solo", 0, (1, 1, 0, 10, NOW))).report
     books.ledger.book([Arrival("agent", "new", books.now, report)])
     assert books.rows() == 10
+
+
+def test_a_host_that_was_renamed_with_no_loader_has_its_rows_booked(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 12)))
+    cluster.kill("loader")
+    tokens = ask(cluster).raise_for_status().json()["usage"]["total_tokens"]
+    cluster.kill("h1", whole_host=True)
+    argv = ["new" if word == "h1" else word for word in cluster.node("h1").argv]
+    cluster.node("h1").argv = argv
+    for name in "loader", "h1":
+        cluster.restart(name)
+
+    def rows():
+        report = json.loads(cluster.run("usage", "--json", check=False).stdout or "{}")
+        return [line["rows"] for line in report.get("stages", ())]
+
+    wait_for(lambda: rows() == [tokens - 1], "the rows in the old log")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="any host may speak for another run")
+def test_a_clone_neither_closes_its_running_original_s_log_nor_loses_its_own():
+    books = Books(InMemory())
+    books.silent.add("h1")
+    run = books.runs["h1"]
+    books.report("h6", part("east", 3, (1, 1, 0, 10, NOW)), left_by=run)
+    books.report("h6", closed=(Closed(run, books.positions[run], whole=True),))
+    books.report("h6", part("solo", 0, (2, 2, 0, 7, NOW)))
+    books.checkpoint(10)
+    assert (books.rows(), books.gaps()) == (7, "host h1 did not report")

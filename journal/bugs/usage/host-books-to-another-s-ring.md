@@ -19,4 +19,5 @@ This one leaves the log's position alone, so an honest log is booked once its ol
 
 [The patch](../../experiments/hosts_held_to_their_rings.patch) is kept. Even with it, a host could invent rows for its own ring.
 
-**Test.** `test_a_host_s_credential_books_no_rows_to_another_s_ring` is expected to fail.
+**Test.** `test_a_host_s_credential_books_no_rows_to_another_s_ring` is expected to fail. So are `test_a_host_s_credential_bills_no_rows_that_nobody_asked_for`
+and `test_a_clone_neither_closes_its_running_original_s_log_nor_loses_its_own`. `test_a_host_that_was_renamed_with_no_loader_has_its_rows_booked` guards an honest host.

@@ -14,6 +14,6 @@ When its gateway died, the stream was billed its own prefill as cached, or was l
 **Impossible for an id that an earlier release gave out with no count.** With no store, a first sending that found 160 tokens and one
 that found none leave the same id, and the same cold ring. Any stated count is wrong for one of them. A refusal or a wait for the ledger
 breaks the promise that a resend by id needs no store. The bill is right.
-`test_a_resend_by_an_id_that_left_before_its_first_token_states_the_first_count` is expected to fail.
+`test_a_resend_by_an_id_that_left_before_its_first_token_states_the_first_count` and `test_a_resend_by_an_earlier_release_s_id_states_the_first_count` are expected to fail.
 
 **Cost.** None.
