@@ -7,7 +7,7 @@ under TLS only that process has its keys. A watcher on the same machine could re
 process, but a paused machine stops the watcher too, and a reset is not the error event that is promised. So no
 code on the gateway's side can end the wait. The client or a proxy can: a working stream is never silent for more
 than 40 s, and a resend to another gateway gets the same answer. Test:
-`test_a_paused_gateway_s_stream_ends_in_the_stated_time`.
+`test_a_paused_gateway_s_stream_is_silent_until_it_wakes_and_then_goes_on`, which passes.
 
 **A gateway's credential asks as any tenant.** Clients prove themselves with a bearer key, which the gateway reads
 in the clear and has in its keys file. If heads checked keys too, a stolen gateway would still have them all. Only

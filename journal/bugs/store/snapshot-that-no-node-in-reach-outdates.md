@@ -17,6 +17,6 @@ party that must store each commit is a replica, which the replicated store has, 
 Confirming only what most nodes have stored separates them, and breaks "unload always succeeds".
 
 **What is done.** Any witness that joins halts the loader, however late. [Copies of files](copies-pass-as-restarts.md) wait for every
-node. Numbers [skip ahead](checksum-restore-goes-unnoticed.md) unless a process ran on.
+node. Numbers skip ahead after a copy or a reboot, but [not after a snapshot with no reboot](checksum-restore-goes-unnoticed.md).
 
 **Test.** `test_a_snapshot_is_noticed_though_no_node_in_contact_knows_better` is expected to fail.
