@@ -200,6 +200,7 @@ That includes what [the review before](tests-changed-for-0.10.0.md) had restored
 | `test_a_ring_that_stops_refuses_no_stream_after_its_gateway_has_sent_a_200` | Stricter. Its old 60 s now pass, with a last refusal at 39.3 s, and its 70 s fail |
 | `f5f7dfd4`, `81c54571` | Each is as strict as the old form that it restores |
 | Four entries of the safeguards' table name another test or text | Each mutation was run, and was caught |
+| `91727cad`, which came later: tests of one stored cluster [take turns](../bugs/upgrades/two-copies-of-a-stored-cluster.md) | **As strict.** Only a lock was added. Every test that starts such a cluster takes it, and the five clusters have different ids. The wait counts towards the 600 s that a test has |
 | Moved helpers, mocks and imports | No assertion changed |
 
 A script looked up each test that the manual names, and each that an entry of `journal/bugs` has named since 0.8.0. All exist, but for one that is vLLM's.
