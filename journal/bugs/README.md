@@ -543,6 +543,7 @@ and not all of those have an entry.
 - [A continued message did not go on thinking](models/continued-thinking-stopped.md)
 - [Half of a pair of calls passed for a sound answer](models/call-with-no-opening-marker.md)
 - [A message that was continued after `<tool_call>` finished with `length`](models/continued-call-finished-with-length.md)
+- [After a continued call, the next one passed for the whole answer](models/continued-call-dropped-from-a-pair.md)
 - [A model that cannot think answered nothing after a `thinking` block](models/continued-thought-hid-the-answer.md)
 - [Numbers that a mask still mishandles (open)](models/numbers-that-a-mask-mishandles.md)
 - [An overlapping oneOf was taken for anyOf in keys](models/one-of-in-keys.md)
@@ -671,6 +672,7 @@ and not all of those have an entry.
 - [A grown file or a stray index was never mended](weights/grown-file.md)
 - [A model that was republished during `load` served half old and half new](weights/half-old-half-new.md)
 - [A source that sat half uploaded was loaded as it was](weights/half-uploaded-source.md)
+- [Behind two equal mirrors, a half upload was loaded](weights/half-upload-behind-mirrors.md)
 - [The loader's hung disk stalled `load --manifest`](weights/hung-disk-stalls-a-manifest.md)
 - [A folder that was put back was never offered](weights/late-folder.md)
 - [A supplier that had not heard of a load denied having its weights](weights/leader-offers-an-older-generation.md)

@@ -246,6 +246,17 @@ def test_a_call_whose_marker_is_in_the_continued_message_is_not_malformed(cluste
     assert (found["finish_reason"], found["message"]["content"]) == ("stop", rest)
 
 
+def test_a_later_call_does_not_pass_for_all_calls_if_the_first_was_continued(cluster):
+    folder, cut = cluster.root / "rest", "<tool_call>"
+    scripted(folder, [cut, CALL.removeprefix(cut), f"\n{CALL}"])
+    cluster.up(cluster.plan(ring("r", "h1", 3), model=folder))
+    body = {"messages": [*HI, {"role": "assistant", "content": cut}], "tools": tools()}
+    body |= {"continue_final_message": True, "temperature": 0}
+    answer = httpx.post(f"{cluster.gateways[0]}/v1/chat/completions", json=body, timeout=None)
+    [found] = answer.json()["choices"]
+    assert (found["finish_reason"], len(found["message"]["tool_calls"])) == ("length", 1)
+
+
 def test_a_block_of_thinking_hides_no_answer_if_no_thinking_is_asked_for(gateway):
     def answer(**more):
         body = {"messages": [*HI, begun], "max_tokens": 30, "temperature": 0, **more}

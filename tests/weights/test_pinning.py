@@ -205,6 +205,25 @@ def test_equal_mirrors_of_different_ages_are_no_half_upload(tmp_path, web, plan,
     assert read_plan(plan(web.url))[1].bare == read_plan(plan(first))[1].bare
 
 
+@pytest.mark.parametrize("apart_s", [0, 2])
+def test_a_half_upload_is_refused_behind_equal_mirrors(tmp_path, web, plan, apart_s):
+    mirrors = [release(tmp_path / name) for name in "ab"]
+    shard = min(release(tmp_path / "v2", 2).glob("*.safetensors"))
+    for lag_s, mirror in zip((0, apart_s), mirrors, strict=True):
+        shutil.copy(shard, mirror)
+        for path in mirror.iterdir():
+            os.utime(path, (LONG_AGO + lag_s + 86_400 * (path.name == shard.name),) * 2)
+    asked = defaultdict(count)
+
+    class Mirrors:
+        def __truediv__(self, name):
+            return mirrors[next(asked[name]) % 2] / name
+
+    web.folder, web.etag = Mirrors(), lambda path: path.stat().st_ino
+    done = command("check", plan(web.url))
+    assert done.returncode and "only partly uploaded" in done.stderr, done.stderr
+
+
 @pytest.mark.parametrize("balanced", ["request", "connection"])
 def test_mirrors_with_equal_etags_and_times_give_no_mixed_model(tmp_path, web, plan, balanced):
     releases, reads = [release(tmp_path / f"v{seed}", seed) for seed in (1, 2)], Counter()

@@ -40,8 +40,8 @@ class Receipt(msgspec.Struct, frozen=True):
     version: Version
     size: int
     sha256: str
-    mirrored: bool = False
-    """Mirrors give it different times, so its own says nothing."""
+    mirrors_times: tuple[int, ...] = ()
+    """If mirrors give it different versions, the time of each."""
 
 
 def receipt_of(files: Path, name: str) -> Receipt | None:
@@ -166,7 +166,8 @@ class _Download:
         seen = {version, now, *(self._version(name) for _ in range(LOOKS))}
         if len(seen) > 1:
             self._reused.discard(name)
-            self._keep(name, msgspec.structs.replace(receipt, mirrored=True))
+            times = tuple(each.modified for each in seen if each)
+            self._keep(name, msgspec.structs.replace(receipt, mirrors_times=times))
         is_agreed = all(each and version.may_equal(each) for each in seen)
         if not is_agreed or (
             version.may_be_hash and version.etag in likely_etags(self._files / name)

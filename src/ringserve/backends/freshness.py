@@ -103,7 +103,7 @@ class Folder:
 def version_at_source(folder: Path, inventory: Inventory, name: str) -> Version:
     """Of a file that has just been pinned in this folder."""
     receipt = receipt_of(folder, name) if inventory.copy else None
-    if receipt and receipt.mirrored:
+    if receipt and receipt.mirrors_times:
         return replace(receipt.version, modified=0)
     return receipt.version if receipt else Folder(folder).peek(name)
 
@@ -111,7 +111,7 @@ def version_at_source(folder: Path, inventory: Inventory, name: str) -> Version:
 def written_at_source(folder: Path, inventory: Inventory, name: str) -> Written:
     receipt = receipt_of(folder, name) if inventory.copy else None
     version = receipt.version if receipt else Folder(folder).peek(name)
-    return Written(version.size, version.modified, bool(receipt and receipt.mirrored))
+    return Written(version.size, version.modified, receipt.mirrors_times if receipt else ())
 
 
 def take_traits(folder: Path, inventory: Inventory) -> dict[str, Traits | None]:

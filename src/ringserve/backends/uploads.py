@@ -5,7 +5,7 @@ their times, and what was loaded from there before, show that some are left from
 """
 
 from collections.abc import Mapping
-from itertools import pairwise
+from itertools import accumulate
 from typing import NamedTuple
 
 from ringserve.backends.inventory import Inventory
@@ -19,8 +19,8 @@ class Written(NamedTuple):
     size: int
     modified: int
     """0 if the source does not say."""
-    is_mirrored: bool
-    """Each mirror has its own times, so those of two files cannot be compared."""
+    mirrors_times: tuple[int, ...]
+    """Each mirror may have its own. So a file is later than another only if it is so on all."""
 
 
 class Release(NamedTuple):
@@ -36,11 +36,11 @@ def shards_of(files: Mapping[str, Written]) -> dict[str, Written]:
 
 def uneven(files: Mapping[str, Written]) -> str:
     """Say which shards were written far apart, if any were."""
-    dated = {name: each for name, each in files.items() if each.modified and not each.is_mirrored}
-    shards = shards_of(dated)
-    largest = max((each.size for each in shards.values()), default=0)
-    times = sorted((each.modified, name) for name, each in shards.items())
-    for (then, older), (now, newer) in pairwise(times):
+    times = {name: (each.modified, *each.mirrors_times) for name, each in shards_of(files).items()}
+    dated = sorted((min(each), name) for name, each in times.items() if all(each))
+    largest = max((files[name].size for _, name in dated), default=0)
+    latest = accumulate(((max(times[name]), name) for _, name in dated), max)
+    for (then, older), (now, newer) in zip(latest, dated[1:], strict=False):
         if now - then > PAUSE_S + largest / SLOWEST_BYTES_PER_S:
             return (
                 f"{newer} was written {now - then:,} s after {older}, "

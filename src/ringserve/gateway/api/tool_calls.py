@@ -60,6 +60,8 @@ def read_arguments(text: str) -> dict[str, Any] | None:
 def ends_in_call(text: str, call_format: CallFormat) -> bool:
     """Whether it has an opening marker that nothing closes, or ends within one."""
     opener, closer = _FRAMES[call_format]
+    if not closer:
+        return bool(opener) and opener in text
     starts = tuple(opener[:end] for end in range(1, len(opener)))
     return text.rfind(opener) > text.rfind(closer) or text.endswith(starts)
 
@@ -76,7 +78,7 @@ class Calling(msgspec.Struct, frozen=True):
     lead: str = ""
     """Of a text that the answer continues, as much as decides whether a tag is still open."""
     begins_in_call: bool = False
-    """That text has the marker that the answer's first closing marker belongs to."""
+    """That text opens a call, whose rest can only be content."""
 
 
 class _Doubt(msgspec.Struct):
@@ -130,6 +132,8 @@ class CallParser:
         self._unmarked: list[str] = []
         """The text since the last marker of either kind."""
         self._in_continued_call = calling.begins_in_call
+        self._has_passed_a_call = calling.begins_in_call and not self._closer
+        """The rest of a continued call was content, so later calls are not all that were meant."""
         self._events: list[Event] = []
         for character in calling.lead:
             self._watch_tags(character)
@@ -190,6 +194,7 @@ class CallParser:
             said = "".join(self._unmarked).removesuffix(self._closer).partition("{")[2]
             self._unmarked = []
             was_opened, self._in_continued_call = self._in_continued_call, False
+            self._has_passed_a_call |= was_opened
             if said.rstrip().endswith("}") and not (self._may_think or was_opened):
                 self._malformed |= not self._calling.names.isdisjoint(_NAME_MEMBER.findall(said))
 
@@ -492,6 +497,7 @@ class CallParser:
         return name in self._calling.names or bool(self._opener and NAME.fullmatch(name))
 
     def _begin(self, name: str) -> None:
+        self._malformed |= self._has_passed_a_call
         if self.calls == 1:
             self._was_first_malformed = self._malformed
         token = digest(self._calling.salt + str(self.calls).encode()).hex()[:24]
