@@ -482,6 +482,7 @@ and not all of those have an entry.
 - [A stage that waited for a processor was called hung](hosts/starved-stage-called-hung.md)
 - [While all hosts were starved, a dead one's standby was given up](hosts/starved-standby-is-given-up.md)
 - [A host that kept stopping within its experts was never found](hosts/stops-within-experts.md)
+- [Rows that were only in memory were lost with no gap](hosts/spilled-rows-lost-with-no-gap.md)
 - [A hung keeper or parked process failed the next load](hosts/hung-helper-fails-the-load.md)
 - [A stage that was stopped for `hung_s` was restarted](hosts/stopped-stage-is-restarted.md)
 - [A stopped keeper or parked process failed the next load](hosts/stopped-helper-fails-the-load.md)

@@ -2,10 +2,14 @@
 
 import errno
 import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import nullcontext
+from pathlib import Path
 
 import pytest
 
 from ringserve.usage import log, spilling
+from tests.known.marks import known
 from tests.usage.model import RINGS, batch, ring_id
 from tests.usage.world import until
 
@@ -86,8 +90,7 @@ def test_the_next_agent_counts_spilled_rows_or_names_a_gap(
             stage.run((2, 1, 0, 3))
             stage.end()
         if memory != "kept":
-            for each in tmp_path.glob("ringserve-*"):
-                each.unlink()
+            empty_memory(tmp_path)
         async with world.loader(), world.agent():
             rows, gaps = await world.usage()
             await until(lambda: not leftovers(tmp_path))
@@ -102,3 +105,125 @@ def test_a_stage_goes_on_though_its_disk_refuses_the_flag(story, tmp_path, new_s
 
     monkeypatch.setattr(spilling.SpillingRecord, "_raise_flag", refuse)
     test_rows_that_the_disk_never_took_are_counted(story, tmp_path, new_stage)
+
+
+def empty_memory(tmp_path):
+    for each in tmp_path.glob("ringserve-*"):
+        each.unlink()
+
+
+def refusing(number):
+    def refuse(*_, **__):
+        raise OSError(number, "refused")
+
+    return refuse
+
+
+def test_a_lost_spill_is_a_gap_though_the_disk_refused_the_flag(
+    story, tmp_path, new_stage, monkeypatch
+):
+    monkeypatch.setattr(spilling.SpillingRecord, "_raise_flag", refusing(errno.ENOSPC))
+    test_the_next_agent_counts_spilled_rows_or_names_a_gap(
+        story, tmp_path, new_stage, monkeypatch, "lost"
+    )
+
+
+@pytest.mark.parametrize("mounts", [[], [1]], ids=["a new mount goes unseen", "it shows"])
+def test_no_row_leaves_if_nothing_could_show_its_loss(
+    story, tmp_path, new_stage, monkeypatch, mounts
+):
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with world.agent() as reporter, reporter._in_round:
+            stage = await new_stage(reporter)
+            with monkeypatch.context() as patch:
+                patch.setattr(spilling.SpillingRecord, "_raise_flag", refusing(errno.EROFS))
+                patch.setattr(Path, "unlink", refusing(errno.EROFS))
+                patch.setattr(log, "_mounts", lambda _: mounts)
+                stage.record._flags_late = False
+                with nullcontext() if mounts else pytest.raises(OSError, match="refused"):
+                    stage.run((1, 0, 0, 5))
+            stage.end()
+
+    story(tell)
+
+
+def test_an_agent_names_a_gap_if_a_spill_goes_before_it_has_looked(story, tmp_path, new_stage):
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with world.loader(), world.agent() as reporter:
+            async with reporter._in_round:
+                stage = await new_stage(reporter)
+                stage.run((1, 0, 0, 5))
+                empty_memory(tmp_path)
+                stage.end()
+                reporter.close(stage.record._path)
+            _, gaps = await world.usage()
+        assert "h6" in gaps
+
+    story(tell)
+
+
+def leaves_before(thawed, stage, rows):
+    with ThreadPoolExecutor(1) as pool:
+        done, _ = wait([pool.submit(stage.run, rows)], 4 * spilling.PATIENCE_S)
+        thawed.set()
+    stage.end()
+    return bool(done)
+
+
+def test_rows_wait_for_a_flag_that_a_kill_could_cancel(story, tmp_path, new_stage, monkeypatch):
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with world.agent() as reporter, reporter._in_round:
+            stage = await new_stage(reporter)
+            stage.record._flagger.submit((thawed := threading.Event()).wait)
+            assert not leaves_before(thawed, stage, (1, 0, 0, 5))
+
+    monkeypatch.setattr(log, "_mounts", lambda _: [])
+    story(tell)
+
+
+def test_no_row_is_spilled_while_the_last_flag_is_still_being_removed(
+    story, tmp_path, new_stage, monkeypatch
+):
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with world.agent() as reporter, reporter._in_round:
+            stage = await new_stage(reporter)
+            stage.run((1, 0, 0, 5))
+            stage.mend()
+            thawed = threading.Event()
+            stage.record._flagger.submit(thawed.wait)
+            with monkeypatch.context() as patch:
+                patch.setattr(spilling, "PATIENCE_S", None)
+                stage.run((1, 0, 5, 6))
+            stage.works.clear()
+            assert not leaves_before(thawed, stage, (1, 0, 6, 7))
+
+    story(tell)
+
+
+@known("with no flag and no spill, nothing tells a living agent that its record is behind")
+def test_an_agent_names_a_gap_for_a_spill_that_had_no_flag_and_went_at_once(
+    story, tmp_path, new_stage, monkeypatch
+):
+    monkeypatch.setattr(spilling.SpillingRecord, "_raise_flag", refusing(errno.ENOSPC))
+    test_an_agent_names_a_gap_if_a_spill_goes_before_it_has_looked(story, tmp_path, new_stage)
+
+
+@known("rows leave only once they are recorded")
+def test_a_stage_serves_on_though_its_disk_and_its_memory_are_both_full(
+    story, tmp_path, monkeypatch
+):
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with world.agent() as reporter:
+            stage = Stage(await reporter.new_record(ring_id("solo"), RINGS["solo"], 0), "is full")
+            with ThreadPoolExecutor(1) as pool:
+                error = pool.submit(stage.run, (1, 0, 0, 5)).exception()
+            stage.end()
+        assert not error
+
+    monkeypatch.setattr(spilling.SpillingRecord, "_new_spill", refusing(errno.ENOSPC))
+    story(tell)

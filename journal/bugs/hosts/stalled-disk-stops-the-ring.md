@@ -9,7 +9,7 @@ the rows go to a second record in `/dev/shm`, which the agent logs too. `usage/s
 
 The hard case is a container that is killed meanwhile, and loses `/dev/shm`: a frozen disk can take no note that it is behind. So another thread
 creates a flag there. That call waits in the kernel, where SIGKILL does not end it, and completes at the thaw. The next agent then names a gap.
-NFS lets such a call be killed, so there the three faults together lose, with no gap, the rows that no other host had seen. That was not tried.
+NFS lets such a call be killed, so [only ext4 and XFS are now trusted with this](spilled-rows-lost-with-no-gap.md).
 
 **Not chosen.**
 - The record in memory alone. A killed container would lose counts with a sound disk too.

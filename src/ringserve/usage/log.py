@@ -57,10 +57,31 @@ def page_cache_id(folder: Path) -> bytes:
 
     A mount's own id will not do: a service in a sandbox gets new ones at every start.
     """
+    mounts = _mounts(folder)
+    return hashlib.blake2b(BOOT_ID.read_bytes() + repr(mounts).encode(), digest_size=36).digest()
+
+
+def _mounts(folder: Path) -> list[int]:
     device = folder.stat().st_dev
     name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
-    mounts = [entry.stat().st_ino for entry in Path("/sys/fs").glob(f"*/{name}")]
-    return hashlib.blake2b(BOOT_ID.read_bytes() + repr(mounts).encode(), digest_size=36).digest()
+    return [entry.stat().st_ino for entry in Path("/sys/fs").glob(f"*/{name}")]
+
+
+def is_ext4_or_xfs(folder: Path) -> bool:
+    """There a stalled call outlasts its killed caller, and a new mount changes `page_cache_id`."""
+    return bool(_mounts(folder))
+
+
+def forfeit(folder: Path) -> None:
+    """Keep the next run from calling this one whole, or raise `OSError`. It needs no room."""
+    try:
+        for run in _runs_in(folder):
+            if run.suffix:
+                (run / "intact").unlink(missing_ok=True)
+    except OSError as error:
+        # A volume that has shut down works again only once it is mounted afresh.
+        if error.errno not in (errno.EROFS, errno.EIO) or not is_ext4_or_xfs(folder):
+            raise
 
 
 @dataclass(frozen=True)
@@ -239,7 +260,7 @@ class Log:
         if is_intact != self._is_marked_intact:
             with suppress(OSError):
                 marker = self._own / "intact"
-                marker.touch() if is_intact else marker.unlink()
+                marker.touch() if is_intact else marker.unlink(missing_ok=True)
                 self._is_marked_intact = is_intact
 
     @property

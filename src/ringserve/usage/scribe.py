@@ -163,11 +163,14 @@ class Scribe:
             return spill_of(self._memory, path).lstat().st_uid == os.geteuid()
         return False
 
-    def _take_spills(self, ended: list[RecordReader]) -> None:
+    def _take_spills(self, now: float, ended: list[RecordReader]) -> None:
         for path in self._records.keys() - self._spills.keys():
+            was_flagged = os.path.exists(flag_of(path))  # A stage makes its spill before that.
             if self._has_spill(path):
                 with suppress(ValueError, TypeError, msgspec.DecodeError):  # As good as lost.
                     self._spills[path] = RecordReader(spill_of(self._memory, path))
+            if was_flagged and path not in self._spills and path not in self._inherited:
+                self._append(Entry(now, follows_a_loss=True))
         for path in self._inherited.intersection(reader.path for reader in ended):
             # Safeguard: a lost spill is a loss
             if path not in self._spills and flag_of(path).exists():
@@ -272,7 +275,8 @@ class Scribe:
         self._open.discard(path)
         # A stage that fails at every start must not use up the spares.
         reader = self._records.get(path)
-        if reader and not (reader.ever_used or self._has_spill(path)):
+        has_spilled = path in self._spills or self._has_spill(path) or os.path.exists(flag_of(path))
+        if reader and not (reader.ever_used or has_spilled):
             self._release(path, is_used=False)
 
     def _release(self, path: Path, *, is_used: bool) -> None:
@@ -329,7 +333,7 @@ class Scribe:
             return
         ended = [reader for reader in self._records.values() if self._has_ended(reader)]
         with self.log.trying("map"):
-            self._take_spills(ended)
+            self._take_spills(now, ended)
             readers = [*self._records.items(), *self._spills.items()]
             windows = {reader: reader.windows() for _, reader in readers}
         if "map" in self.log.errors:

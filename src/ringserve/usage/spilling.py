@@ -8,12 +8,13 @@ on write. So the stage writes to a draft in its own memory, and a thread copies 
   memory, with the same entries. The agent logs both, and a range that is logged twice counts once.
 - Until the disk has caught up, a *flag* lies beside its record. A later agent that finds the flag
   and no spill names a gap. A stalled disk makes the flag when it wakes, even for a killed stage,
-  which holds the record's lock until then.
+  which holds the record's lock until then. A network file system would not, so there rows wait.
+- A disk may refuse the flag too. The stage then has the whole run marked as not whole, or it fails.
 """
 
 import os
 import time
-from concurrent.futures import Future
+from concurrent.futures import Future, wait
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -26,7 +27,7 @@ import numpy.typing as npt
 from ringserve.rows import Table
 from ringserve.system.linux import memory_file
 from ringserve.system.worker import Worker
-from ringserve.usage import returns
+from ringserve.usage import log, returns
 from ringserve.usage.record import (
     DROPPED,
     ENTRY,
@@ -116,6 +117,8 @@ class SpillingRecord(Record):
         self._lacking: set[int] = set()
         """The entries in which the disk is behind."""
         self._copying: Future[None] = Future()
+        self._flags_late = log.is_ext4_or_xfs(path.parent)
+        self._lowering: list[Future[None]] = []
         self._retry_at = 0.0
         self._flagger = Worker(disk.close)
         self._copier = Worker(self._flagger.close)
@@ -185,10 +188,18 @@ class SpillingRecord(Record):
             self._caught_up()
             return
         if not self._lacking:
-            with suppress(OSError):  # The disk may refuse the flag, as well as stall.
-                # Safeguard: a record that is behind its spill is flagged
-                self._flagger.submit(self._raise_flag).result(PATIENCE_S)
+            wait(self._lowering)  # Were the stage killed, that would be its last call.
+            # Safeguard: a record that is behind its spill is flagged
+            owning_up = self._flagger.submit(self._own_up)
+            if wait([owning_up], PATIENCE_S if self._flags_late else None).done:
+                owning_up.result()
         self._lacking.update(slots.tolist())
+
+    def _own_up(self) -> None:
+        try:
+            self._raise_flag()
+        except OSError:
+            log.forfeit(self._path.parent / "log")
 
     def _raise_flag(self) -> None:
         """By the first system call, since a stage that is killed within that makes no second."""
@@ -196,7 +207,7 @@ class SpillingRecord(Record):
 
     def _caught_up(self) -> None:
         self._lacking.clear()
-        self._flagger.submit(flag_of(self._path).unlink)
+        self._lowering = [self._flagger.submit(flag_of(self._path).unlink)]
 
     def _new_spill(self) -> Mapping:
         path = spill_of(Path(self._label.witness).parent, self._path)
