@@ -23,7 +23,17 @@ export function resuming(gateways, silentMs = 10_000) {
     // Ask the others too, which may refuse. The first answer counts.
     async function race(answer, mine, tries) {
       doubted = mine;
-      const rival = { isOver: false }, other = send(tries + 1, rival).catch((error) => ({ error }));
+      const rival = { isOver: false }, next = at;
+      // A 429 passes, and the caller cannot handle it while the first try, which may hang, is open.
+      async function beside() {
+        const got = await send(tries + 1, rival);
+        if (got?.status !== 429) return got;
+        if (await Promise.race([answer, new Promise((go) => setTimeout(go, silentMs / 5))])) return got;
+        await got.body?.cancel();
+        at = next;
+        return beside();
+      }
+      const other = beside().catch((error) => ({ error }));
       const good = (each) => each.then((it) => (it.ok ? [each] : Promise.reject()));
       const [winner] = await Promise.any([answer, other].map(good)).catch(() => [other]);
       rival.isOver = true;

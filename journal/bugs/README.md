@@ -717,3 +717,4 @@ and not all of those have an entry.
 - [A stream that loses its ring and its gateway is silent for minutes (open)](clients/stream-that-loses-ring-and-gateway.md)
 - [With `max_connections`, the transport took healthy gateways for dead](clients/full-pool-passes-for-a-dead-gateway.md)
 - [The transports gave a stream up if `stream_resumed` came as a 409](clients/transport-gives-up-on-409.md)
+- [After one 429, the transports waited for a hung gateway until the caller's timeout](clients/429-beside-a-hung-stopping-gateway.md)

@@ -162,3 +162,24 @@ def test_a_stopping_gateway_is_kept_until_another_has_answered(monkeypatch, othe
     monkeypatch.setattr(failover, "ASK_S", 0.001)
     monkeypatch.setattr(failover.Gateways, "pick", lambda self, among: among[0])
     assert asyncio.run(run()) == (200, winner, set())
+
+
+def test_a_429_is_asked_about_again_while_a_stopping_gateway_hangs(monkeypatch):
+    async def run():
+        statuses = [429, 429, 200]
+
+        async def gateway(request):
+            if request.method == "GET" and request.url.host == "gw1":
+                raise httpx2.ConnectError("closed") from ConnectionRefusedError()
+            if request.url.host == "gw1":
+                await asyncio.Future()
+            return httpx2.Response(200 if request.method == "GET" else statuses.pop(0))
+
+        transport = AsyncTransport(["http://gw1", "http://gw2"])
+        transport._http = transport._probing = httpx2.MockTransport(gateway)
+        async with httpx2.AsyncClient(transport=transport) as client, asyncio.timeout(60):
+            return (await client.post("http://any/v1/completions")).status_code
+
+    monkeypatch.setattr(failover, "ASK_S", 0.001)
+    monkeypatch.setattr(failover.Gateways, "pick", lambda self, among: among[0])
+    assert asyncio.run(run()) == 200

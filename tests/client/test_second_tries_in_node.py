@@ -25,6 +25,15 @@ globalThis.fetch = async (url, { method, signal }) => {
 const got = await resuming(["http://gw1", "http://gw2"], 10)("http://any/", init);
 console.log(await got.text(), first.aborted);
 """
+HUNG = """
+const statuses = [429, 429, 200];
+globalThis.fetch = async (url, { method, signal }) => {
+  if (method === "HEAD" && url.includes("gw1")) throw { cause: { code: "ECONNREFUSED" } };
+  if (url.includes("gw1")) return new Promise((_, fail) => (signal.onabort = fail));
+  return new Response("", { status: method === "HEAD" ? 200 : statuses.shift() });
+};
+console.log((await resuming(["http://gw1", "http://gw2"], 10)("http://any/", init)).status);
+"""
 LATE_FAULT = """
 let now = 1;
 Date.now = () => now;
@@ -63,3 +72,7 @@ def test_node_keeps_a_stopping_gateway_until_another_has_answered(other, outcome
 @pytest.mark.parametrize("fault", ["taken_over", "reset", "cut"])
 def test_node_tries_again_if_a_resend_fails_after_long_work(fault):
     assert printed(LATE_FAULT, fault) == "id: 1\ndata: 1\n\ndata: [DONE]"
+
+
+def test_node_asks_about_a_429_again_while_a_stopping_gateway_hangs():
+    assert printed(HUNG, "") == "200"

@@ -161,7 +161,7 @@ class _Exchange(httpx2.AsyncByteStream):
             await asyncio.wait([first])
             return first
         self._sending, self._doubted = None, first
-        tries, winner = [first, asyncio.create_task(self._send_to_any())], None
+        tries, winner = [first, asyncio.create_task(self._send_beside(first))], None
         try:
             while not any(map(_has_succeeded, tries)) and (
                 due := [t for t in tries if not t.done()]
@@ -171,6 +171,13 @@ class _Exchange(httpx2.AsyncByteStream):
             return winner
         finally:
             await asyncio.gather(*(_close(each) for each in tries if each is not winner))
+
+    async def _send_beside(self, first: asyncio.Task[httpx2.Response]) -> httpx2.Response:
+        """A 429 passes, and its caller cannot handle it while `first`, which may hang, is open."""
+        while (response := await self._send_to_any()).status_code == 429:
+            if (await asyncio.wait([first], timeout=failover.ASK_S))[0]:
+                break
+        return response
 
     async def _send(self) -> httpx2.Response:
         """Return a stream at its status line, and any other response once it is whole."""
