@@ -104,14 +104,20 @@ class Batcher:
 
         def may_go(session: Session) -> bool:
             is_barred = only and session not in self._queues.waiting.leading and not only(session)
-            return not is_barred and self._may_go(session, lane, shortage)
+            if is_barred or (first := session.runs_first) not in self._queues.waiting:
+                return False
+            may = self._may_go(first, lane, shortage)
+            session.lacks_room = first.lacks_room
+            return may
 
         waiting, effort = self._queues.waiting, Effort()
         while rows >= 1 and not effort.is_spent and (session := waiting.first(may_go, now)):
             if self._will_be_late(session, lane, now):
                 # Run now, it would make those behind it late as well.
                 waiting.make_late(session, now + self._capacity.late_s)
-            elif not (session.started or self._start(session, effort)):
+                continue
+            session = session.runs_first  # A lender may be too far back in the queue to be seen.
+            if not (session.started or self._start(session, effort)):
                 shortage.note(session)
             elif not session.is_fetching:
                 count, rows = self._fitting(session, rows)

@@ -16,6 +16,7 @@ from xxhash import xxh3_64_intdigest
 from ringserve.backends.answer import Finish, Options
 from ringserve.backends.choices import SCORED, Choices, Entry, Made, Merger, tokens_by_choice
 from ringserve.head.effort import Effort
+from ringserve.head.lending import name_lenders
 from ringserve.head.session import Choice, Priority, Session
 from ringserve.head.states import State
 from ringserve.head.work import Work
@@ -89,6 +90,8 @@ class Group:
             if not admits(first):
                 return False
             first.seats = seats
+        if not self._given:  # Otherwise the count is settled, or no row may be reused.
+            name_lenders(readers)
         for session in readers:
             session.priority = Priority.REPLAY if self._given else first.priority
             session.deadline, session.token_due = first.deadline, first.token_due

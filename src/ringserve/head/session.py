@@ -153,6 +153,9 @@ class Session:
         """What it counts as in the limits on sessions: itself, and the choices that await it."""
         self.is_under_way = False
         """Another session of its request has begun."""
+        self.lender: Session | None = None
+        self.lent_rows = 0
+        """Another prompt of its list runs so many of its rows. See `lending`."""
         self.rests = False
         """It is `RESTING`, or will be once its rows are back."""
 
@@ -233,6 +236,16 @@ class Session:
         to_score = self.choice.to_score(0, last) if self.choice else None
         # Safeguard: a row that is to be scored always runs
         return to_score.start if to_score else last
+
+    @property
+    def runs_first(self) -> "Session":
+        """Itself, or the prompt whose rows must be back before it starts."""
+        session = self
+        while (lender := session.lender) and not (
+            session.attempt or lender.ending.count or lender.returned >= session.lent_rows
+        ):
+            session = lender
+        return session
 
     @property
     def started(self) -> bool:

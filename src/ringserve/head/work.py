@@ -82,7 +82,8 @@ class Work:
         self.room.add(session)
         self.queues.move(session, State.WAITING)
         is_nearly_whole = session.resumed and session.unsent_rows <= CATCH_UP_ROWS
-        if is_nearly_whole and self.allocator.start(session) and not session.is_fetching:
+        may_start = is_nearly_whole and session.runs_first is session
+        if may_start and self.allocator.start(session) and not session.is_fetching:
             self.queues.move(session, State.CATCHING_UP)
 
     def close(self, session: Session) -> None:
