@@ -24,16 +24,25 @@ def test_the_count_goes_by_the_rows_that_came_back_for_any_session_of_the_reques
     assert (session.saved, session.unsure) == (saved, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing says who wrote those rows")
-@pytest.mark.parametrize("through_the_tier", [True, False])
+@pytest.mark.parametrize("is_own", [True, False])
+@pytest.mark.parametrize(
+    "steps", ["", "evict", "evict restart", "evict fetch restart", "restart evict", "evict damage"]
+)
 def test_a_prefill_that_the_head_has_forgotten_is_not_cached_for_its_own_resend(
-    monkeypatch, through_the_tier
+    monkeypatch, steps, is_own
 ):
     monkeypatch.setattr("ringserve.head.own_rows.MAX_PROMPTS", 1)
     ring = TieredRing()
     first = ring.talk(1601)  # Its token never reaches the client.
-    ring.talk(1999 if through_the_tier else 20)
-    if through_the_tier:
-        ring.restart_head()
-    ring._sessions = iter([first.session])  # The rig names a request by its session.
-    assert ring.talk(first.prompt, age_s=ring.now).cached == 0
+    ring.talk(20)
+    for step in steps.split():
+        if step == "restart":
+            ring.restart_head()
+        elif step == "damage":  # Another request then runs the last 60 blocks again.
+            ring.stage.damage(40)
+        if step in ("evict", "fetch", "damage"):
+            ring.talk(1999 if step == "evict" else first.prompt)
+    if is_own:
+        ring._sessions = iter([first.session])  # The rig names a request by its session.
+    by_others = 960 if "damage" in steps else 0
+    assert ring.talk(first.prompt, age_s=ring.now).cached == (by_others if is_own else 1600)

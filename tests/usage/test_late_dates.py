@@ -10,6 +10,7 @@ from ringserve.proof.plans import ring
 from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import LOG_END, MAX_DELAYS, Closed, Delay
 from ringserve.usage.delays_file import merged
+from tests.known.marks import given, known
 from tests.usage.bills import ask
 from tests.usage.books import Books
 from tests.usage.model import part
@@ -76,10 +77,7 @@ def test_what_a_killed_run_left_keeps_its_side_of_an_export(is_late):
     assert books.rows(until=end) == rows == 10 - books.rows(since=end) == (0 if is_late else 10)
 
 
-UNKNOWN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have been exported")
-
-
-@pytest.mark.parametrize("was_exported", [True, pytest.param(False, marks=UNKNOWN)])
+@pytest.mark.parametrize("was_exported", [True, False])
 def test_a_log_that_is_away_from_one_restore_to_the_next_is_in_one_bill(was_exported):
     books = Books(InMemory())
     books.checkpoint(10)
@@ -89,6 +87,7 @@ def test_a_log_that_is_away_from_one_restore_to_the_next_is_in_one_bill(was_expo
     books.checkpoint(600)
     one = books.now if was_exported else None
     bills = books.bill(until=one) if was_exported else []
+    books.witness()
     books.checkpoint(10)
     books.silent = {"g", "h6"}
     books.lose_ledger(backup)
@@ -98,6 +97,39 @@ def test_a_log_that_is_away_from_one_restore_to_the_next_is_in_one_bill(was_expo
     books.witness()
     rebuild(books, backup)
     assert bills + books.bill(since=two) == [(10, 3, 1)]
+
+
+@pytest.mark.parametrize("exports", [1, 3])
+@pytest.mark.parametrize("backup_has", ["the runs", "earlier runs", "nothing"])
+def test_of_a_log_that_is_away_only_what_follows_the_last_export_is_put_off(backup_has, exports):
+    def export():
+        books.checkpoint(600)
+        books.accept_all()
+        bills.append(books.bill(since=ends[-1], until=books.now))
+        ends.append(books.now)
+        books.witness()
+
+    books, bills, ends = Books(InMemory()), [], [None]
+    books.checkpoint(10)
+    backup = None if backup_has == "nothing" else books.db.image()
+    journal = {} if backup_has == "nothing" else dict(books.journal)
+    if backup_has == "earlier runs":
+        for node in "g", "h1":
+            books.restart(node, closing=True)
+    books.answer(1)
+    export()
+    books.answer(2)
+    books.checkpoint(10)
+    books.silent, books.named = {"g", "h1"}, (("gateway", "g"), ("agent", "h1"))
+    books.journal = journal
+    books.lose_ledger(backup)
+    for _ in range(exports):
+        export()
+    assert books.size("delays") <= 5
+    books.silent = {"g", "h1"}
+    rebuild(books, backup)
+    assert bills == [[(10, 3, 1)]] + [[]] * exports
+    assert books.bill(until=ends[1]) == books.bill(since=ends[-1]) == [(10, 3, 1)]
 
 
 def test_a_node_cannot_put_usage_off_into_the_future(books):
@@ -194,30 +226,54 @@ def test_a_host_that_was_off_during_the_first_of_two_restores_is_billed_once(clu
     assert not rows(cluster, "--since", end)
 
 
-UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness has offered")
-
-
-@pytest.mark.parametrize("recovers_first", [False, pytest.param(True, marks=UNHEARD)])
+@pytest.mark.parametrize(
+    ("has_backup", "recovers_first"), [(True, False), (True, True), (False, False)]
+)
 def test_a_late_log_that_is_first_to_reach_a_restored_loader_is_in_the_next_bill(
-    cluster, tmp_path, recovers_first
+    cluster, tmp_path, has_backup, recovers_first
 ):
-    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 2)
-    cluster.json("usage")
-    cluster.run("backup", backup := tmp_path / "backup")
-    end = export_without_the_host(cluster)
-    for gateway in cluster.role("gateway"):
-        cluster.kill(gateway)
-    restore(cluster, backup)
-    cluster.restart("h1")
-    cluster.restart("loader")
-    wait_for(lambda: "reads no log" in cluster.logs() or rows(cluster), "the host's offer")
+    end = bring_back_only_the_late_host(cluster, tmp_path if has_backup else None)
     if recovers_first:
         cluster.recover()
-        wait_for(lambda: rows(cluster), "the host's log")
-    for gateway in cluster.role("gateway"):
-        cluster.restart(gateway)
-    wait_for(cluster.all_joined, "the gateways")
+        rows(cluster)  # A report collects all that may be read.
+    bring_back_the_gateways(cluster)
     if not recovers_first:
         cluster.recover()
     wait_for(lambda: rows(cluster), "the host's log")
     assert not rows(cluster, "--until", end) and rows(cluster, "--since", end)
+
+
+def bring_back_only_the_late_host(cluster, folder):
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 2)
+    cluster.json("usage")
+    if folder:
+        cluster.run("backup", folder / "backup")
+    end = export_without_the_host(cluster)
+    for gateway in cluster.role("gateway"):
+        cluster.kill(gateway)
+    if folder:
+        restore(cluster, folder / "backup")
+    else:
+        cluster.wipe("loader")
+        cluster.make_journal()
+    cluster.restart("h1")
+    cluster.restart("loader")
+    wait_for(lambda: "reads no log" in cluster.logs() or rows(cluster), "the host's offer")
+    return end
+
+
+def bring_back_the_gateways(cluster):
+    for gateway in cluster.role("gateway"):
+        cluster.restart(gateway)
+    wait_for(cluster.all_joined, "the gateways")
+
+
+@known("no witness had offered")
+def test_a_late_log_is_in_the_next_bill_though_its_witnesses_were_written_off(cluster, tmp_path):
+    end = bring_back_only_the_late_host(cluster, tmp_path)
+    cluster.recover()
+    gap = next(e for e in cluster.json("usage")["gap_details"] if "gateway" in e["cause"])
+    cluster.run("usage", "--accept", gap["id"])
+    given(rows(cluster))  # A cluster that has lost most of its nodes must bill again.
+    bring_back_the_gateways(cluster)
+    assert not rows(cluster, "--until", end)

@@ -20,7 +20,7 @@ ledger. After a loss, a ledger reads no log [until most nodes have offered](late
 **Tests.** `tests/usage/test_late_dates.py`, with `test_a_late_log_stays_in_the_next_bill_when_the_ledger_is_rebuilt` and one on
 real processes.
 
-**Tried,** and undone: a delay for a log that has been away since a restore. It [billed an export twice](second-restore-bills-an-export-again.md).
+**What failed.** A plain delay for a log that has been away since a restore [billed an export twice](second-restore-bills-an-export-again.md).
 
 **Left.** 0.9.0 noted nothing of the logs that it booked late. For those, or if every node that knew is away, the export's hash
 still shows that it cannot be repeated.

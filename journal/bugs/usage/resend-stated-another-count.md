@@ -23,8 +23,10 @@ showed an answer with `n` = 2 that stated 1,600 and was billed none.
 an author beside each block's seal, and mirrors copy it: `test_a_prefill_that_its_client_gave_up_is_not_cached`. That costs 8 bytes a block,
 and a few array operations a batch, which were not timed. Ignoring restored blocks was not built: it would bill many retries in full.
 
-**Left.** The bill is right, but the response can differ for [an id with no count](late-stream-s-resend-states-another-count.md), or if the
-abandoned rows came through the host tier across a restart, or are older than the head's last 32,768 prompts. Authors in the tier's labels
-were not tried. `test_a_prefill_that_the_head_has_forgotten_is_not_cached_for_its_own_resend` is expected to fail.
+That still missed rows that came through the host tier across a restart, or were older than the head's last 32,768 prompts. Now the
+tier's labels have the author too, and the head keeps one for every block and place. A label grows from 48 bytes to 56:
+`test_a_prefill_that_the_head_has_forgotten_is_not_cached_for_its_own_resend`.
+
+**Left.** The bill is right, but the response can differ for [an id with no count](late-stream-s-resend-states-another-count.md).
 
 **Cost.** Keys have format 4. An id is a few characters longer, and gains its ending only with the first token. Speed was not measured.

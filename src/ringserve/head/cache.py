@@ -64,7 +64,7 @@ class KvCache:
         self.writers = np.zeros(blocks, np.uint32).data
         """The `serial` of the session that filled each block. Equal rows may have had several."""
         self.authors = np.zeros(blocks, np.uint64)
-        """Of the blocks that were restored, and so have no writer. See `rows.AUTHORED_STAMP`."""
+        """Unlike a writer, an author outlasts a fetch and a restart. See `rows.AUTHORED_STAMP`."""
         self._idle_from: dict[int, _Idle] = {}
         self._idle_to: dict[int, _Idle] = {}
         """By their first blocks, and by their last."""
@@ -173,6 +173,8 @@ class KvCache:
         for index in range(session.shared_blocks, session.returned // BLOCK_ROWS):
             self._add(blocks[index], session.digest(index), blocks[index - 1] if index else 0)
             self.writers[blocks[index]] = session.serial
+            if not session.is_fetching:
+                self.authors[blocks[index]] = session.author
             session.shared_blocks += 1
 
     def _add(self, block: int, key: bytes, parent: int, users: int = 1) -> None:

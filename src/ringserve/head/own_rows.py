@@ -1,10 +1,9 @@
 """Remembers the rows that recent requests have run of their prompts.
 
 A retry may find its own request's rows in the cache, and those do not count as cached. This memory
-begins with the service, and the stages say who wrote the blocks that they held before then.
+is limited, and begins with the service. For an older request, each block's author decides.
 """
 
-from bisect import bisect_left
 from collections import OrderedDict
 
 import numpy as np
@@ -49,17 +48,10 @@ class OwnRows:
             self._settle_forgotten(session, spans)
 
     def _settle_forgotten(self, session: Session, spans: list[tuple[int, int]]) -> None:
-        found_end = spans[-1][0]
-        found, writers = session.blocks[: found_end // BLOCK_ROWS], self._cache.writers
-        is_from_host_tier = any(writers[block] == session.serial for block in found[-1:])
-        if self._since or is_from_host_tier:
-            session.unsure = found_end
-            return
-        restored = bisect_left(found, True, key=lambda block: writers[block] > 0)
-        authors = self._cache.authors[np.array(found[:restored], np.intp)].repeat(BLOCK_ROWS)
+        found = session.blocks[: spans[-1][0] // BLOCK_ROWS]
+        authors = self._cache.authors[np.array(found, np.intp)].repeat(BLOCK_ROWS)
         session.unsure = int(np.flatnonzero(authors == 0).max(initial=-1)) + 1
-        request, choice = _prompt_of(session)
-        is_own = authors == int.from_bytes(request[:8], "little") ^ choice
+        is_own = authors == session.author
         for start, end in (0, session.unsure), *spans:  # None may be taken off twice.
             is_own[start:end] = False
         session.saved = max(0, session.saved - int(is_own.sum()))

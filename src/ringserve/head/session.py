@@ -25,7 +25,7 @@ from ringserve.head.states import State
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
-from ringserve.rows import BLOCK_ROWS, HAS_SAMPLER, PROBE, SAMPLE, TokenIds, tenant_id
+from ringserve.rows import BLOCK_ROWS, CHOICE_SHIFT, HAS_SAMPLER, PROBE, SAMPLE, TokenIds, tenant_id
 
 if TYPE_CHECKING:
     from ringserve.head.group import Group
@@ -236,6 +236,11 @@ class Session:
         to_score = self.choice.to_score(0, last) if self.choice else None
         # Safeguard: a row that is to be scored always runs
         return to_score.start if to_score else last
+
+    @property
+    def author(self) -> int:
+        """See `rows.AUTHORED_STAMP`."""
+        return int.from_bytes(self.request.request[:8], "little") ^ self.flags >> CHOICE_SHIFT
 
     @property
     def runs_first(self) -> "Session":

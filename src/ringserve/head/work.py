@@ -51,7 +51,7 @@ class Work:
 
     def __init__(self, blocks: int) -> None:
         self.cache = cache = KvCache(blocks)
-        self.tier = Mover(cache.reuse)
+        self.tier = Mover(cache)
         self.capacity = capacity = Capacity()
         self.sessions: dict[int, Session] = {}
         """Those that are not closed."""

@@ -132,6 +132,8 @@ class LedgerService:
         """The times that come twice, since a loader's clock went back."""
         self._losses: list[wire.Gap] = []
         """Of the store, until they are accepted."""
+        self._unawaited: list[wire.Gap] = []
+        """Those at an operator's last `--accept`, which says that no more nodes are coming."""
         self._has_relieved = False
         """Since booking last worked, a small transaction has."""
         self._damage = ""
@@ -163,6 +165,8 @@ class LedgerService:
                 "no period of usage can close since the store was lost or restored; once every "
                 f"node is back, run `ringserve usage --accept {gap.id}`"
             )
+            if not self._may_read(self._loader.word):
+                text += "; no log is read until most nodes join, or you accept an absent one's gap"
             problems.append(Problem("usage_gap", text))
         for node in self._nodes.values():
             if node.trouble and node.trouble.kind:
@@ -339,27 +343,29 @@ class LedgerService:
         node.link.send(booked)
         node.free_since = clock.now()
 
-    async def _await_delays(self, node: _Node, runs: tuple[int, ...]) -> None:
-        """After a loss, no log is read until a witness of each export has had time to offer.
+    def _may_read(self, word: Word) -> bool:
+        """After a loss, no log is read until a witness of each export has offered its delays.
 
         Until `recover`, a restored ledger knows of no loss. But its loader is not sure of it.
         """
+        is_current = self._shared and self._shared.recovered == self._loader.journaled.recovered
+        if word.sure and is_current and self._losses in ([], self._unawaited):
+            return True
+        # With no backup, only a gateway can tell the recovery how many nodes there are.
+        has_gateway = any(role == "gateway" for role, _ in self._on_disk)
+        has_roster = self._has_a_past or (word.sure and has_gateway)
+        return has_roster and 2 * len(self._on_disk) > word.enrolled
+
+    async def _await_delays(self, node: _Node, runs: tuple[int, ...]) -> None:
         is_told = False
-        while not await self._wait_for(
-            lambda word: word.sure or 2 * len(self._on_disk) > word.enrolled
-        ):
+        node.free_since = clock.now()  # Or each query would wait for its backlog.
+        while not await self._wait_for(self._may_read):
             if self._stopped or node not in self._nodes.values():
                 raise LinkError("the ledger has hung up")
             if not is_told:
                 log.warning("the ledger reads no log of %s %s until most nodes join", *node.name)
             is_told = True
-        if self._shared is None or self._losses:
-            await self._wait_for(
-                lambda word: (
-                    (self._shared is not None and not self._losses)
-                    or len(self._on_disk) >= word.witnesses
-                )
-            )
+        node.free_since = math.inf
         if self._offered_delays:  # The last offers may not be in the store yet.
             await self._positions(runs)
 
@@ -481,8 +487,11 @@ class LedgerService:
         if not await self._wait_for(lambda word: word.sure):
             raise StoreError(UNSURE)
         await self._share()
+        reads_first = not self._may_read(self._loader.word)
+        self._unawaited = self._losses
         # What is read after a period has closed is dated too late.
-        if any(gap == each.id for each in self._losses) and not await self._wait_for(
+        reads_first |= any(gap == each.id for each in self._losses)
+        if reads_first and not await self._wait_for(
             lambda _: not any(node.has_backlog for node in self._nodes.values())
         ):
             raise StoreError("it is still reading the nodes' logs; accept this gap afterwards")

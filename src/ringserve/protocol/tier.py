@@ -19,6 +19,7 @@ LABEL = np.dtype(
         ("digest", "<u8", (2,)),
         ("parent_digest", "<u8"),  # These two are as in `rows.STAMP`.
         ("tenant", "<u8"),  # `rows.tenant_id`.
+        ("author", "<u8"),  # See `rows.AUTHORED_STAMP`.
         ("serial", "<u4"),  # Higher for a later spill. In a fetch, it is for the block's stamp.
         ("index", "<u4"),  # How many blocks of its sequence come before it.
         ("checksum", "<u8"),  # The stage adds it. It is 0 in an empty place.

@@ -192,6 +192,8 @@ class Delay(Struct, frozen=True, array_like=True):
     start: Number
     end: Number
     to: Time
+    since: Time = 0
+    """A fact with an earlier date keeps it."""
 
 
 LOG_END = 2**63 - 1

@@ -12,9 +12,10 @@
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from itertools import starmap
+from itertools import accumulate, starmap
+from operator import attrgetter
 from typing import TYPE_CHECKING
 
 import msgspec
@@ -77,6 +78,9 @@ _FIRST_ARRAY_BYTE = 0x90
 """An entry of format 1 is an array in MessagePack, and a later one a map."""
 
 _Ranges = npt.NDArray[np.void]
+_Dating = tuple[float, float, Sequence[Delay]]
+"""The earliest and the latest date that an entry's facts may have, and the delays that apply only
+to some of them, in the order of time."""
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 
 
@@ -120,14 +124,13 @@ class Booking:
             self._delays[delay.run].append(delay)
         self._delayed: dict[int, Delay] = {}
         """By run, the stretch that this transaction has dated late."""
-        self._parts: defaultdict[RingId, list[tuple[Part, float, float]]] = defaultdict(list)
-        """With the earliest and the latest date that each part's facts may have."""
+        self._parts: defaultdict[RingId, list[tuple[Part, _Dating]]] = defaultdict(list)
         self._names: dict[RingId, str] = {}
         self._rings: list[tuple[int, str]] = []
         """Generation and name."""
         self._deliveries: list[Delivery] = []
-        self._datings: list[tuple[float, float]] = []
-        """The same two dates, for each delivery."""
+        self._datings: list[_Dating] = []
+        """One for each delivery."""
         self._news: dict[Key, _News] = {}
         self._older: OldEntries | None = None
         self._tenants: dict[str, tuple[int, float]] = {}
@@ -198,8 +201,9 @@ class Booking:
         earliest = 0 if is_old else author.through
         # Safeguard: nothing is booked into a closed period
         earliest = max(earliest, self._head.closed)
-        if has_facts:
-            earliest = max(earliest, self._delay(account.run.number, position, author, now))
+        delayed = self._delays_of(account, position, author, now) if has_facts else []
+        earliest = max([earliest, *(each.to for each in delayed if not each.since)])
+        dating = earliest, now, [each for each in delayed if each.to > earliest]
         for ring_id, ring in entry.rings:
             put_ring(self._db, ring_id, ring)
         for number, name, since in entry.gateways if arrival.role == "agent" else ():
@@ -210,11 +214,11 @@ class Booking:
         if entry.models:
             put_generations(self._db, self._head, [(*each, 0) for each in entry.models])
         if is_old or not all(part.has_outcomes for part in entry.parts):
-            self._old_entries().take(entry, lambda began: max(_possible(began, now), earliest))
+            self._old_entries().take(entry, lambda began: _date(_possible(began, now), dating))
         self._deliveries += entry.deliveries
-        self._datings += [(earliest, now)] * len(entry.deliveries)
+        self._datings += [dating] * len(entry.deliveries)
         for part in entry.parts:
-            self._parts[part.ring].append((part, earliest, now))
+            self._parts[part.ring].append((part, dating))
             # Safeguard: dropped sessions make a gap
             if part.dropped:
                 cause = f"{account.node} had no room to record some sessions"
@@ -231,17 +235,23 @@ class Booking:
             self._close(arrival, closed, min(entry.at or now, now))
         return False
 
-    def _delay(self, run: int, position: int, author: Account, now: float) -> float:
-        """Return the time to which any ledger has delayed this entry, and note it if this does."""
+    def _delays_of(
+        self, account: Account, position: int, author: Account, now: float
+    ) -> list[Delay]:
+        """Return how any ledger has delayed this entry, and note it if this one does."""
+        run = account.run.number
         known = [each for each in self._delays[run] if each.start <= position < each.end]
+        own = max((each.to for each in self._delays[run] if each.end == LOG_END), default=0)
+        known += (each for each in self._delays[delays.other_runs(account)] if each.to > own)
         if author.run.number != run:
             known += (each for each in self._delays[author.run.number] if each.end == LOG_END)
         if (closed := self._head.closed) > author.booked_through:
             so_far = [self._delayed[run]] if run in self._delayed else self._delays[run]
-            start = min([position, *(each.start for each in so_far if each.to == closed)])
+            alike = (each for each in so_far if each.to == closed and not each.since)
+            start = min([position, *(each.start for each in alike)])
             self._delayed[run] = Delay(run, start, position + 1, closed)
         # A node's word must not put usage off to a time that no bill reaches.
-        return max((each.to for each in known if each.to <= now + SKEW_S), default=0)
+        return sorted((e for e in known if e.to <= now + SKEW_S), key=attrgetter("since"))
 
     def _old_entries(self) -> "OldEntries":
         from ringserve.migrate.usage_logs import OldEntries
@@ -280,9 +290,10 @@ class Booking:
         if account.whole or closed.dead:
             account.ended_at = min(account.ended_at, at)
 
-    def _take_delivery(self, delivery: Delivery, earliest: float, now: float) -> None:
+    def _take_delivery(self, delivery: Delivery, dating: _Dating) -> None:
+        now = dating[1]
         began = _possible(delivery.began, now)
-        at = began if began > earliest else earliest
+        at = _date(began, dating)
         tenant, named_at = self._tenants.get(delivery.tenant) or (tenant_id(delivery.tenant), NEVER)
         if at < named_at:
             self._tenants[delivery.tenant] = tenant, at
@@ -308,16 +319,19 @@ class Booking:
             news.born = min(news.born, born)
         return news
 
-    def _sift(self, ring_id: RingId, parts: list[tuple[Part, float, float]]) -> _Ranges:
+    def _sift(self, ring_id: RingId, parts: list[tuple[Part, _Dating]]) -> _Ranges:
         """Most ranges are implied by a later layer's of their date, and are dropped in bulk."""
         parts.sort(key=lambda each: -each[0].layer)
-        ranges = np.frombuffer(b"".join(part.ranges for part, _, _ in parts), RANGE)
-        sizes = [len(part.ranges) // RANGE.itemsize for part, _, _ in parts]
-        facts = [(part.layer, earliest, now) for part, earliest, now in parts]
+        ranges = np.frombuffer(b"".join(part.ranges for part, _ in parts), RANGE)
+        sizes = [len(part.ranges) // RANGE.itemsize for part, _ in parts]
+        facts = [(part.layer, earliest, now) for part, (earliest, now, _) in parts]
         layers, earliest, now = np.repeat(np.array(facts), sizes, axis=0).T
         began = ranges["began"]
         began = np.where((began > 0) & (began < now + AHEAD_S), began, now)
         dates = np.maximum(began, earliest)
+        for (_, dating), size, end in zip(parts, sizes, accumulate(sizes), strict=True):
+            if dating[2]:
+                dates[end - size : end] = [_date(at, dating) for at in dates[end - size : end]]
         order = np.lexsort((dates, ranges["session"]))
         halves = ranges.view("<u8")[:: RANGE.itemsize // 8]  # Of the requests' ids.
         is_first = np.zeros(len(order), bool)
@@ -352,7 +366,7 @@ class Booking:
         count = len(self._deliveries)
         for batch in _batches(ids):
             for index in batch[batch < count].tolist():
-                self._take_delivery(self._deliveries[index], *self._datings[index])
+                self._take_delivery(self._deliveries[index], self._datings[index])
             self._take_ranges(ranges.take(batch[batch >= count] - count))
             self._write_requests()
         self._write_totals()
@@ -483,6 +497,15 @@ class Booking:
 
 def _possible(began: float, now: float) -> float:
     return began if 0 < began < now + AHEAD_S else now
+
+
+def _date(began: float, dating: _Dating) -> float:
+    earliest, _, delayed = dating
+    at = began if began > earliest else earliest
+    for delay in delayed:
+        if delay.since <= at < delay.to:
+            at = delay.to
+    return at
 
 
 def _batches(ids: bytes) -> list[npt.NDArray[np.intp]]:

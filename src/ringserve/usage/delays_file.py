@@ -14,9 +14,10 @@ def merged(delays: Iterable[Delay]) -> Delays:
     """The latest of those that no other implies."""
     kept: list[Delay] = []
     by_run: dict[int, list[Delay]] = {}
-    for delay in sorted(delays, key=lambda each: (-each.to, each.run, each.start, -each.end)):
+    for delay in sorted(delays, key=lambda d: (-d.to, d.run, d.start, -d.end, d.since)):
         later = by_run.setdefault(delay.run, [])
-        if not any(each.start <= delay.start and delay.end <= each.end for each in later):
+        covering = (each for each in later if each.start <= delay.start and delay.end <= each.end)
+        if not any(each.since <= delay.since for each in covering):
             later.append(delay)
             kept.append(delay)
     return tuple(kept[:MAX_DELAYS])

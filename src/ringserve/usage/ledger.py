@@ -110,7 +110,7 @@ class Ledger:
         with transaction(db):
             if delays.add(db, offered):
                 update(db)
-            known, delayed = read_accounts(db, runs), delays.read(db)
+            known, delayed = read_accounts(db, runs), delays.for_nodes(db)
         return Booked({run: known[run].position if run in known else 0 for run in runs}, delayed)
 
     def book(self, arrivals: Sequence[Arrival]) -> list[Booked]:

@@ -209,8 +209,8 @@ class Search:
         elif listed is None:
             self._gaps += gaps.rewinds_about(db, query.since, query.until)
             if is_closed and self._collected.is_sure and all(gap.accepted for gap in self._gaps):
-                final.keep(db, query, self._gaps)
                 delays.note_export(db, until, head.lost_at)
+                final.keep(db, query, self._gaps)
 
     def _read_range(self) -> Iterator[bool]:
         low = min(-_hour(-self._since), self._until)

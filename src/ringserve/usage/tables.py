@@ -85,7 +85,7 @@ TABLES = {
     "digests": "query BIGINT, lines BIGINT, is_witnessed BIGINT, PRIMARY KEY (query, lines)",
     "final": f"until {TIME}, since {TIME}, scope TEXT, gaps BYTEA, "
     "PRIMARY KEY (until, since, scope)",
-    "delays": f"run BIGINT, since_byte BIGINT, until_byte BIGINT, dated {TIME}",
+    "delays": f"run BIGINT, since_byte BIGINT, until_byte BIGINT, dated {TIME}, since {TIME}",
     # The operator's limit, if there is one.
     "limits": "requests BIGINT",
 }

@@ -61,6 +61,8 @@ class Index:
         """How many places may have memory."""
         self.blocks = 0
         self.by_tenant: Counter[int] = Counter()
+        self.authors = array("Q")
+        """By place. See `rows.AUTHORED_STAMP`."""
         self._reuse = reuse
         self._root = Run(None, 0, b"", array("I"), 0, Turn())
         self._runs = 0
@@ -148,6 +150,7 @@ class Index:
                 is_free[places[first:end]] = False
         self._stale = array("I", np.flatnonzero(is_free).astype(np.uint32).tobytes())
         self._never_used = len(is_free)
+        self.authors = array("Q", labels["author"].tobytes().ljust(8 * len(is_free), b"\0"))
         return newest
 
     def _match(self, digests: Digests, most: int) -> tuple[Run, int]:
@@ -226,6 +229,7 @@ class Index:
         places += _pop(self._dropped, count - len(places))
         first, self._never_used = self._never_used, self._never_used + count - len(places)
         places.extend(range(first, self._never_used))
+        self.authors.frombytes(bytes(8 * (self._never_used - first)))
         return places
 
     def check_invariants(self) -> None:

@@ -16,7 +16,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike
 
-from ringserve.head.reuse import Reuse
+from ringserve.head.cache import KvCache
 from ringserve.head.session import Session
 from ringserve.head.tier.index import Index
 from ringserve.protocol.fence import RingId
@@ -58,8 +58,9 @@ class _Order:
 
 
 class Mover:
-    def __init__(self, reuse: Reuse) -> None:
-        self.index = Index(reuse)
+    def __init__(self, cache: KvCache) -> None:
+        self.index = Index(cache.reuse)
+        self._authors = cache.authors
         self._spilled = self._fetched = self._failed = 0
         self.is_due = False
         """Whether `take_transfers` has some that should wait no longer."""
@@ -106,7 +107,10 @@ class Mover:
         if run := self.index.extend(session.digest, session.shared_blocks, tenant, session.turn):
             self._serial = (self._serial + 1) % 2**32
             piece = Piece(session, run.start, run.end)
-            self._order(Direction.SPILL, piece, _moves(piece, run.places, self._serial, tenant))
+            moves = _moves(piece, run.places, self._serial, tenant)
+            authors = self._authors[moves["block"]]
+            moves["label"]["author"] = np.asarray(self.index.authors)[moves["place"]] = authors
+            self._order(Direction.SPILL, piece, moves)
 
     def fetch(self, session: Session) -> None:
         """Bring back what follows the cached prefix of a session that has just got its blocks."""
@@ -115,7 +119,10 @@ class Mover:
         session.spilled_blocks = start + len(places)
         if places:
             piece = Piece(session, start, session.spilled_blocks)
-            self._order(Direction.FETCH, piece, _moves(piece, places, session.serial))
+            moves = _moves(piece, places, session.serial)
+            authors = np.asarray(self.index.authors)[moves["place"]]
+            moves["label"]["author"] = self._authors[moves["block"]] = authors
+            self._order(Direction.FETCH, piece, moves)
             # Safeguard: a session waits for its fetch
             session.sent, session.lane = piece.end * BLOCK_ROWS, None
             self.is_due = True

@@ -116,7 +116,7 @@ class Tier:
         numbers, places = moves["block"].astype(np.int64), moves["place"]
         end = int((numbers + 1).max(initial=seals.used))
         seals.records[seals.used : end] = seals.records[numbers] = BLANK
-        seals.used, seals.authors[numbers] = end, 0
+        seals.used, seals.authors[numbers] = end, labels["author"]
         blocks.memory.write(numbers, self._data[places])
         found = self._checksums(blocks.memory.sums(numbers), labels)
         # Safeguard: a fetched block passes its checksum
