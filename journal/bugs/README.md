@@ -492,7 +492,7 @@ and not all of those have an entry.
 - [In a ring of two hosts, a head that refused connections was never suspected](hosts/two-hosts-refused-dial.md)
 - [In a ring of two hosts, the sound one was given up](hosts/two-hosts-wrong-end.md)
 - [A disk that turned read-only killed a serving stage](hosts/read-only-disk-kills-a-stage.md)
-- [A frozen disk fails a load beside an idle standby](hosts/frozen-disk-fails-a-load.md)
+- [A frozen disk failed a load beside an idle standby](hosts/frozen-disk-fails-a-load.md)
 
 ## Models, schemas and tools
 

@@ -6,8 +6,9 @@ import signal
 import socket
 import subprocess
 import threading
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import httpx
 import pytest
@@ -16,7 +17,7 @@ from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import send_signal, title
 from ringserve.proof.relay import Relay
-from ringserve.proof.sickness import hang
+from ringserve.proof.sickness import hang, unkillable
 from tests.known.marks import given
 
 PACE = {"batch_ms": 20}
@@ -120,6 +121,42 @@ def test_a_hung_helper_process_fails_no_reload(cluster, helper):
     assert answers(cluster)
 
 
+JUMP_TO_ITSELF = {"x86_64": b"\xeb\xfe", "aarch64": b"\0\0\0\x14"}
+
+
+def spin(helper):
+    """Overwrite the system call in which it waits, and have it begin that again."""
+
+    def next_instruction():
+        words = Path(f"/proc/{helper.pid}/syscall").read_text().split()
+        return helper.status() == "sleeping" and len(words) > 3 and int(words[-1], 16)
+
+    jump = JUMP_TO_ITSELF[os.uname().machine]
+    with open(f"/proc/{helper.pid}/mem", "r+b", buffering=0) as memory:
+        memory.seek(wait_for(next_instruction, "the helper to wait") - len(jump))
+        memory.write(jump)
+    helper.suspend()
+    wait_for(lambda: helper.status() == "stopped", "the helper to stop")
+    helper.resume()
+
+
+@pytest.mark.parametrize("helper", ["parked", "keeper"])
+@pytest.mark.parametrize("fault", ["spins", "cannot be killed"])
+def test_a_helper_process_that_spins_or_cannot_die_fails_no_reload(cluster, helper, fault):
+    east = ring("east", "h1", 2)
+    cluster.up(cluster.plan(east))
+    new = cluster.plan(east, model=cluster.model(2, 2))
+    with ExitStack() as faults:
+        for each in helpers(cluster, helper):
+            if fault == "spins":
+                spin(each)
+            else:
+                faults.enter_context(unkillable(cluster, SimpleNamespace(host="h1", pid=each.pid)))
+        assert not cluster.load(new, check=False).error
+        assert answers(cluster)
+    assert "has hung; killing it" in (cluster.node("h1").state_dir / "node.log").read_text()
+
+
 ON_ITS_OWN_DISK = 'mkfs.ext4 -q "$0.img" 512M && mount -o loop "$0.img" "$0" && exec "$@"'
 FROZEN = 'cd "$0" && mountpoint -q . && fsfreeze -f . && { echo; read _; fsfreeze -u .; }'
 """It thaws once its input closes, as that does however the test ends."""
@@ -190,11 +227,6 @@ def test_a_stage_that_is_killed_while_its_disk_is_frozen_still_flags_its_record(
     node.process.resume()
 
 
-@pytest.mark.xfail(
-    strict=False,  # On busy cores the host may be replaced as slow.
-    raises=AssertionError,
-    reason="a host whose stages serve on is not replaced, and a new record waits for its disk",
-)
 def test_a_load_goes_round_a_frozen_disk_if_there_is_a_standby(cluster, can_freeze):
     east = ring("east", "h1 h2", 2, "h3")
     cluster.up(cluster.plan(ring("east", "h1 h2 h3", 3), stand_in=PACE))

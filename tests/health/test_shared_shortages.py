@@ -148,3 +148,20 @@ def test_a_starved_standby_whose_links_are_slow_to_come_up_is_not_given_up():
     world["h7"].unreachable.clear()
     world.run(3)
     assert "h7" not in spares(world)
+
+
+@pytest.mark.parametrize(
+    ("stalled_s", "hosts"),
+    [
+        ({"h3": 16}, "h1 h2 h7 h4"),
+        ({"h3": 14}, HOSTS),
+        ({"h3": 60, "h1": 4}, HOSTS),
+        ({"h3": 60, "h7": 60}, HOSTS),
+    ],
+)
+def test_a_host_goes_if_its_disk_alone_has_long_been_stalled(stalled_s, hosts):
+    world = loaded()
+    for host, seconds in stalled_s.items():
+        world[host].disk_stalled_s = seconds
+    world.run(20)
+    assert in_force(world)[1] == hosts

@@ -80,6 +80,7 @@ class Node:
     step_s: float = 0.01
     share_busy: float = 0.9
     starved: bool = False
+    disk_stalled_s: float = 0
     stalled_s: float = 0
     """Of each of its stages."""
     bytes_per_s: float = 1e9
@@ -354,6 +355,7 @@ class World:
             neighbours, staged = tuple(self._neighbours(node)), tuple(node.staged())
             status = msgspec.structs.replace(status, neighbours=neighbours, staged=staged)
             status = msgspec.structs.replace(status, starved=node.starved)
+            status = msgspec.structs.replace(status, disk_stalled_s=node.disk_stalled_s)
         failed = node.failed_dials(node.known.addresses if node.known else ())
         self.core.node_said(
             self.now, node.link, msgspec.structs.replace(status, unreachable=failed)

@@ -87,6 +87,7 @@ class Node:
     problem: str = ""
     stopping: bool = False
     starved: bool = False
+    disk_stalled_s: float = 0
     neighbours: dict[str, Neighbour] = field(default_factory=dict)
     staged: dict[int, Staged] = field(default_factory=dict)
     fetching: dict[int, Fetching] = field(default_factory=dict)
@@ -167,6 +168,7 @@ class Node:
             self.problem = status.problem
             self.stopping |= status.stopping
             self.starved = status.starved
+            self.disk_stalled_s = status.disk_stalled_s
             self.neighbours = {each.host: each for each in status.neighbours}
             self.staged = {each.generation: each for each in status.staged}
             self.devices = status.devices

@@ -12,6 +12,7 @@
   another host. If only the head fails, it is the head that must move, since a gateway cannot.
 - If rows keep stopping at the heads of most rings, the load is at fault, and no head moves.
 - A host that holds one ring up does the same to its other rings, even if they are idle.
+- Stages serve on beside a stalled disk, but none can start there. So its host counts as a slow one.
 - A stage that cannot start fails a new load. But nothing comes after a rollback or a restoration,
   so there a standby is tried first.
 """
@@ -35,6 +36,8 @@ LATE_S = 15.0
 """On busy machines, the last of a large fleet may take this long to reach a new leader."""
 TIMING_S = 3.0
 """A link that has not been timed by then carries nothing."""
+DEAD_DISK_S = 15.0
+"""Longer than a busy disk takes to sync, and well within the default `place_s`."""
 
 
 def find(review: Review) -> None:
@@ -55,6 +58,8 @@ def find(review: Review) -> None:
             review.suspicions[ring.id].append(Suspicion((ring.ring.head,), reason, stops))
         if not review.suspicions[ring.id]:
             review.suspicions[ring.id] = _ends_the_way_back(review, ring)
+        if not review.suspicions[ring.id]:
+            review.suspicions[ring.id] = _has_a_dead_disk(review.fleet, ring)
     lasting = [each for found in review.suspicions.values() for each in found if not each.stops]
     for suspicion in lasting:
         for ring in rings:
@@ -179,6 +184,15 @@ def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:
     if len(failed) > 1:
         return []
     return [Suspicion((host,), reason, stops=True) for host, reason in failed.items()]
+
+
+def _has_a_dead_disk(fleet: Fleet, ring: LiveRing) -> list[Suspicion]:
+    """If several are stalled, they may share their storage, or all be writing weights."""
+    near = map(fleet.agents.get, {*ring.hosts, *ring.ring.standby})
+    match [agent for agent in near if agent and agent.disk_stalled_s]:
+        case [agent] if agent.name in ring.hosts and agent.disk_stalled_s >= DEAD_DISK_S:
+            return [Suspicion((agent.name,), "its disk does not answer", stops=False)]
+    return []
 
 
 def _gateways_cut_off(review: Review, ring: LiveRing) -> list[str]:

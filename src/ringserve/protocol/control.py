@@ -259,6 +259,8 @@ class AgentStatus(Struct, frozen=True, tag=True):
     fetching: tuple[Fetching, ...] = ()
     starved: bool = False
     """The host is short of processor time."""
+    disk_stalled_s: float = 0
+    """For how long its disk has not answered. It is 0 for the first few seconds."""
 
 
 class GatewayStatus(Struct, frozen=True, tag=True):

@@ -29,9 +29,13 @@ def is_runnable(pid: int) -> bool:
     return b"R" in _states(pid)
 
 
-def is_working(pid: int) -> bool:
-    """Whether any of its threads is runnable, or waits for a disk."""
-    return not _states(pid).isdisjoint((b"R", b"D"))
+def paging(pid: int) -> tuple[bytes, ...]:
+    """Its page faults and its sizes. They keep changing while it imports, but not if it spins."""
+    try:
+        fields = _stat(Path(f"/proc/{pid}"))
+    except OSError:
+        return ()
+    return fields[7], fields[9], fields[20], fields[21]
 
 
 def is_stopped(pid: int) -> bool:

@@ -214,11 +214,16 @@ class Reporter:
             await self._remove_idle_streams()
             self._round_began = None
 
+    @property
+    def stalled_s(self) -> float:
+        waited_s = clock.now() - self._round_began if self._round_began else 0
+        return waited_s if waited_s > STALLED_S else 0
+
     async def _watch_disk(self) -> NoReturn:
         told: object = None
         while True:
             trouble = self._scribe.trouble
-            if self._round_began and clock.now() > self._round_began + STALLED_S:
+            if self.stalled_s:
                 trouble = Trouble("stalled", "the disk does not answer")
             if trouble.kind and trouble != self._trouble:
                 log.warning("trouble with the disk of the usage log: %s", trouble.text)

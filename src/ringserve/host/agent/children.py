@@ -28,7 +28,9 @@ REPLACE_S = 1.0
 ROUSE_S = 2.0
 """A helper that is found stopped twice, this far apart, is told to continue."""
 HUNG_LOOKS = 4
-"""One that owes something, and has slept from one look to the next so many times, is killed."""
+"""One that owes something, and has got nowhere between so many looks, is killed."""
+STARVED_S = 0.05
+"""A look does not count if the helper wants a processor, and has had less since the last one."""
 _MESSAGE = msgspec.msgpack.Decoder(StageMessage)
 _NEWS = msgspec.msgpack.Decoder(ToAgent)
 _READ_BYTES = 1 << 16
@@ -49,6 +51,7 @@ class _Look(NamedTuple):
 
     is_stopped: bool = False
     ran_s: float = 0
+    paging: tuple[bytes, ...] = ()
     idle_looks: int = 0
 
 
@@ -68,6 +71,7 @@ class Child:
         self._pidfd = pidfd
         self._employer: _Employer | None = None
         self._doomed = False
+        self._is_orphan = pidfd is not None
         self._unread = bytearray()
 
     @property
@@ -133,6 +137,11 @@ class Child:
     def kill_if_deaf(self) -> None:
         if self.is_deaf:
             self.kill()
+
+    def write_off_if_killed(self) -> None:
+        """For one that is deaf. It may be waiting for a dead disk, and it holds no device."""
+        if self._doomed and not self._is_orphan:
+            self._end("")
 
     def born(self, pid: int, pidfd: Descriptor) -> None:
         self.pid = pid
@@ -300,14 +309,19 @@ class Children:
         """Nothing times the keeper, or a child that has yet to take its job, as steps are timed.
 
         A host that wakes from a pause may wake its agent first, so one look is not enough. A helper
-        that works is given any time, since it may be importing a back end on a slow machine.
+        that pages is given any time, since it may be importing a back end on a slow machine.
         """
         asyncio.get_running_loop().call_later(ROUSE_S, self._rouse)
         before, self._looks = self._looks, {}
         for child in self._born():
-            if child.is_deaf and self._has_hung(child.pid, before, owes=True):
-                child.kill()
-        if self._connected and self._keeper.pid:
+            if child.is_deaf:
+                child.write_off_if_killed()
+                if self._has_hung(child.pid, before, owes=True):
+                    child.kill()
+        if self._connected and self._keeper_hung:
+            self._keeper.abandon()
+            self._lose_keeper()
+        elif self._connected and self._keeper.pid:
             owes = bool(self._unborn or self._unasked or self._unsent)
             owes = owes or any(child.has_exited for child in self._living.values())
             if self._has_hung(self._keeper.pid, before, owes=owes):
@@ -320,9 +334,12 @@ class Children:
         if is_stopped and last.is_stopped:
             log.warning("helper process %d was stopped; continuing it", pid)
             processor.resume(pid)
-        is_idle = owes and ran_s == last.ran_s and not (is_stopped or processor.is_working(pid))
-        look = self._looks[pid] = _Look(is_stopped, ran_s, last.idle_looks + 1 if is_idle else 0)
-        if has_hung := look.idle_looks == HUNG_LOOKS:
+        paging = processor.paging(pid)
+        is_idle = owes and paging == last.paging and not is_stopped
+        counts = is_idle and not (processor.is_runnable(pid) and ran_s - last.ran_s < STARVED_S)
+        idle_looks = last.idle_looks + counts if is_idle else 0
+        self._looks[pid] = _Look(is_stopped, ran_s, paging, idle_looks)
+        if has_hung := counts and idle_looks == HUNG_LOOKS:
             log.warning("helper process %d has hung; killing it", pid)
         return has_hung
 

@@ -246,6 +246,7 @@ class Shell:
         shelf = self._keeping.shelf
         host_bytes = status.host_bytes + self._staged_bytes()
         status = replace(status, stopping=self.stages.stopping, fetching=self._courier.stock.status)
+        status = replace(status, disk_stalled_s=self._reporter.stalled_s)
         starved = self._starvation.observe(*processor.ran_and_waited_s(), clock.now())
         return replace(status, staged=shelf.status, host_bytes=host_bytes, starved=starved)
 

@@ -17,10 +17,12 @@ import signal
 import socket
 import subprocess
 import sys
+import threading
 import traceback
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import NoReturn
 
 import msgspec
@@ -87,6 +89,12 @@ class Keeper:
             os.kill(self.pid, signal.SIGKILL)
             os.waitpid(self.pid, 0)
         self.pid = 0
+
+    def abandon(self) -> None:
+        """It has been killed, and does not end."""
+        reap = self._started.wait if self._started else partial(os.waitpid, self.pid, 0)
+        threading.Thread(target=reap, daemon=True).start()
+        self._started, self.pid = None, 0
 
     def _descriptors(self, channel: socket.socket) -> tuple[int, int, int]:
         listener = self.listener.fileno() if self.listener else -1
