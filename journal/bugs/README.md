@@ -274,6 +274,7 @@ and not all of those have an entry.
 - [A late resend's rows counted twice](usage/late-resend-counted-twice.md)
 - [A second restore billed exported usage again](usage/second-restore-bills-an-export-again.md)
 - [A late log was in no bill if it reached a restored loader first](usage/late-log-is-read-before-its-delay.md)
+- [The log of a gateway that restarted behind a partition was in no bill after a restore](usage/late-log-of-a-restarted-gateway.md)
 - [A late resend added nothing to its bill](usage/late-resend-added-nothing.md)
 - [A list's prompts count each other's rows as cached](usage/list-caches-itself.md)
 - [The ledger could not read the tokens that 0.7.0 had logged](usage/logs-of-0-7-0-lost-their-tokens.md)

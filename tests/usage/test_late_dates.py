@@ -132,6 +132,39 @@ def test_of_a_log_that_is_away_only_what_follows_the_last_export_is_put_off(back
     assert books.bill(until=ends[1]) == books.bill(since=ends[-1]) == [(10, 3, 1)]
 
 
+@pytest.mark.parametrize("has_backup", [True, False])
+def test_a_late_log_of_a_run_that_no_loader_had_met_is_in_the_next_bill(has_backup):
+    books = Books(InMemory())
+    books.answer(1)
+    books.checkpoint(10)
+    backup, books.silent = books.db.image(), {"g", "h1"}
+    for node in books.silent:
+        books.runs[node] += 100
+    books.answer(2)
+    for _ in range(2):
+        books.checkpoint(600)
+        books.accept_all()
+        assert books.bill(until=(end := books.now)) == [(10, 3, 1)]
+    books.witness()
+    rebuild(books, backup if has_backup else None)
+    assert books.bill(until=end) == books.bill(since=end) == [(10, 3, 1)]
+
+
+def test_a_node_that_serves_beside_its_written_off_run_is_billed_once_and_piles_up_no_delays():
+    books = Books(InMemory())
+    books.checkpoint(10)
+    books.restart("g")
+    for number in range(1, 6):
+        books.answer(number)
+        books.checkpoint(600)
+        books.accept_all()
+        assert books.bill(until=(end := books.now)) == [(10 * number, 3 * number, number)]
+    assert books.size("delays") <= 3
+    books.witness()
+    rebuild(books, None)
+    assert (books.bill(until=end), books.bill(since=end)) == ([(50, 15, 5)], [])
+
+
 def test_a_node_cannot_put_usage_off_into_the_future(books):
     books.ledger.positions([], [Delay(run, 0, LOG_END, 1e11) for run in books.runs.values()])
     books.send(1)

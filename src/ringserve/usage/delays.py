@@ -4,7 +4,8 @@ A ledger that is rebuilt must date them alike, or they would fall in a period th
 without them. So nodes keep a copy of these `Delay`s, and offer it to every ledger.
 
 - Booking notes each stretch that it dates late. Its node hears of that in the answer.
-- An export notes the rest of each log that is still away. Its witnesses hear of that.
+- An export notes the rest of each log that is still away, and the logs of any runs that its node
+  has begun unheard. Its witnesses hear of that.
 - A lost ledger may have exported part of a log that has been away since. So of such a log, only
   what is dated after the last export is delayed. Witnesses keep that export's end as well.
 
@@ -54,16 +55,15 @@ def add(db: Database, delays: Iterable[Delay]) -> bool:
 def note_export(db: Database, until: float, lost_at: float) -> None:
     """Call it before the period is kept as final."""
     away = read_accounts(db, (run for (run,) in db.execute("SELECT run FROM usage_absences")))
-    unfinished = [each for each in away.values() if not each.whole]
-    behind = (e for e in unfinished if e.may_send_more and lost_at <= e.booked_through < until)
-    new = [Delay(each.run.number, each.position, LOG_END, until) for each in behind]
-    if unheard := {e.node for e in unfinished if e.stands_in or e.booked_through < lost_at}:
-        accounts = [
-            decode_account(row[0]) for row in db.execute("SELECT state FROM usage_accounts")
-        ]
-        known = for_nodes(db)
-        for node in sorted(unheard):
-            new += _since_last_export([e for e in accounts if e.node == node], known, until)
+    behind = [each for each in away.values() if not each.whole and each.booked_through < until]
+    heard = (each for each in behind if each.may_send_more and lost_at <= each.booked_through)
+    new = [Delay(each.run.number, each.position, LOG_END, until) for each in heard]
+    by_node: dict[str, list[Account]] = {each.node: [] for each in behind}
+    for (state,) in db.execute("SELECT state FROM usage_accounts") if by_node else ():
+        by_node.get((account := decode_account(state)).node, []).append(account)
+    known = for_nodes(db)
+    for accounts in by_node.values():
+        new += _since_last_export(accounts, known, until)
     add(db, (each for each in new if each.since < each.to))
 
 
@@ -80,7 +80,9 @@ def _since_last_export(of_node: list[Account], known: Delays, until: float) -> I
     for account in of_node:
         number = account.run.number
         if account.may_send_more and not account.whole:
-            yield rest(number, account.position, exported)
+            # One that is up to date needs only to be told from the node's other runs.
+            start = account.position if account.booked_through < until else LOG_END
+            yield rest(number, start, exported)
         elif account.position:
             late = (math.nextafter(each.to, NEVER) for each in known if each.run == number)
             booked_until = max(booked_until, account.through, account.ended_at, *late)
