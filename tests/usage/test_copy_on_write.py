@@ -61,3 +61,18 @@ def test_a_stage_serves_on_when_its_btrfs_is_full(btrfs, machines, monkeypatch, 
     assert {stage.pid for stage in machines.stages()} == stages
     assert got["completed"] == 20
     assert_billed(machines, got)
+
+
+def test_a_loader_unloads_when_its_btrfs_is_full(btrfs, machines, monkeypatch):  # noqa: F811
+    moved = f'cp -a "$0" "$0.made" && {BTRFS} && cp -a "$0.made/." "$0"'
+    monkeypatch.setattr(conftest, "SMALL_DISK", f'{moved} && exec "$@"')
+    machines.small_disks = {"l1"}
+    keys = machines.write_api_keys({"acme": KEY})
+    machines.up(machines.plan(ring("east", "h1 h2", 12)), "--api-keys", keys)
+    node = machines.node("l1")
+    folder = Path(f"/proc/{node.process.pid}/root{node.state_dir}")
+    for _ in range(3):
+        fill(folder)
+        ask(machines, 5)
+    machines.run("unload", 1, "--timeout", 60)
+    assert node.process.is_running() and not machines.stages()

@@ -18,7 +18,7 @@ from itertools import islice
 from pathlib import Path
 from typing import Any
 
-from ringserve.system import clock, sql_seal, store_url
+from ringserve.system import clock, in_place, sql_seal, store_url
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import sync_folder
 
@@ -385,6 +385,7 @@ class Database:
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise StoreError(f"{path} is in use by another process") from None
+        in_place.ask_for(path.parent)  # SQLite maps its log's index, and we reserve room.
         if not path.exists():
             path.touch(0o600)  # SQLite would let everyone read it.
         spare = path.with_suffix(".spare")

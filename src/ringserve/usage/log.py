@@ -31,8 +31,8 @@ from pathlib import Path
 import msgspec
 
 from ringserve.protocol.usage import Closed, Entry, Report
+from ringserve.system import in_place
 from ringserve.system.errors import RingserveError
-from ringserve.usage import in_place
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
 DAY_S = 86_400

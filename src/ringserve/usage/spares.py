@@ -10,7 +10,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
-from ringserve.usage import in_place
+from ringserve.system import in_place
 from ringserve.usage.record import draft_of
 
 SPARE_BYTES = 256 << 10
