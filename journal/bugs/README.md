@@ -78,7 +78,7 @@ and not all of those have an entry.
 - [Unloaded weights started again after a cancelled swap](loads/unloaded-weights-start-again.md)
 - [After `--keep-hosts` and four takeovers, the written plan was refused](loads/plan-is-refused-after-four-takeovers.md)
 - [A host that a shared standby relieved stands by for only one ring](loads/shared-standby-returns-to-one-ring-only.md)
-- [After a failed swap and a change of plan, `rollback` reloads the serving weights](loads/rollback-after-a-failed-swap-and-a-new-plan.md)
+- [After a failed swap and a change of plan, `rollback` reloaded the serving weights](loads/rollback-after-a-failed-swap-and-a-new-plan.md)
 - [`load` left stages on a host that no plan named](loads/load-is-silent-about-a-replaced-host.md)
 - [A load onto drained hosts failed, and took traffic later](loads/load-onto-drained-hosts-stays-wanted.md)
 - [A load that went round a hung host waited 30 s for room](loads/load-waits-for-a-broken-ring-s-room.md)
@@ -228,6 +228,7 @@ and not all of those have an entry.
 - [A store that was stopped in good order needed its last primary](store/stopped-store-needs-its-last-primary.md)
 - [`load` said "saved", and `backup` succeeded, with the store's files gone](store/store-files-deleted.md)
 - [Two restarts of PostgreSQL were taken for a restore](store/two-restarts-taken-for-a-restore.md)
+- [A stopped gateway's mark did not count](store/stopped-gateway-s-mark-did-not-count.md)
 - [After two rotations, marks counted neither for a store nor against it](store/two-rotations-drop-marks.md)
 - [An `unload` or `undrain` that no node had heard was lost with the journal](store/unheard-command-lost-with-the-journal.md)
 - [A member did not come back while its killed server was a zombie](store/unreaped-server.md)

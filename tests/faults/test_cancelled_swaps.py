@@ -39,3 +39,18 @@ def test_weights_that_are_unloaded_after_their_swap_was_cancelled_do_not_start_a
         cluster.run("unload", 2)
         cluster.run("unload", 1)
     assert not {"placing", "serving"} & set(states(cluster).values())
+
+
+def test_rollback_passes_over_a_change_of_plan_after_a_failed_swap(cluster):
+    cluster.up(swap(cluster, 1, EAST), "--spare-hosts", "h2")
+    cluster.load(swap(cluster, 2, EAST))
+    tables = {"stand_in": {"batch_ms": 20}, "reload": {"strategy": "swap", "place_s": 5}}
+    doomed = cluster.plan(ring("east", "h1 h2", 2), model=cluster.model(3, 2), **tables)
+    with event_ids(cluster.gateways[0]) as ids:
+        next(ids)
+        cluster.load(doomed, "--no-wait")
+        wait_for(lambda: states(cluster)[2] == "draining", "the drain")
+        cluster.kill("h2", whole_host=True)
+    wait_for(lambda: states(cluster).get(4) == "serving", "the loader's rollback")
+    cluster.load(swap(cluster, 2, ring("north", "h1", 2)))
+    assert "rollback to generation 1" in cluster.run("rollback", "--no-wait").stdout

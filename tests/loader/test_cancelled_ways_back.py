@@ -3,7 +3,7 @@
 import pytest
 
 from ringserve.protocol import operator as op
-from tests.known.marks import given, known
+from tests.known.marks import known
 from tests.loader.scenes import (
     EAST,
     PAIR,
@@ -121,10 +121,39 @@ def test_unloading_a_generation_leaves_its_restoration_once_that_serves():
     assert serving(world) == {("a", "h1")}
 
 
-@known("the loader's own rollback overwrites the default")
-def test_rollback_passes_over_a_change_of_plan_that_follows_a_failed_swap():
+@pytest.mark.parametrize("failures", [1, 2])
+def test_rollback_passes_over_a_change_of_plan_that_follows_a_failed_swap(failures):
+    world = loaded("ab")
+    for _ in range(failures):
+        fail_a_swap(world)
+    world.restart()
+    assert world.ask(op.Rollback(2**41)).joined
+    world["h2"].slow_starts.add("b")
+    begin(world, plan("b", PAIR))
+    assert previous(world) == "a"
+    world["h2"].slow_starts.clear()
+    world.run(5)
+    assert serving(world) == {("b", "h1", "h2")}
+    roll_back(world)
+    assert serving(world) == {("a", "h1", "h2")}
+
+
+@pytest.mark.parametrize("strategy", ["overlap", "swap"])
+def test_rollback_still_joins_the_loader_s_after_a_change_of_plan_has_failed(strategy):
     world = loaded("ab")
     fail_a_swap(world)
+    world["h2"].crashing_models.add("b")
+    assert isinstance(world.load(plan("b", PAIR, strategy=strategy)), op.Failure)
+    world.run(5)
+    assert world.ask(op.Rollback(2**41)).joined
+    assert serving(world) == {("b", "h1")}
+
+
+def test_a_failed_swap_and_a_change_of_plan_lead_back_to_no_unloaded_weights():
+    world = loaded("ab")
+    fail_a_swap(world)
+    world.ask(op.Unload(1))
+    never_starts(world, "a")
     world.load(plan("b", PAIR))
-    given(serving(world) == {("b", "h1", "h2")})
-    assert previous(world) == "a"
+    roll_back(world)
+    assert serving(world) == {("b", "h1", "h2")}

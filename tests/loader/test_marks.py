@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.protocol import control
 from ringserve.protocol import operator as op
 from ringserve.protocol.fence import RingId
 from tests.loader.world import PIN, Node, World, placement, plan, why
@@ -188,6 +189,21 @@ def test_a_new_leader_starts_nothing_until_most_nodes_have_presented_marks(world
     world["h2"].up = True
     assert world.answer(saving).generation == 2
     assert world.core.sure and "awaiting_marks" not in world.problems()
+
+
+@pytest.mark.parametrize("returns", ["with its mark", "empty", "never"])
+def test_a_gateway_that_was_stopped_in_order_counts_once_it_shows_its_mark(world, returns):
+    world.core.node_said(world.now, world["g1"].link, control.Leave())
+    world.set_up(False, "g1", "h3", "h4")
+    world.run(1)
+    world.restart()
+    world.run(30)
+    assert "awaiting_marks" in world.problems()
+    if returns == "empty":
+        replace_memory(world["g1"], None, None)
+    world["g1"].up = returns != "never"
+    world.run(1)
+    assert world.core.sure == (returns == "with its mark")
 
 
 def test_nodes_with_empty_disks_count_only_once_all_have_joined(world):

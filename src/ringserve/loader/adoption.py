@@ -75,7 +75,8 @@ def note_strangers(journal: Journal, fleet: Fleet) -> None:
 def drop_doubts(journal: Journal, *, start_empty: bool) -> None:
     """Clear the default of `rollback`, since lost commits may have rejected those weights."""
     for lineage, intent in list(journal.state.intents.items()):
-        kept = Intent(floor=intent.floor) if start_empty else replace(intent, previous=0)
+        cleared = replace(intent, previous=0, fell_back=False)
+        kept = Intent(floor=intent.floor) if start_empty else cleared
         # Safeguard: a recovery starts no weights that it did not show
         if kept.good and not kept.want and kept.good.generation not in journal.state.live:
             kept = intents.unload(kept, kept.good.generation)

@@ -53,6 +53,8 @@ class Intent(Struct, frozen=True):
     """While an amendment changes the rings of a canary that serves: where its failure leads."""
     renewed_canary: int = 0
     """The new number of a canary that served before an upgrade. The loader keeps trying it."""
+    fell_back: bool = False
+    """`good` is the loader's own rollback. An operator's joins it, until another load settles."""
 
     @property
     def pending(self) -> bool:
@@ -118,10 +120,18 @@ def fail_canary(intent: Intent) -> Intent:
     return replace(intent, canary=intent.canary_before, canary_before=None)
 
 
+def joins_the_loader(intent: Intent) -> bool:
+    """Whether nothing but the loader's own rollback is wanted, so that an operator's repeats it."""
+    numbers = {target.generation for target in intent.targets()}
+    return intent.fell_back and intent.good is not None and len(numbers) == 1
+
+
 def way_back(intent: Intent) -> int:
     """The generation that `rollback` loads by default, or 0."""
     good = intent.good
-    if good and any(target.release != good.release for target in intent.wanted()):
+    if good and (
+        joins_the_loader(intent) or any(each.release != good.release for each in intent.wanted())
+    ):
         return good.generation
     return intent.previous
 
@@ -139,7 +149,8 @@ def restored(intent: Intent, earlier: Target, generation: int, *, old_hosts: boo
 def roll_back(intent: Intent, target: Target) -> Intent:
     number = target.generation
     # Safeguard: a rollback overwrites the way back
-    return replace(load(intent, target), good=target, previous=number, rollback=number)
+    intent = replace(load(intent, target), good=target, previous=number, rollback=number)
+    return replace(intent, fell_back=False)
 
 
 def unload(intent: Intent, generation: int) -> Intent:
@@ -173,7 +184,7 @@ def fall_back(intent: Intent, generation: int, *, disturbed: bool) -> Intent:
     if disturbed:
         good = _within_room(good, intent.want)
     if disturbed and not (intent.want and intent.want.release == good.release):
-        previous = generation
+        intent = replace(intent, fell_back=True)
     return _with_good(replace(intent, want=good, previous=previous), good)
 
 
@@ -184,7 +195,8 @@ def settle(intent: Intent) -> Intent:
     previous = intent.previous
     if good and good.release != want.release:
         previous = good.generation
-    return replace(intent, good=want, layout=want, previous=previous)
+    fell_back = intent.fell_back and good is not None and good.generation == want.generation
+    return replace(intent, good=want, layout=want, previous=previous, fell_back=fell_back)
 
 
 def renumber(intent: Intent, old: int, new: int) -> Intent:

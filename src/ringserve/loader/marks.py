@@ -64,6 +64,8 @@ class Marks:
         self._journal = journal
         self._fleet = fleet
         self._enrolled = set(journal.state.nodes())
+        self._stopped = set(journal.state.gateways_stopped)
+        """Gateways that left in good order. None is awaited, but each counts if it shows a mark."""
         self._counts: dict[Part, int] = {}
         """What each part last said that it holds. A part that cannot be opened says nothing."""
         self._owed: dict[Part, int] = {
@@ -156,8 +158,9 @@ class Marks:
 
     def awaited(self) -> list[str]:
         """The nodes that have not joined, unless most have presented marks and it is no copy."""
-        enrolled = self._enrolled.intersection(self._journal.state.nodes())
         heard = self._fleet.heard
+        back = (n for n in heard if heard[n] and n[0] == "gateway" and n[1] in self._stopped)
+        enrolled = self._enrolled.union(back).intersection(self._journal.state.nodes())
         agree = {n for n, m in self._unverified.items() if not lacking(self._journal.state, m)}
         shown = sum(heard.get(node, False) or node in agree for node in enrolled)
         # Safeguard: most nodes present marks

@@ -62,7 +62,8 @@ def _previous(state: State, intent: Intent) -> int:
 def default(state: State, intent: Intent) -> int:
     """The generation that `rollback` loads by default, or 0."""
     intent = replace(intent, previous=_previous(state, intent))
-    if all(_changes_only_the_plan(state, intent, target) for target in intent.wanted()):
+    keeps = all(_changes_only_the_plan(state, intent, target) for target in intent.wanted())
+    if keeps and not intents.joins_the_loader(intent):
         return intent.previous
     return intents.way_back(intent)
 
@@ -83,7 +84,8 @@ def after_outcome(state: State, before: Intent, after: Intent) -> Intent:
         # A default that is the good load itself must follow it to its new number.
         is_cancelled &= before.previous != good.generation
     if is_cancelled or _changes_only_the_plan(state, before, want):
-        return replace(after, previous=before.previous)
+        fell_back = before.fell_back and after.fell_back
+        return replace(after, previous=before.previous, fell_back=fell_back)
     return after
 
 

@@ -1,0 +1,19 @@
+"""A cluster is stopped in order, and only some of its nodes start again."""
+
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+
+
+def test_a_gateway_that_was_stopped_counts_towards_the_marks_of_most_nodes(cluster):
+    plan = cluster.plan(ring("east", "h1", 12))
+    cluster.up(plan, "--spare-hosts", "h2")
+    cluster.kill("h2", whole_host=True)
+    cluster.node("gw1").process.terminate()
+    wait_for(
+        lambda: all(node["name"] != "gw1" for node in cluster.json("status")["nodes"]),
+        "the gateway to leave",
+    )
+    cluster.restart(cluster.role("loader")[0])
+    wait_for(lambda: "awaiting_marks" in cluster.problems(), "the loader to wait for marks")
+    cluster.restart("gw1")
+    wait_for(lambda: "awaiting_marks" not in cluster.problems(), "two of three marks to suffice")
