@@ -4,19 +4,25 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.answer import Options
+from ringserve.gateway.allowances import RECOUNT_S
 from ringserve.gateway.api.request import parse
 from ringserve.gateway.requests import Arrival
 from ringserve.host.agent.instructions import ToGateway
 from ringserve.protocol.plan.schema import Ring, Stage
-from ringserve.protocol.sessions import Ended, Freed, Holdings, Open, RingReport, Share, Tokens
+from ringserve.protocol.sessions import (
+    Ended,
+    Freed,
+    Holdings,
+    Open,
+    Recount,
+    RingReport,
+    Share,
+    Tokens,
+)
 from tests.gateway.rig import SERVING, Client, Rig, load, ring_id
 from tests.safeguards.rig import GATEWAY, RING, Leader
 
 ONE = Share(sessions=1)
-LATE = pytest.param(
-    "after the refusal",
-    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no news is waited for"),
-)
 
 
 def test_a_head_tells_other_gateways_of_a_session_s_end_before_its_last_token_leaves():
@@ -32,8 +38,17 @@ def test_a_head_tells_other_gateways_of_a_session_s_end_before_its_last_token_le
     assert told[:-1] == [ToGateway(other, Freed(RING, {"t": Holdings()}))]
 
 
-@pytest.mark.parametrize("news", ["before the request", "before the refusal", LATE, "never"])
-def test_a_gateway_refuses_only_for_sessions_whose_end_it_has_not_heard_of(news):
+def test_a_head_sends_a_recount_back():
+    leader = Leader()
+    leader.call("from_gateway", GATEWAY, asked := Recount(RING, 7))
+    assert leader.take(Recount) == [asked]
+
+
+@pytest.mark.parametrize("answers", [True, False])
+@pytest.mark.parametrize(
+    "news", ["before the request", "before the refusal", "after the refusal", "never"]
+)
+def test_a_gateway_refuses_only_for_sessions_whose_end_it_has_not_heard_of(news, answers):
     def hear(moment):
         if news == moment:
             rig.call("from_head", "b", Freed(ring_id(2, "a"), {"t": Holdings()}))
@@ -53,5 +68,11 @@ def test_a_gateway_refuses_only_for_sessions_whose_end_it_has_not_heard_of(news)
     if (opened := rig.opens[-1]).elsewhere.sessions:
         rig.hear(Ended(opened.ring, opened.session, "overloaded", 1))
     hear("after the refusal")
+    asked = rig.sent[Recount]
+    assert asked == [Recount(ring_id(2, "a"), opened.session)] * ("before" not in news)
+    if not answers:
+        rig.wait(RECOUNT_S + 0.3)
+    elif asked:
+        rig.call("from_head", "b", *asked)
     expected = ("overloaded", 1) if news == "never" else (None, 0)
     assert (client.code, rig.opens[-1].elsewhere.sessions) == expected

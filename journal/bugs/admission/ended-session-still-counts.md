@@ -16,6 +16,9 @@ sessions. Waiting for the next report would delay each true 429, and each such r
 **Tests.** `tests/gateway/test_freed_allowances.py`. They are on the cores, since on busy processors the case below could
 fail a test on real processes.
 
-**What remains.** News that takes longer than the client's next request and its refusal still comes too late.
+**What failed.** At first, news that took longer than the client's next request and its refusal came too late. Now a refusal that
+counts another head's report waits until that head has sent a `Recount` back, which follows all earlier news on its link.
+If that head is silent for 1 s, the refusal stands.
 
-**Cost.** One small message to each other gateway when a limited tenant's reported session ends.
+**Cost.** One small message to each other gateway when a limited tenant's reported session ends. While a ring has two heads, such a
+refusal takes one more round trip.

@@ -2,23 +2,36 @@
 
 Such heads have no link, so a gateway tells each what the tenant has under the others. It counts its
 own requests itself, since by a head's last report one that has just ended would still count.
-Of another gateway's, the head says at once when one ends.
+Of another gateway's, the head says at once when one ends. That news may be slower than the client,
+so a refusal waits for a round trip to that head.
 """
 
+from collections.abc import Iterator
+
+from ringserve.gateway.instructions import Instruction, ToHead
 from ringserve.gateway.requests import Arrival, Request
 from ringserve.gateway.rings import Rings, RingView
-from ringserve.protocol.sessions import Holdings
+from ringserve.protocol.fence import RingId
+from ringserve.protocol.sessions import Ended, Holdings, Recount
+
+RECOUNT_S = 1.0
+"""The longest that a refusal waits for a silent head."""
+
+
+def _under_other_heads(rings: Rings, ring: RingView, arrival: Arrival) -> Iterator[RingView]:
+    generations = rings.of(ring.generation.model) if arrival.share.is_limited else ()
+    for view in (view for generation in generations for view in generation.rings):
+        if view.id.ring == ring.id.ring and view.head != ring.head and view.healthy:
+            yield view
 
 
 def held_elsewhere(rings: Rings, ring: RingView, arrival: Arrival) -> Holdings:
     held = Holdings()
-    generations = rings.of(ring.generation.model) if arrival.share.is_limited else ()
-    for view in (view for generation in generations for view in generation.rings):
-        if view.id.ring == ring.id.ring and view.head != ring.head and view.healthy:
-            held += view.report.tenants.get(arrival.tenant, Holdings())
-            for request in view.sessions.values():
-                if request.arrival.tenant == arrival.tenant:
-                    held += Holdings(request.arrival.ask.extras.choices, request.rows)
+    for view in _under_other_heads(rings, ring, arrival):
+        held += view.report.tenants.get(arrival.tenant, Holdings())
+        for request in view.sessions.values():
+            if request.arrival.tenant == arrival.tenant:
+                held += Holdings(request.arrival.ask.extras.choices, request.rows)
     return held
 
 
@@ -27,3 +40,35 @@ def was_overcounted(now: float, rings: Rings, ring: RingView, request: Request) 
     held, told = held_elsewhere(rings, ring, request.arrival), request.elsewhere
     has_time = now - request.offered_at < ring.generation.limits.queue_s
     return has_time and (held.sessions < told.sessions or held.tokens < told.tokens)
+
+
+class Recounts:
+    """The refusals that may rest on sessions which have ended under another head."""
+
+    def __init__(self, rings: Rings, out: list[Instruction]) -> None:
+        self._rings = rings
+        self._out = out
+        self._held: dict[int, tuple[Ended, float, set[RingId]]] = {}
+        """By session: its refusal, when that came, and the rings that have yet to answer."""
+
+    def holds_back(self, now: float, request: Request, end: Ended) -> bool:
+        ring, arrival = request.ring, request.arrival
+        if not ring or end.reason != "overloaded" or end.why or request.made:
+            return False
+        others = _under_other_heads(self._rings, ring, arrival)
+        asked = [v for v in others if v.report.tenants.get(arrival.tenant, Holdings()).sessions]
+        if asked:
+            self._held[end.session] = end, now, {view.id for view in asked}
+            self._out += (ToHead(view.head, Recount(view.id, end.session)) for view in asked)
+        return bool(asked)
+
+    def release(self, now: float, reply: Recount | None) -> list[Ended]:
+        """Return those whose wait this reply has ended, or else the time."""
+        if reply is None:
+            over = [session for session, (_, at, _) in self._held.items() if now >= at + RECOUNT_S]
+        elif held := self._held.get(reply.session):
+            held[2].discard(reply.ring)
+            over = [] if held[2] else [reply.session]
+        else:
+            over = []
+        return [self._held.pop(session)[0] for session in over]

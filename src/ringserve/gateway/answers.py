@@ -19,7 +19,7 @@ from random import Random
 from msgspec.structs import replace
 
 from ringserve.backends.answer import Finish
-from ringserve.gateway.allowances import held_elsewhere, was_overcounted
+from ringserve.gateway.allowances import Recounts, held_elsewhere, was_overcounted
 from ringserve.gateway.api.errors import ApiError, failed_answer
 from ringserve.gateway.api.prompt import Prompt, check_size, prepare
 from ringserve.gateway.api.streams import bad_id
@@ -54,6 +54,7 @@ from ringserve.protocol.sessions import (
     Ended,
     Progress,
     Reading,
+    Recount,
     Resume,
     Tokens,
     transcribed,
@@ -96,6 +97,7 @@ class Answers:
         self.questions = Questions(self.births, random, out)
         self._backlog = Backlog(rings)
         self._releases = Releases()
+        self._recounts = Recounts(rings, out)
         self._inline_left = math.inf
         self.pacing = Pacing(out)
 
@@ -203,6 +205,15 @@ class Answers:
                     request.advanced_at = now
 
     def ended(self, now: float, message: Ended) -> None:
+        request = self._sessions.get(message.session)
+        if not (request and self._recounts.holds_back(now, request, message)):
+            self._take_end(now, message)
+
+    def recounted(self, now: float, reply: Recount | None = None) -> None:
+        for refusal in self._recounts.release(now, reply):
+            self._take_end(now, refusal)
+
+    def _take_end(self, now: float, message: Ended) -> None:
         request = self._sessions.get(message.session)
         # Safeguard: equality, for a session's end
         if not (request and request.ring and admits(request.ring.id, message.ring)):

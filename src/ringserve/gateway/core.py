@@ -57,6 +57,7 @@ from ringserve.protocol.sessions import (
     Held,
     Progress,
     Reading,
+    Recount,
     RingReport,
     Tokens,
     Wrote,
@@ -212,6 +213,8 @@ class Gateway:
             self._hear_report(now, view, message)
         elif isinstance(message, Freed):
             view.report = replace(view.report, tenants=view.report.tenants | message.tenants)
+        elif isinstance(message, Recount):
+            self.answers.recounted(now, message)
         elif isinstance(message, Held):
             self.answers.tokens(now, message.as_tokens())
         elif isinstance(message, Ended):
@@ -315,6 +318,7 @@ class Gateway:
             if view.healthy and self._is_silent(now, view):
                 self._break(now, view, lost=False)
         self._admit_early(now)
+        self.answers.recounted(now)
         self.answers.place_waiting(now)
         if now - self._swept_at >= SWEEP_S:
             self._swept_at = now

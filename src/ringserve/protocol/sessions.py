@@ -316,5 +316,15 @@ class Freed(Struct, frozen=True, tag=True):
     """The entries of `RingReport.tenants` that change."""
 
 
-GatewayToHead = Open | Resume | Cancel | Confirm | Wrote | Refused
-HeadToGateway = Tokens | Reading | Held | Ended | Progress | RingReport | Freed | Wrote | Refused
+class Recount(Struct, frozen=True, tag=True):
+    """A head sends it back, so the gateway knows that every earlier `Freed` has come."""
+
+    ring: RingId
+    session: int
+    """One that another head has refused."""
+
+
+GatewayToHead = Open | Resume | Cancel | Confirm | Recount | Wrote | Refused
+HeadToGateway = (
+    Tokens | Reading | Held | Ended | Progress | RingReport | Freed | Recount | Wrote | Refused
+)

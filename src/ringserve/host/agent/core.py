@@ -55,6 +55,7 @@ from ringserve.protocol.sessions import (
     Freed,
     GatewayToHead,
     Open,
+    Recount,
     Resume,
     Wrote,
 )
@@ -524,6 +525,8 @@ class AgentCore:
             case Confirm():
                 pipeline.member.confirm(message.asked_at, now)
                 head.confirmed(gateway, now if message.is_last else message.asked_at)
+            case Recount():
+                head.out.append((gateway, message))
             case Wrote():
                 pipeline.member.written.add(message)
                 if message.at_once:
