@@ -50,3 +50,13 @@ def test_choices_and_scores_are_the_references_and_billed_once_through_a_killed_
         assert bill[name] == sum(each["usage"][name] for each in expected)
     rows = sum(each["usage"]["total_tokens"] - len(each["choices"]) for each in expected)
     assert bill["rows"] == rows - bill["cached_tokens"]
+
+
+def test_a_list_computes_its_common_opening_once(cluster):
+    cluster.up(cluster.plan(ring("r", "h1 h2", 12), limits=PATIENT))
+    sdk = openai.OpenAI(
+        base_url=f"{cluster.gateways[0]}/v1", api_key="-", max_retries=0, timeout=HANG_S
+    )
+    prompts = [[*range(2000), end] for end in range(8)]
+    used = sdk.completions.create(model="m", prompt=prompts, max_tokens=1).usage
+    assert used.prompt_tokens_details.cached_tokens == 7 * 2000

@@ -11,7 +11,7 @@ from ringserve.proof.simulator.books import InMemory
 from ringserve.protocol.usage import LOG_END, MAX_DELAYS, Closed, Delay
 from ringserve.usage.delays_file import merged
 from tests.known.marks import given, known
-from tests.usage.bills import ask
+from tests.usage.bills import ask, serves
 from tests.usage.books import Books
 from tests.usage.model import part
 
@@ -257,6 +257,35 @@ def test_a_host_that_was_off_during_the_first_of_two_restores_is_billed_once(clu
     cluster.recover()
     wait_for(lambda: rows(cluster), "the host's log")
     assert not rows(cluster, "--since", end)
+
+
+def test_a_gateway_that_restarted_with_no_loader_and_missed_an_export_is_in_the_next_bill(
+    cluster, tmp_path
+):
+    def completed(*period):
+        lines = cluster.json("usage", "--by", "tenant", *period)["tenants"]
+        return sum(each["completed"] for each in lines)
+
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 4)
+    cluster.json("usage")
+    cluster.run("backup", backup := tmp_path / "backup")
+    for node in "loader", "gw1":
+        cluster.kill(node)
+    cluster.restart("gw1")
+    wait_for(lambda: serves(cluster), "the gateway to serve")
+    assert ask(cluster, 3)["completed"] == 3
+    for node in "gw1", "h1":
+        cluster.kill(node)
+    cluster.restart("loader")
+    accept_all(cluster)
+    assert not completed("--until", end := time.time(), "--require-complete")
+    restore(cluster, backup)
+    for node in "loader", "gw1", "h1":
+        cluster.restart(node)
+    wait_for(cluster.all_joined, "the nodes")
+    cluster.recover()
+    wait_for(completed, "the gateway's log")
+    assert not completed("--until", end) and completed("--since", end)
 
 
 @pytest.mark.parametrize(

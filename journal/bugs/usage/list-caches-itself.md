@@ -22,7 +22,8 @@ other prompts of a list had computed.
 **A second failure.** `experiments/borrowers_open_later.patch` opened a waiting prompt only at its lender's first token, like a
 later choice. Its tokens were then hidden from admission, so a tenant could pass its `cache_rows`.
 
-**Test.** `test_a_list_has_the_cached_count_of_its_prompts_sent_one_by_one`. It replaces an expected failure that asked for 0.
+**Test.** `test_a_list_has_the_cached_count_of_its_prompts_sent_one_by_one`, and on real processes
+`test_a_list_computes_its_common_opening_once`. They replace an expected failure that asked for 0.
 
 **Cost.** A list whose shared rows are not cached yet waits up to a trip round the ring for each level at which its prompts branch.
 It runs fewer rows. Speed was not measured. Evictions and other requests can still change what is cached, as for any request.
