@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from ringserve.gateway.api.ids import key_nonce, parse_completion_id
 from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle
 from tests.faults.scenario import BRISK, EAST, completion
@@ -152,6 +153,26 @@ def test_a_lone_gateway_s_key_gets_no_second_answer_when_both_disks_are_lost(clu
     cluster.run("forget", "gateway", "gw1")
     await_keys(cluster, awaited=False)
     cluster.restart("gw1")
+    assert first and send(cluster) == first
+
+
+def test_absent_hosts_copies_are_awaited_if_the_gateway_was_forgotten_in_the_halt(cluster):
+    cluster.up(cluster.plan(ring("east", "h3", 12), **TABLES), "--spare-hosts", "h1,h2")
+    old_disk = cluster.copy_disk("loader")
+    first = send(cluster)
+    for host in "h1", "h2":
+        cluster.kill(host, whole_host=True)
+    cluster.wipe("gw1")
+    cluster.wipe("loader", old_disk)
+    cluster.run("recover", "--restored", "--state-dir", cluster.node("loader").state_dir)
+    cluster.restart("loader")
+    wait_for(lambda: "halted" in cluster.problems(), "the halt")
+    cluster.run("forget", "gateway", "gw1")
+    cluster.recover()
+    wait_for(lambda: "key log of hosts h1, h2" in cluster.run("status").stdout, "the wait")
+    for node in "h1", "h2", "gw1":
+        cluster.restart(node)
+    await_keys(cluster, awaited=False)
     assert first and send(cluster) == first
 
 

@@ -60,10 +60,10 @@ class Core:
     def signed_mark(self):
         return Mark(1, 1, self.counts[-1])
 
-    def recover(self, *gateways, clock_off_s=0):
+    def recover(self, *gateways, clock_off_s=0, dropped=()):
         at = AT + clock_off_s + len(self.state.recoveries)
         self.state.terms = [SimpleNamespace(term=TERM + 1 + len(self.state.recoveries))]
-        self.state.recoveries += (SimpleNamespace(at=at, gateways=gateways),)
+        self.state.recoveries += (SimpleNamespace(at=at, gateways=gateways, dropped_gateways=dropped),)
 
 
 class Gateway:
@@ -158,16 +158,37 @@ def test_a_host_is_awaited_once_a_gateway_is_forgotten_and_returns_only_signed_k
     asyncio.run(main())
 
 
-@pytest.mark.parametrize(("survivor", "hosts"), [("g2", {"h2", "h3"}), ("h1", {"h1", "h2"})])
+@pytest.mark.parametrize(("survivor", "hosts"), [("g1", {"h2", "h3"}), ("h1", {"h1", "h2"})])
 def test_no_dead_host_is_awaited_if_a_survivor_has_every_key(tmp_path, survivor, hosts):
     async def main():
         async with cluster(tmp_path) as c:
             c.core.state.agents = hosts
-            c.core.recover("g1", *{survivor} - hosts)
-            c.core.state.gateways.remove("g1")
+            c.core.recover("g1")
+            c.core.state.gateways &= {survivor}
             c.link(survivor, "g2")
             await until(lambda: not kinds(c.service))
             assert await c.ask(1) == [9]
+
+    asyncio.run(main())
+
+
+@pytest.mark.parametrize("in_the_halt", [False, True])
+def test_two_absent_hosts_are_awaited_though_another_gateway_survives(tmp_path, in_the_halt):
+    async def main():
+        async with cluster(tmp_path) as c:
+            c.core.state.agents = {"h1", "h2"}
+            if in_the_halt:
+                c.core.recover("g2", dropped=("g1",))
+            else:
+                c.core.recover("g1", "g2")
+            c.core.state.gateways.remove("g1")
+            c.link("g2")
+            await until(lambda: not c.service.awaited())
+            assert await c.ask(1) == [None] and kinds(c.service) == ["keys_awaited"]
+            KeyLog(tmp_path / "blank").add(c.core.signer.copy(logged(1)))
+            c.link("h1", "blank")
+            await until(lambda: not kinds(c.service))
+            assert await c.ask(1, 2) == [1, 9]
 
     asyncio.run(main())
 

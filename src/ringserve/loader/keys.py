@@ -38,10 +38,13 @@ T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
+def _recent(recoveries: Sequence[Recovery]) -> list[Recovery]:
+    """The last one, and any before it whose day was not over by then."""
+    return [each for each in recoveries if each.at > recoveries[-1].at - RETENTION_S]
+
+
 def named_gateways(recoveries: Sequence[Recovery]) -> set[str]:
-    """Those of the last recovery, and of any before it whose day was not over by then."""
-    recent = (each for each in recoveries if each.at > recoveries[-1].at - RETENTION_S)
-    return {name for each in recent for name in each.gateways}
+    return {name for each in _recent(recoveries) for name in each.gateways}
 
 
 def _is_host(link: Link) -> bool:
@@ -99,8 +102,10 @@ class KeyService:
         hosts = {link.peer.name for link in self._asked_for if _is_host(link)}
         returned, gateways = keys.returns.gateways, named_gateways(state.recoveries)
         lacking = {name for name in (*hosts, *state.agents) if f"host {name}" not in returned}
-        lost = sum(FORGOTTEN + name in returned for name in gateways)
-        is_lost_by_gateways = lost > 1 or lost == len(gateways) == 1
+        dropped = {name for each in _recent(state.recoveries) for name in each.dropped_gateways}
+        is_forgotten = any(FORGOTTEN + name in returned for name in gateways)
+        # One lost log is enough, since the other gateways may have been away when it got a key.
+        is_lost_by_gateways = is_forgotten or not dropped <= returned
         is_on_no_other_host = len(lacking) >= min(HOST_COPIES, len(state.agents))
         return sorted(lacking if is_lost_by_gateways and is_on_no_other_host else lacking & hosts)
 
