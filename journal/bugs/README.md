@@ -229,6 +229,7 @@ and not all of those have an entry.
 - [`load` said "saved", and `backup` succeeded, with the store's files gone](store/store-files-deleted.md)
 - [Two restarts of PostgreSQL were taken for a restore](store/two-restarts-taken-for-a-restore.md)
 - [A key got a second answer while the hosts with its copies were off](store/keys-of-a-gateway-forgotten-in-the-halt.md)
+- [`recover` undid a share or an amendment that hosts had heard](store/recover-undoes-an-amendment-or-a-share.md)
 - [A stopped gateway's mark did not count](store/stopped-gateway-s-mark-did-not-count.md)
 - [After two rotations, marks counted neither for a store nor against it](store/two-rotations-drop-marks.md)
 - [An `unload` or `undrain` that no node had heard was lost with the journal](store/unheard-command-lost-with-the-journal.md)

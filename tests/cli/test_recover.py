@@ -114,6 +114,29 @@ def test_a_load_is_recovered_from_its_hosts_when_the_gateway_is_lost_with_the_st
     assert (placed(cluster), ask(cluster).json()["choices"]) == (stages, answer)
 
 
+def test_a_share_and_an_amendment_since_the_copy_are_recovered_from_hosts(cluster):
+    cluster.up(cluster.plan(EAST), "--spare-hosts", "h2")
+    model = cluster.model(2)
+    cluster.run("load", cluster.plan(EAST, model=model), "--hold", "50%")
+    copy = cluster.copy_disk("loader")
+    cluster.run("promote", "--share", "0%")
+    cluster.run("load", cluster.plan(ring("west", "h2", 12), model=model), "--amend")
+    cluster.kill("loader")
+    cluster.wipe("gw1")
+    cluster.wipe("loader", copy)
+    cluster.run("recover", "--restored", "--state-dir", cluster.node("loader").state_dir)
+    for name in "loader", "gw1":
+        cluster.restart(name)
+    wait_for(cluster.all_joined, "every node")
+    cluster.recover()
+    assert cluster.json("status")["loads"][-1]["share"] == 0
+
+    def rings():
+        return {(each["generation"], each["ring"]) for each in cluster.json("status")["stages"]}
+
+    wait_for(lambda: rings() == {(1, "east"), (2, "west")}, "the amended canary")
+
+
 def test_a_canary_that_was_promoted_since_the_copy_is_recovered_as_promoted(cluster):
     cluster.up(cluster.plan(EAST))
     cluster.run("load", cluster.plan(EAST, model=cluster.model(2)), "--hold", "0%")

@@ -63,7 +63,9 @@ class Core:
     def recover(self, *gateways, clock_off_s=0, dropped=()):
         at = AT + clock_off_s + len(self.state.recoveries)
         self.state.terms = [SimpleNamespace(term=TERM + 1 + len(self.state.recoveries))]
-        self.state.recoveries += (SimpleNamespace(at=at, gateways=gateways, dropped_gateways=dropped),)
+        self.state.recoveries += (
+            SimpleNamespace(at=at, gateways=gateways, dropped_gateways=dropped),
+        )
 
 
 class Gateway:

@@ -15,5 +15,5 @@ and keys must wait for those. The offer's version has a checksum of these loads,
 **Tests.** `test_a_load_that_only_hosts_have_heard_survives_a_recovery`, `test_a_recovery_pieces_a_load_together_from_its_hosts`, and on real
 processes `test_a_load_is_recovered_from_its_hosts_when_the_gateway_is_lost_with_the_store`.
 
-**What is left.** The plan is kept as it was placed, and not as it was written. A drain, or an amendment or promotion of an
-older load, is still the operator's to repeat if no gateway heard it.
+**What is left.** The plan is kept as it was placed, and not as it was written. A drain is still the operator's to repeat if no
+gateway heard it. Shares and amendments have [their own entry](recover-undoes-an-amendment-or-a-share.md).

@@ -16,6 +16,7 @@ from ringserve.loader.journal import Journal
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.protocol.control import AssignedLoad, Assignment, Load, RingState
 from ringserve.protocol.fence import Tombstones, written_name
+from ringserve.protocol.plan.schema import Plan, Ring
 
 
 def pieced_together(
@@ -42,7 +43,9 @@ def pieced_together(
 
 
 def _pieces(memories: Iterable[Assignment], load: Load) -> list[AssignedLoad]:
-    every_piece = (piece for known in memories for piece in known.loads)
+    """Oldest first."""
+    in_order = sorted(memories, key=lambda each: (each.term, each.sequence))
+    every_piece = (piece for known in in_order for piece in known.loads)
     same = load.generation, load.load_id
     return [each for each in every_piece if (each.load.generation, each.load.load_id) == same]
 
@@ -54,9 +57,12 @@ def was_promoted(memories: Iterable[Assignment], load: Load) -> bool:
 def catch_up(journal: Journal, memories: list[Assignment]) -> None:
     """Take how far the journal's own loads have got, or a later one would displace what serves."""
     state = journal.state
-    for live in list(filter(state.is_wanted, state.live.values())):
+    for generation in [n for n, live in state.live.items() if state.is_wanted(live)]:
+        live = state.live[generation]
         if was_promoted(memories, live.load):
             journal.intend(live.lineage, intents.promote(state.intent(live)))
+        _take_changes(journal, memories, live)
+        live = state.live[generation]  # Taking rings makes a new copy of the state's loads.
         serving = {
             piece.load.ring_id(name)
             for piece in _pieces(memories, live.load)
@@ -68,6 +74,38 @@ def catch_up(journal: Journal, memories: list[Assignment]) -> None:
         intent = state.intent(live)
         if not (live.held or intent.good) and serving and all(r.served for r in live.planned()):
             journal.intend(live.lineage, intents.settle(intent))
+
+
+def _take_changes(journal: Journal, memories: list[Assignment], live: LiveLoad) -> None:
+    """Take a canary's share, and an amendment's limits and rings if each ring is known."""
+    state, pieces = journal.state, _pieces(memories, live.load)
+    newest = state.intent(live).newest
+    if not (pieces and newest and newest.generation == live.generation):
+        return
+    last = pieces[-1].load
+    if live.held and last.share is not None:
+        journal.intend(live.lineage, replace(state.intent(live), share=last.share))
+    plan, written = (replace(p, limits=last.plan.limits) for p in (newest.plan, newest.written))
+    wholes = pieced_together(memories, live.generation - 1, state.tombstones)
+    whole = next((each for each in wholes if each.load.generation == live.generation), None)
+    names = pieces[-1].ring_names  # One that is retired may be about to return under a new name.
+    if whole and whole.ring_names == names and {*map(written_name, names)} != {*newest.ring_names}:
+        rings = planned(whole).plan.rings
+        plan, written = _with_rings(plan, rings), _with_rings(written, rings)
+        had = {*live.rings, *live.standing()}
+        added = (r for r in whole.load.plan.rings if had.isdisjoint((r.name, written_name(r.name))))
+        _add_rings(journal, live := deepcopy(live), whole, added)
+        _write(journal, live, state.intent(live))
+    if plan != newest.plan:
+        serves = bool(live.within(RingState.SERVING))
+        journal.intend(
+            live.lineage, intents.amend(state.intent(live), plan, written, serves=serves)
+        )
+
+
+def _with_rings(plan: Plan, rings: tuple[Ring, ...]) -> Plan:
+    own = {ring.name: ring for ring in plan.rings}
+    return replace(plan, rings=tuple(own.get(ring.name, ring) for ring in rings))
 
 
 def planned(whole: AssignedLoad) -> Load:
@@ -85,23 +123,36 @@ def adopt(journal: Journal, whole: AssignedLoad) -> None:
     release = restored.target.release if restored else load.generation
     live = LiveLoad(load, Target(load.generation, release, load.plan, load.plan), lineage)
     live.was_held = live.held
-    for ring in whole.load.plan.rings:
-        ring_id = whole.load.ring_id(ring.name)
+    _add_rings(journal, live, whole, whole.load.plan.rings)
+    _write(journal, live, _intent(state.intent(live), live, whole))
+
+
+def _add_rings(
+    journal: Journal, live: LiveLoad, whole: AssignedLoad, rings: Iterable[Ring]
+) -> None:
+    """Under the names and placements that their stages have, so that those run on."""
+    load = whole.load
+    for ring in rings:
+        ring_id = load.ring_id(ring.name)
         served = whole.states[ring.name] >= RingState.SERVING
         live.rings[ring.name] = LiveRing(
-            ring_id, ring, ring.hosts, live.model, lineage, whole.states[ring.name],
+            ring_id, ring, ring.hosts, live.model, live.lineage, whole.states[ring.name],
             moved_at=journal.unix_time, lease_s=load.plan.lease_s(ring), served=served,
             idle=not served, first_hosts=ring.stage_hosts,
             newcomers=ring.hosts if ring_id.placement else (),
         )  # fmt: skip
-    intent = _intent(state.intent(live), live, whole)
+
+
+def _write(journal: Journal, live: LiveLoad, intent: Intent) -> None:
+    state = journal.state
     standing = replace(
-        state.standing(), intents=state.intents | {lineage: intent},
-        live=(*state.live.values(), live), gateway_places=state.adopted_places,
+        state.standing(), intents=state.intents | {live.lineage: intent},
+        live=tuple((state.live | {live.generation: live}).values()),
+        gateway_places=state.adopted_places,
     )  # fmt: skip
     journal.write(records.Adopted(deepcopy(standing)))  # The state changes before it is stored.
-    for moved in list(state.rings(lineage)):
-        if moved.id.generation == load.generation and moved.id.placement:
+    for moved in list(state.rings(live.lineage)):
+        if moved.id.generation == live.generation and moved.id.placement:
             journal.retire_placements(moved.id, moved.ring.stage_hosts)
 
 
