@@ -135,21 +135,22 @@ def start_replica(store, node):
     wait_for(lambda: promotion.look_at(folder, node.address), f"{node.name} to run")
 
 
+def leads(store, node):
+    return (store._ask(store.machine(node), PATRONI, "/patroni") or {}).get("role") == "primary"
+
+
 def is_promoted(store, heir, last):
     """Hand over, as a primary does that is cut off, and wait for the heir's decision."""
     machine, log = store.machine(heir), heir.state_dir.with_suffix(".txt")
     old_primary.give_up_lock(store._asker, last.address, [heir.address])
 
-    def leads():
-        return (store._ask(machine, PATRONI, "/patroni") or {}).get("role") == "primary"
-
     def has_decided():
         if "leader" not in old_primary.read_keys(store._asker, [heir.address]):
             store._ask(machine, PATRONI, "/failover", {"candidate": heir.address})
-        return "may have commits" in log.read_text() or leads()
+        return "may have commits" in log.read_text() or leads(store, heir)
 
     wait_for(has_decided, "the heir to decide")
-    return leads()
+    return leads(store, heir)
 
 
 def test_a_server_that_cannot_start_may_have_the_only_other_copy(store):
@@ -237,3 +238,31 @@ def test_a_server_that_restarts_on_old_files_under_its_member_is_not_promoted(st
     assert not leads()
     store.start(primary)
     assert commit(store, 2) == {1, 2}
+
+
+def black_out_and_start_the_primary_without_its_last_commit(store, primary, *replicas):
+    """Return once it leads, or waits for its replicas. It has commit 1, and lacks commit 2."""
+    data, copy = primary.state_dir / "data", primary.state_dir.with_name("disk-old")
+    commit(store, 1)
+    postmaster = psutil.Process(int((data / "postmaster.pid").read_text().split()[0]))
+    send_signal(paused := [postmaster, *postmaster.children()], signal.SIGSTOP)
+    subprocess.run(["cp", "-a", data, copy], check=True)
+    send_signal(paused, signal.SIGCONT)
+    commit(store, 2)
+    kill(primary, *replicas)
+    # As if the primary had died right after the commit.
+    etcd.put(store._asker, [primary.address], f"{old_primary.KEYS}status", '{"optime": 1}', 3600)
+    shutil.rmtree(data)
+    copy.rename(data)
+    store.start(primary)
+    log = primary.state_dir.with_suffix(".txt")
+    wait_for(lambda: "compare logs" in log.read_text() or leads(store, primary), "its decision")
+
+
+def test_after_a_blackout_a_primary_that_lacks_only_its_last_commit_does_not_lead(store):
+    primary, *replicas = servers(store)
+    black_out_and_start_the_primary_without_its_last_commit(store, primary, *replicas)
+    for node in replicas:
+        store.start(node)
+    assert commit(store, 3) == {1, 2, 3}
+    store.wait_until_whole()

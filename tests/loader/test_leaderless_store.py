@@ -6,8 +6,9 @@ from types import SimpleNamespace
 import pytest
 from msgspec import json
 
-from ringserve.loader.replicated import disk, patroni, promotion
+from ringserve.loader.replicated import disk, etcd, last_second, old_primary, patroni, promotion
 from ringserve.proof.local import wait_for
+from tests.known.marks import known
 from tests.loader.stores import set_on
 from tests.postgres import Postgres
 
@@ -138,3 +139,31 @@ def test_a_report_vouches_only_for_the_server_that_it_is_of(monkeypatch, report,
     monkeypatch.setattr(disk.etcd, "read", lambda *_: said)
     keys = {"status": f'{{"optime": {noted}}}'}
     assert promotion.is_seconded(None, None, "heir", ["other", "last"], keys) == counts
+
+
+@known("the store must also come back if that replica never does")
+def test_a_primary_that_lacks_its_last_commit_waits_for_a_replica_that_is_very_late(
+    monkeypatch, tmp_path
+):
+    class StillWaitingError(Exception):
+        pass
+
+    def sleep(seconds):
+        clock[0] += seconds
+        if clock[0] > 3600:
+            raise StillWaitingError
+
+    clock = [0]
+    keys = {"sync": '{"leader": "last", "sync_standby": "behind,late"}'}
+    logs = {"behind": promotion.Replica((1, 5), frozenset())}
+    facts = {"Database cluster state": "in production"}
+    monkeypatch.setattr(etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
+    monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
+    monkeypatch.setattr(old_primary, "control_facts", lambda *_: facts)
+    monkeypatch.setattr(old_primary, "log_reaches", lambda *asked: asked[2:] <= (1, 5))
+    monkeypatch.setattr(
+        last_second, "time", SimpleNamespace(sleep=sleep, monotonic=lambda: clock[0])
+    )
+    with suppress(StillWaitingError):
+        last_second.wait_if_behind(None, None, "last", ["last", "behind", "late"], None, tmp_path)
+    assert clock[0] > 3600

@@ -42,6 +42,7 @@ class Report(Struct, frozen=True):
 
     health: Health = Health.FAILED
     is_empty: bool = False
+    """Or it is known to have less than another member."""
     joined_at: tuple[int, int] | None = None
     """The primary's timeline and end of log, once `server` had started. Its disk may be an old
     one, and lack what it had confirmed up to there, but it has all that it confirmed since."""
@@ -62,6 +63,10 @@ def server_of(pid_file: str) -> str:
 def reports(asker: Asker, hosts: Sequence[str]) -> Mapping[str, Report]:
     said = etcd.read(asker, hosts, KEYS).items()
     return defaultdict(Report, {host: json.decode(text, type=Report) for host, text in said})
+
+
+def publish(asker: Asker, host: str, hosts: Sequence[str], report: Report) -> None:
+    etcd.put(asker, hosts, KEYS + host, json.encode(report).decode(), REPORT_LASTS_S)
 
 
 def look(state_dir: Path) -> Report:
@@ -105,9 +110,8 @@ def probe(asker: Asker, host: str, hosts: Sequence[str], state_dir: Path) -> thr
             if report.server != server:
                 joined_at, server = None, report.server
             joined_at = joined_at or _primary_place(asker, hosts)
-            text = json.encode(replace(report, joined_at=joined_at)).decode()
             with suppress(NoAnswerError):
-                etcd.put(asker, hosts, KEYS + host, text, REPORT_LASTS_S)
+                publish(asker, host, hosts, replace(report, joined_at=joined_at))
 
     for job in keep_looking, keep_telling:
         threading.Thread(target=job, daemon=True).start()

@@ -23,6 +23,7 @@ from ringserve.loader.replicated import (
     cut_off,
     disk,
     etcd,
+    last_second,
     old_primary,
     patroni,
     promotion,
@@ -94,6 +95,7 @@ def run_postgres(folder: Path, state_dir: Path) -> int:
     host, lock, asker = peers["ETCD_NAME"], _take(state_dir), Asker(folder)
     hosts = [host, *etcd.other_hosts(peers)]
     old_primary.wait_if_old(asker, host, hosts, programs, state_dir / "data")
+    last_second.wait_if_behind(asker, folder, host, hosts, programs, state_dir / "data")
     settings = {
         "PATRONI_POSTGRESQL_BIN_DIR": str(programs),
         "PATRONI_POSTGRESQL_DATA_DIR": str(state_dir / "data"),

@@ -30,7 +30,7 @@ def wait_if_old(asker: Asker, host: str, hosts: Sequence[str], programs: Path, d
         with suppress(NoAnswerError):
             place = _place_as_primary(asker, host, hosts)
             # Safeguard: a primary on an old disk does not lead
-            if place is None or _log_reaches(programs, data, *place):
+            if place is None or log_reaches(programs, data, *place):
                 return
             if not told:
                 print("this disk lacks commits, so another server must lead", file=sys.stderr)
@@ -70,11 +70,16 @@ def _place_as_primary(asker: Asker, host: str, hosts: Sequence[str]) -> tuple[in
     return noted_place(keys) if keys.get("status") and host == last else None
 
 
-def _log_reaches(programs: Path, data: Path, timeline: int, end: int) -> bool:
+def control_facts(programs: Path, data: Path) -> dict[str, str]:
     control = subprocess.run(
         [programs / "pg_controldata", data], capture_output=True, text=True, env={"LC_ALL": "C"}
     )
-    facts = dict(line.split(":", 1) for line in control.stdout.splitlines() if ":" in line)
+    pairs = (line.split(":", 1) for line in control.stdout.splitlines() if ":" in line)
+    return {name: value.strip() for name, value in pairs}
+
+
+def log_reaches(programs: Path, data: Path, timeline: int, end: int) -> bool:
+    facts = control_facts(programs, data)
 
     def place(timeline: str, location: str) -> tuple[int, int]:
         return int(facts.get(timeline, 0)), position(facts.get(location, "0/0"))
