@@ -10,6 +10,7 @@ from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from tests.faults.endless import ENDLESS, event_ids
+from tests.known.marks import known
 
 KEY = {"Idempotency-Key": "k"}
 
@@ -159,3 +160,13 @@ def test_a_drain_s_only_stream_can_be_resumed_after_its_connection_broke(cluster
     wait_for(lambda: now() > back_at, "the client's next try")
     with event_ids(cluster.gateways[1], **{"Last-Event-ID": first}) as ids:
         assert all(next(ids, None) for _ in range(25))
+
+
+@known("a drain awaits a client that was cut off for only 5 s")
+def test_a_drain_s_only_stream_can_be_resumed_for_as_long_as_a_transport_tries(cluster):
+    with stream_in_a_drain(cluster) as first:
+        pass
+    back_at = now() + 25
+    wait_for(lambda: now() > back_at or state(cluster) != "draining", "the client's last try")
+    with event_ids(cluster.gateways[1], **{"Last-Event-ID": first}) as ids:
+        assert next(ids, None)

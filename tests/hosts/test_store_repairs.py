@@ -266,3 +266,25 @@ def test_after_a_blackout_a_primary_that_lacks_only_its_last_commit_does_not_lea
         store.start(node)
     assert commit(store, 3) == {1, 2, 3}
     store.wait_until_whole()
+
+
+def test_a_primary_that_restarts_on_old_files_under_its_member_does_not_lead(store):
+    primary, *replicas = servers(store)
+    data, copy = primary.state_dir / "data", primary.state_dir.with_name("disk-old")
+    postmaster = psutil.Process(int((data / "postmaster.pid").read_text().split()[0]))
+    send_signal(server := [postmaster, *postmaster.children()], signal.SIGSTOP)
+    subprocess.run(["cp", "-a", data, copy], check=True)
+    send_signal(server, signal.SIGCONT)
+    commit(store, 1)  # With its table, this is longer than what a recovery adds to the log.
+    kill(*replicas)
+    send_signal(member := primary.family(), signal.SIGSTOP)
+    send_signal(server := [postmaster, *postmaster.children()], signal.SIGKILL)
+    wait_for(lambda: not any(map(alive, server)), "the server to end")
+    shutil.rmtree(data)
+    copy.rename(data)
+    send_signal(member, signal.SIGCONT)
+    wait_for(lambda: any("replicated.promotion" in title(p) for p in primary.family()), "its turn")
+    for node in replicas:
+        store.start(node)
+    wait_for(lambda: any(leads(store, node) for node in replicas), "a replica to lead")
+    assert commit(store, 2) == {1, 2}

@@ -167,3 +167,18 @@ def test_a_primary_that_lacks_its_last_commit_waits_for_a_replica_that_is_very_l
     with suppress(StillWaitingError):
         last_second.wait_if_behind(None, None, "last", ["last", "behind", "late"], None, tmp_path)
     assert clock[0] > 3600
+
+
+@pytest.mark.parametrize(("end", "leads"), [(4, True), (5, True), (6, False)])
+def test_the_last_primary_leads_again_only_once_it_sees_a_replica_that_is_not_ahead(
+    monkeypatch, end, leads
+):
+    keys = {"sync": '{"leader": "last"}', "status": '{"optime": 5}'}
+    logs = {"last": promotion.Replica((1, 5), frozenset())}
+    late = promotion.Replica((1, end), frozenset())
+    monkeypatch.setattr(promotion, "time", SimpleNamespace(sleep=lambda _: logs.update(late=late)))
+    monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
+    monkeypatch.setattr(etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
+    monkeypatch.setattr(promotion, "_is_untouched", lambda *_: False)
+    assert promotion.may_promote(None, None, "last", ["gone", "late"]) == leads
+    assert "late" in logs

@@ -32,6 +32,21 @@ def test_no_period_is_final_until_half_of_the_nodes_have_stored_its_mark(cluster
     assert all(json.loads(path.read_text())["ledger"] >= commits for path in marks[:2])
 
 
+def test_a_minority_makes_no_period_final_until_the_others_are_forgotten(cluster):
+    cluster.up(cluster.plan(RING))
+    ask(cluster, 3)
+    cluster.run("unload", 1)
+    for name in (hosts := ("h1", "h2", "h3")):
+        cluster.node(name).process.terminate()
+    wait_for(lambda: sum(n["connected"] for n in cluster.json("status")["nodes"]) == 1, "the stops")
+    export = "usage", "--require-complete", "--until", time.time()
+    refused = cluster.run(*export, check=False)
+    assert (refused.returncode, refused.stdout) == (1, "") and "too few nodes" in refused.stderr
+    for name in hosts:
+        cluster.run("forget", "host", name)
+    assert cluster.run(*export).stdout
+
+
 def test_a_final_period_is_reported_again_though_no_node_can_store_a_mark(cluster):
     cluster.up(cluster.plan(RING))
     ask(cluster, 3)

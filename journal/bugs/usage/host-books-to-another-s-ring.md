@@ -21,3 +21,6 @@ This one leaves the log's position alone, so an honest log is booked once its ol
 
 **Test.** `test_a_host_s_credential_books_no_rows_to_another_s_ring` is expected to fail. So are `test_a_host_s_credential_bills_no_rows_that_nobody_asked_for`
 and `test_a_clone_neither_closes_its_running_original_s_log_nor_loses_its_own`. `test_a_host_that_was_renamed_with_no_loader_has_its_rows_booked` guards an honest host.
+
+**No small rule for closing.** This is from reading, and was not built. Letting only a run of the same name close a log would leave a renamed host's gap open for good.
+Nor would it stop a thief, who can send the closing entry as a part of the victim's own log, just as a renamed host sends its earlier one.

@@ -42,7 +42,7 @@ class Word(Struct, frozen=True, tag=True):
     to_announce: int
     term: int
     witnesses: int
-    """So many nodes must store a mark, for any majority to have it. Or all that are in touch."""
+    """So many nodes must store a mark, for any majority to have it."""
     enrolled: int
     """How many nodes the journal knows."""
     journaled: Journaled | None
@@ -73,12 +73,11 @@ class Answers:
             self._told,
             Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named)),
         )
-        nodes = core.fleet.nodes.values()
         enrolled = len(state.agents) + len(state.gateways)
         return Word(
             core.sure, bool(state.halted), state.highest_generation > 0, core.runs_known_at,
             core.unix_time(0), core.announced, to_announce, core.term,
-            min((enrolled + 1) // 2, sum(map(len, nodes))), enrolled,
+            (enrolled + 1) // 2, enrolled,
             None if told == self._told else self._told,
         )  # fmt: skip
 

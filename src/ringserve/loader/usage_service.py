@@ -530,7 +530,10 @@ class LedgerService:
             return is_repeat or len(stored) >= word.witnesses
 
         if not await self._wait_for(is_stored):
-            raise StoreError("too few nodes can note that this is final; see `ringserve status`")
+            raise StoreError(
+                "too few nodes can note that this is final, which takes half of them; see "
+                "`ringserve status`, and start those that are off or `forget` them"
+            )
         if not is_repeat and self._loader.word.witnesses:
             with suppress(StoreError):  # Then a repeat waits for the nodes again.
                 await self._call(partial(final.note_witnessed, self._db, export))

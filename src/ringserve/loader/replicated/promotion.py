@@ -144,8 +144,14 @@ def may_promote(asker: Asker, folder: Path, host: str, others: Sequence[str]) ->
             keys = old_primary.read_keys(asker, [host, *others])
             if own := look_at(folder, host):
                 # The last primary has none to shut out, unless only its name is left of it.
-                needs_second = own.is_new or host != _last_primary(keys)
-                return not needs_second or is_seconded(asker, folder, host, others, keys)
+                if own.is_new or host != _last_primary(keys):
+                    return is_seconded(asker, folder, host, others, keys)
+                # Its files may have gone back, and Patroni has by now noted their place. Waiting
+                # to see a replica costs nothing, since no commit returns without one.
+                places = [log.place for each in others if (log := look_at(folder, each))]
+                disks = disk.reports(asker, [host, *others])
+                if places or all(disks[each].is_empty for each in others):
+                    return all(place <= own.place for place in places)
         time.sleep(RETRY_S)
     return True
 
