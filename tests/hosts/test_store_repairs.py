@@ -7,13 +7,15 @@ import subprocess
 from contextlib import closing, suppress
 
 import psutil
+import psycopg
 import pytest
 
-from ringserve.loader.replicated import disk, etcd, old_primary, promotion
+from ringserve.loader.replicated import disk, etcd, old_primary, promotion, roles
 from ringserve.proof.local import wait_for
 from ringserve.proof.processes import alive, send_signal, title
 from ringserve.system.sql import Database, StoreError
 from tests.hosts.replicated import MACHINES, PATRONI, ReplicatedStore
+from tests.known.marks import known
 
 
 @pytest.fixture
@@ -268,14 +270,22 @@ def test_after_a_blackout_a_primary_that_lacks_only_its_last_commit_does_not_lea
     store.wait_until_whole()
 
 
-def test_a_primary_that_restarts_on_old_files_under_its_member_does_not_lead(store):
+@pytest.mark.parametrize(
+    "files", [2, pytest.param(0, marks=known("its recovery moves on to the log's next file"))]
+)
+def test_a_primary_that_restarts_on_old_files_under_its_member_does_not_lead(store, files):
     primary, *replicas = servers(store)
     data, copy = primary.state_dir / "data", primary.state_dir.with_name("disk-old")
     postmaster = psutil.Process(int((data / "postmaster.pid").read_text().split()[0]))
     send_signal(server := [postmaster, *postmaster.children()], signal.SIGSTOP)
     subprocess.run(["cp", "-a", data, copy], check=True)
     send_signal(server, signal.SIGCONT)
-    commit(store, 1)  # With its table, this is longer than what a recovery adds to the log.
+    login = roles.login(primary.address, copy.with_name("store") / primary.address)
+    for _ in range(files):
+        commit(store, 1)
+        with psycopg.connect(login) as admin:
+            admin.execute("SELECT pg_switch_wal()")
+    commit(store, 1)
     kill(*replicas)
     send_signal(member := primary.family(), signal.SIGSTOP)
     send_signal(server := [postmaster, *postmaster.children()], signal.SIGKILL)
@@ -286,5 +296,6 @@ def test_a_primary_that_restarts_on_old_files_under_its_member_does_not_lead(sto
     wait_for(lambda: any("replicated.promotion" in title(p) for p in primary.family()), "its turn")
     for node in replicas:
         store.start(node)
-    wait_for(lambda: any(leads(store, node) for node in replicas), "a replica to lead")
+    [leader] = wait_for(lambda: [n for n in (primary, *replicas) if leads(store, n)], "a leader")
+    assert leader is not primary
     assert commit(store, 2) == {1, 2}

@@ -43,7 +43,7 @@ def test_a_minority_makes_no_period_final_until_the_others_are_forgotten(cluster
     refused = cluster.run(*export, check=False)
     assert (refused.returncode, refused.stdout) == (1, "") and "too few nodes" in refused.stderr
     for name in hosts:
-        cluster.run("forget", "host", name)
+        cluster.run("forget", "agent", name)
     assert cluster.run(*export).stdout
 
 

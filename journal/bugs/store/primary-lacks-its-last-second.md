@@ -12,7 +12,7 @@ went back under its running member. Both replicas deleted their data and copied 
 **Fix.** A primary that crashed compares its log with its replicas' before its server starts (`replicated/last_second.py`). If it is behind, it stays off, and tells
 the heir not to wait for it. And `may_promote` has the last primary wait until it sees a replica, and give way if one is ahead.
 
-**Rejected, by reading.** Only comparing the running servers: recovery adds checkpoints to the primary's log, which can outweigh a small commit.
+**Rejected, by reading.** Only comparing the running servers: recovery lengthens the primary's log.
 Comparing with the note in `may_promote`: Patroni rewrites the note while it holds the lock.
 
 **Wrong guess.** That starting all three at once would show it. The primary then hands over to a replica.
@@ -25,4 +25,6 @@ Comparing with the note in `may_promote`: Patroni rewrites the note while it hol
 **What is left.** The only replica with the commit may be over 30 s late, or late at all if the primary's member ran on or Patroni did not list that replica.
 To the other two, that looks like a sound primary whose second replica is destroyed. There the store must come back, as
 `test_a_primary_and_one_replica_come_back_without_the_other` demands. So `test_a_primary_that_lacks_its_last_commit_waits_for_a_replica_that_is_very_late`
-is expected to fail. Under a running member, recovery's checkpoints may also hide one small commit. That is from reading, and has no fix or test.
+is expected to fail. Under a running member, recovery moves on to the log's next file, so a primary that lacks less than a file looks ahead, and leads.
+The replicas then cannot follow. That is the script's `--young-copy`, and a case of the second test that is expected to fail.
+**Left to try:** have a replica stream to the primary's end before it leads, or restart the whole member after its server's crash.

@@ -2,7 +2,7 @@
 
 Its note in etcd is up to a second old, so `old_primary` passes a disk that lacks only that second.
 Comparing the running servers would not do: recovery adds records to the primary's log, which then
-looks longer than one with a small commit more.
+looks longer than one with more commits.
 """
 
 import json
