@@ -264,6 +264,7 @@ def black_out_and_start_the_primary_without_its_last_commit(store, primary, *rep
 def test_after_a_blackout_a_primary_that_lacks_only_its_last_commit_does_not_lead(store):
     primary, *replicas = servers(store)
     black_out_and_start_the_primary_without_its_last_commit(store, primary, *replicas)
+    assert not leads(store, primary)
     for node in replicas:
         store.start(node)
     assert commit(store, 3) == {1, 2, 3}
