@@ -182,3 +182,16 @@ def test_the_last_primary_leads_again_only_once_it_sees_a_replica_that_is_not_ah
     monkeypatch.setattr(promotion, "_is_untouched", lambda *_: False)
     assert promotion.may_promote(None, None, "last", ["gone", "late"]) == leads
     assert "late" in logs
+
+
+def test_a_crashed_primary_that_is_behind_a_replica_gives_up_its_lock(monkeypatch, tmp_path):
+    keys, said = {"leader": "last"}, []
+    facts = {"Database cluster state": "in production"}
+    monkeypatch.setattr(etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
+    monkeypatch.setattr(promotion, "look_at", lambda *_: promotion.Replica((1, 6), frozenset()))
+    monkeypatch.setattr(old_primary, "control_facts", lambda *_: facts)
+    monkeypatch.setattr(old_primary, "log_reaches", lambda *asked: asked[2:] <= (1, 5))
+    monkeypatch.setattr(old_primary, "give_up_lock", lambda *_: keys.clear())
+    monkeypatch.setattr(disk, "publish", lambda *told: said.append(told[-1].is_empty))
+    last_second.wait_if_behind(None, None, "last", ["last", "ahead"], None, tmp_path)
+    assert (keys, said) == ({}, [True])
