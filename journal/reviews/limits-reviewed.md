@@ -66,8 +66,8 @@ The promises are frozen at 0c798839, so a limit that is new since then is an ope
 
 | Change | Verdict |
 |---|---|
-| A stalled network file system can lose a killed stage's rows with no gap | **A new limit,** against "counts survive the death of any process" (U2). It had no row, README line or expected failure |
-| With `/dev/shm` full, a stage waits for a stalled disk | **A new limit,** against "no stalled disk holds the others up" (F20). It had none either |
+| A stalled network file system can lose a killed stage's rows with no gap | **A new limit,** against "counts survive the death of any process" (U2). It has since been [fixed](../bugs/hosts/spilled-rows-lost-with-no-gap.md), and the sentence is gone. A narrower loss remains, with its row, README line and expected failure |
+| A stage waits for a stalled disk if `/dev/shm` is full, or if the disk takes no change and is neither ext4 nor XFS | **A new limit,** against "no stalled disk holds the others up" (F20). It now has its row, README line and expected failure, and this review took it out of the limits |
 | A resend that outlives its details adds nothing to its bill | **A new limit,** against "a resent request gets the most tokens of its attempts" (U4). The old one counted rows twice. It had its row, README line and expected failure, and this review took it out of the limits |
 | An export that a rebuilt ledger cannot repeat stays incomplete | Not weaker. It used to give other figures. Finality (U7) and "complete after `--accept`" (U8) collide here, and the refusal wins |
 | A stop string may cut an answer under a schema | Not new: the promise had that limit (A13), on another page |
@@ -82,5 +82,6 @@ These two were open with no row. This review gave each a row and a README line. 
 | The replicated store's last primary is judged by a note that is up to a second old (`replicated/old_primary.py`). After a blackout, a disk that lacks only that second can lead. This is from reading, and is the rest of K26 | A member with an old disk catches up before it serves (S9) |
 | In an `overlap` reload, a stream that is resumed [over 5 s after its connection broke](../bugs/loads/cut-stream-is-lost-in-a-reload.md) can get 410 | A resumed stream gets exactly the rest (F14) |
 
-Other pages have changed too. The guide to weights now describes the further reads, and `usage.md` a list that counts its own rows as cached.
-Each has a row, and W4's sentence stands. The other changes to the guides were only skimmed.
+Other pages have changed too. The guide to weights now describes the further reads, which have a row, and W4's sentence stands.
+`usage.md` now lets a list's prompts count each other's rows as cached, which has no row since that count stopped depending on timing.
+The other changes to the guides were only skimmed.

@@ -45,7 +45,7 @@ These testers' scripts are not kept here.
 
 | Part | Fixed | Otherwise |
 |---|---|---|
-| `bills` | 1 to 6, 8 to 11 | 7 narrowed: the bill is right, but a resend can state another count |
+| `bills` | 1 to 11 | |
 | `clients` | 1 to 10 | |
 | `commands` | 1 to 14. The script of 13 was replaced | |
 | `deploy` | 1, 2. The script of 1 was replaced | |
@@ -65,17 +65,17 @@ These testers' scripts are not kept here.
 | Part | Fixed | Otherwise |
 |---|---|---|
 | `clients` | 2 to 7, 9 to 11 | 1 narrowed: other clients than Python's behind two nginx. 8 tried and failed |
-| `core` | 1, 2, 4, 6 | 3 narrowed: see `fixes-hosts` below. 5 narrowed: a helper that spins, or waits for a dead disk |
+| `core` | 1, 2, 4 to 6 | 3 narrowed: a full `/dev/shm`, and file systems other than ext4 and XFS |
 | `operator` | 1 to 8 | |
 | `fixes-loads` | 1 to 5, 7, 8 | 6 narrowed: other weights at that path are still refused, on purpose |
 | `fixes-replicas` | 1, 2 | |
 | `fixes-store` | 1, 2, 4 to 10 | 3 is the price of confirming only what two servers have. It became a step of the upgrade |
 | `fixes-text` | 2 to 6 | 1 narrowed, as K36 |
 | `second/clients` | 1, 2, 5 to 8 | 3 narrowed: mirrors that look alike. 4 narrowed: a copy that only hosts have |
-| `second/core` | 1, 3 to 5 | 2 and 6 tried and failed |
+| `second/core` | 1, 3 to 5 | 2 narrowed: the count no longer depends on timing. It is not 0, so the script fails, and no row says so. 6 tried and failed |
 | `second/operator` | 1 to 5 | |
-| `second/fixes-bills` | 2, 4 to 6, 9 | 1 narrowed: news that comes late. 3 narrowed, as `guards` 1. 7 narrowed, as K36. 8 tried and failed |
-| `second/fixes-ring` | 3, by undoing the fix of K41 | 1 narrowed: it still waits after a crash. 2 narrowed, as `second/fixes-bills` 1 |
+| `second/fixes-bills` | 1, 2, 4 to 6, 9 | 3 narrowed, as `guards` 1. 7 narrowed, as K36. 8 tried and failed |
+| `second/fixes-ring` | 2. 3, by undoing the fix of K41 | 1 narrowed: it still waits after a crash |
 | `second/fixes-store` | 1 | |
 | `second/fixes-text` | 1 to 10 | |
 
@@ -86,10 +86,10 @@ These testers' scripts are not kept here.
 | `clients` | 1, 4 to 8 | 2 narrowed: a resume after 5 s. 3 narrowed: a cache that only another tool filled |
 | `core` | 1, 2 | 3 not reached |
 | `operator` | 1 to 6 | |
-| `fixes-bills` | 1 and 3, by undoing changes, so two older bugs are back | 2 narrowed: `recover` before the others join, or no backup |
+| `fixes-bills` | 1, by undoing the fix of `second/fixes-bills` 8. 3 | 2 narrowed: every witness is written off or left unnamed |
 | `fixes-guards` | 1, 2, by undoing the fix of K5 | |
-| `fixes-hosts` | 1 | 2 not reached |
-| `fixes-loads` | 1 to 3, 6 | 4 and 5 not reached |
+| `fixes-hosts` | 2 | 1 narrowed, as `core` 3 for 0.9.0 |
+| `fixes-loads` | 1 to 4, 6 | 5 not reached, as `core` 3 |
 | `fixes-sched` | 1, 2 | |
 | `fixes-store` | 1 to 4 | 5 narrowed: with no reboot it is K1, so the script fails |
 | `fixes-text` | 1 and 2, by undoing changes. 3, 4 | |
