@@ -10,7 +10,7 @@ K numbers are from the round's list of known bugs, and ids such as S1 from its l
 
 | Limit | The fix, and why the limit's argument does not rule it out |
 |---|---|
-| K1: an old snapshot of the store goes unnoticed | [The two worlds](../bugs/store/snapshot-that-no-node-in-reach-outdates.md) hold for an `unload`, which must succeed with any hosts down (B5). They do not hold for an export, which is final once the nodes in touch have its mark, even a minority: **always demanding half** would close that, and refuse a stopped cluster's last bill until `forget`. Nor is a repeated number impossible to prevent: [that fix worked, and was undone](../bugs/store/checksum-restore-goes-unnoticed.md) for its ten-digit numbers |
+| K1: an old snapshot of the store goes unnoticed | [The two worlds](../bugs/store/snapshot-that-no-node-in-reach-outdates.md) hold for an `unload`, which must succeed with any hosts down (B5). They do not hold for an export, which was final once the nodes in touch had its mark, even a minority: **always demanding half** would close that, and [has since been built](../bugs/usage/export-ahead-of-its-mark.md). Nor is a repeated number impossible to prevent: [that fix worked, and was undone](../bugs/store/checksum-restore-goes-unnoticed.md) for its ten-digit numbers |
 | K24: a stream that loses its ring and its gateway is silent | **A third node could keep each transcript.** Nothing was built. It is a delay, and the answer and bill are right |
 | K29: late thinking is content | It is impossible after text, where a block and an example of one are the same tokens. But `<think>a</think><think>b</think>12` also gives its second block as content, though no text precedes it. **The rule for a first block could apply again there,** in the reader, the grammar and the budget |
 | K33: a stolen gateway credential plants keys | Binding a free key is a gateway's job, but overruling a binding after `recover` is not. **Signed logs, whose unsigned entries only refuse,** would end that. Its entry says "impossible", and also that these were not built |
@@ -75,7 +75,7 @@ The promises are frozen at 0c798839, so a limit that is new since then is an ope
 | Old copies of the store, lost keys, a key's 410, and a swap's last drain | Narrower than before |
 | Three limits of schemas, and the restart on a full btrfs | Gone. What is left of the first three is in the known issues |
 
-These two were open with no row. This review gave each a row and a README line. **Neither has an expected failure yet.**
+These two were open with no row. This review gave each a row and a README line. Each now has an expected failure too, and the first has been [narrowed](../bugs/store/primary-lacks-its-last-second.md).
 
 | Bug | Promise |
 |---|---|

@@ -1,8 +1,8 @@
 # What became of each bug
 
-A model that wrote none of ringserve made this list at c3fd1735, from the [bugs' entries](../bugs/README.md), the
-[known issues](../../docs/reference/known-issues.md) and the tests. It checked that the tests which those entries name exist, and which are
-expected to fail. It reran no find's script, and took out no fix to see its test fail. "Narrowed" means that the rest is open.
+A model that wrote none of ringserve made this list at 98f99432, from the [bugs' entries](../bugs/README.md), the
+[known issues](../../docs/reference/known-issues.md) and the tests. It checked at c3fd1735 that the tests which those entries name exist, and which are
+expected to fail. For later fixes it read the entries and the known issues. It reran no find's script, and took out no fix to see its test fail. "Narrowed" means that the rest is open.
 
 ## The known bugs of 0.8.0
 
@@ -10,7 +10,7 @@ The K numbers are from a list that is not kept here. It has none from 80 to 89. 
 
 | Outcome | Bugs |
 |---|---|
-| Fixed | K6 (a load failed after its loader's crash), K8 (a standby failed a load), K9 (a second halt), K20 and K54 (CI's refusals), K23 (a full btrfs), K27 (a role that cannot see replicas), K28 (`recover` undid a `replace`), K31 (the checksum), K37 (made-up event ids), K39 (a hung leader behind one address), K40 (the ledger's death), K42 (lists that were ended), K43 (a zombie server), K45 (a slow ring's capacity), K47 (the known issues' false claim), K60 and K61 (loosened tests), K72 (a key lost with its store and gateway) |
+| Fixed | K6 (a load failed after its loader's crash), K8 (a standby failed a load), K9 (a second halt), K20 and K54 (CI's refusals), K23 (a full btrfs), K25 (a report ahead of its mark), K27 (a role that cannot see replicas), K28 (`recover` undid a `replace`), K31 (the checksum), K37 (made-up event ids), K39 (a hung leader behind one address), K40 (the ledger's death), K42 (lists that were ended), K43 (a zombie server), K45 (a slow ring's capacity), K47 (the known issues' false claim), K60 and K61 (loosened tests), K72 (a key lost with its store and gateway) |
 | Narrowed | See the next table |
 | Tried and failed | K21, K57 and K58 (late prompts and learnt costs), K41 (a load waits for a hung host's room), K76 (a failed disk refuses keys) |
 | Impossible, or a price | K13, K22, K36, K69, K90 to K93, K95 to K98, K100 to K102. Also K59 (a dead standby looks like one that restarts) and K62 (the checker's old rule was wrong) |
@@ -19,7 +19,7 @@ The K numbers are from a list that is not kept here. It has none from 80 to 89. 
 
 | Narrowed | What is left |
 |---|---|
-| K1, K25, K63 | A snapshot passes while most nodes know nothing later, and an export is final on a minority's marks if no more are in touch. The simulator keeps its eight excuses, one of them narrower |
+| K1, K63 | A snapshot passes while most nodes know nothing later. The simulator keeps its eight excuses, one of them narrower |
 | K3 | No row counts twice. A resend through a gateway that was written off can add nothing to its bill |
 | K5 | A host can falsify any ring's usage: two fixes failed. A gateway can ask as any tenant, and nameless credentials still work |
 | K7, K12 | Ten starved rings on one machine recover, and spend no standby. The large fleet was not run again, and refusals can last for minutes |
@@ -27,7 +27,7 @@ The K numbers are from a list that is not kept here. It has none from 80 to 89. 
 | K15 | A fall in demand of under a tenth awaits the timed lift |
 | K16 | A light tenant is on time in a reload. A large one is still late, and a fix failed |
 | K17, K56 | A ring that stays stopped refuses after its 200, and one prompt of 162 waits over 20 s |
-| K26 | The last primary may lead on a disk that lacks its last second |
+| K26 | The last primary may lead on an old disk if the replica that knows better is late |
 | K29, K30 | Second blocks, some late ones, and past thoughts that end in mid-sentence |
 | K32, K70 | A store that goes after a key's lookup leaves rows. A gateway that dies after its binding leaves a 410 |
 | K34, K35 | A leaked key counts for nodes that have not joined since the rotation. Certificates never expire, and a plan's hosts get its URL's credentials |
@@ -95,10 +95,20 @@ These testers' scripts are not kept here.
 | `fixes-text` | 1 and 2, by undoing changes. 3, 4 | |
 | `fixes-weights` | 1 | 2 narrowed: a source with no times is still refused, on purpose |
 
+The last testers of 0.10.0 were still at work when this was written.
+
+| Part | Fixed | Otherwise |
+|---|---|---|
+| `last-clients` | 2, 5 | 1 narrowed: mirrors whose ages hide the gap. 3 and 4 not reached |
+| `last-core` | 1 | |
+| `last-operator` | 1, 3 | 2 narrowed, as K26. 4 narrowed: a ring with no host in contact |
+| `last-fixes-hosts` | | 1 not reached |
+
 ## With no entry
 
 | Bugs | What the journal has |
 |---|---|
+| `last-clients` 3 and 4, `last-fixes-hosts` 1 | Nothing at that commit, and no row |
 | For 0.9.0, `fixes-store` 3 | Nothing. Only the changelog has its step |
 | For 0.9.0, `clients` 5 and `core` 6 | A line in other bugs' entries, which do not name these finds: [the key log](../bugs/resends/fast-clock-deleted-the-key-log.md), [the head](../bugs/admission/choices-of-long-prompts-freeze-head.md). Each has a test |
 | For 0.9.0, `fixes-loads` 2, 3, 5 and 7 | A paragraph in the entry of the fix that caused or missed each |
