@@ -6,8 +6,12 @@ h2 returned, and was idle while west was down for a lost host. It is still open.
 
 **Cause.** `standbys.returning` offers a host only to the ring that it left.
 
-**No fix was attempted.** By the code, offering it to the other rings is not enough. Once h2 has west's stages, `as_placed` gives it
-back to east, finds no standby for west's lost host, and refuses the written plan. Across models, the second plan never names h2,
-and a stage moves only to a host that its plan or the operator names.
+**Tried, and undone.** In [the patch](../../experiments/borrowed-standby.patch), a ring that is down borrows the host from another ring of its
+plan, and the next load of the written plan gives it back. The script for rings passed, and so did the tests of standbys. But the simulator's
+seed 85 then broke promise 3: the checker allows a ring only its own hosts and standbys, and h1 was neither. The fix would have needed a
+weaker check. Across models it did nothing, since the second plan never names h2.
+
+**Not tried.** The loader could move east back to h2, and so free h5. That keeps every stage where its plan allows, across models too,
+but it moves a sound ring.
 
 **Test.** `test_a_returned_host_stands_by_for_every_ring_that_shared_its_stand_in` is expected to fail.
