@@ -225,6 +225,7 @@ and not all of those have an entry.
 - [A second restart of the loader cancelled the jump in numbers](store/second-restart-repeats-a-generation.md)
 - [Slow commits kept the loader's timers from running out](store/slow-commits.md)
 - [A replica that lacked confirmed commits was promoted](store/stale-replica-is-promoted.md)
+- [The member that the store waited for deleted its own data](store/awaited-member-wipes-itself.md)
 - [The last primary led on a disk that lacked confirmed commits](store/primary-lacks-its-last-second.md)
 - [A store that was stopped in good order needed its last primary](store/stopped-store-needs-its-last-primary.md)
 - [`load` said "saved", and `backup` succeeded, with the store's files gone](store/store-files-deleted.md)

@@ -195,3 +195,22 @@ def test_a_crashed_primary_that_is_behind_a_replica_gives_up_its_lock(monkeypatc
     monkeypatch.setattr(disk, "publish", lambda *told: said.append(told[-1].is_empty))
     last_second.wait_if_behind(None, None, "last", ["last", "ahead"], None, tmp_path)
     assert (keys, said) == ({}, [True])
+
+
+@pytest.mark.parametrize("role", ["replica", "primary"])
+def test_a_member_copies_no_heir_that_has_yet_to_be_promoted(monkeypatch, role):
+    rows = ["last replica running", "heir leader running", "other quorum_standby streaming"]
+    members = [dict(zip(("name", "role", "state"), row.split(), strict=True)) for row in rows]
+    asked, looks = [], iter(range(2 * patroni.STUCK_LOOKS))
+
+    def ask(host, port, path, body=None):
+        asked.append(path)
+        return {"members": members, "role": role, "timeline": 1, "xlog": {"location": 5}}
+
+    monkeypatch.setattr(etcd, "read", lambda *_: {"leader": "heir"})
+    clock = SimpleNamespace(sleep=lambda _: next(looks), monotonic=lambda: 0)
+    monkeypatch.setattr(patroni, "time", clock)
+    written = SimpleNamespace(is_set=lambda: True, clear=lambda: None)
+    with pytest.raises(StopIteration):
+        patroni.watch(SimpleNamespace(ask=ask), "last", pytest.fail, written)
+    assert ("/reinitialize" in asked) == (role == "primary")

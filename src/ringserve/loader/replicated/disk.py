@@ -82,7 +82,7 @@ def look(state_dir: Path) -> Report:
     return Report(Health.SOUND if has_room else Health.NEARLY_FULL, is_empty, server=server)
 
 
-def _primary_place(asker: Asker, hosts: Sequence[str]) -> tuple[int, int] | None:
+def primary_place(asker: Asker, hosts: Sequence[str]) -> tuple[int, int] | None:
     with suppress(NoAnswerError, KeyError):
         said = asker.ask(old_primary.read_keys(asker, hosts)["leader"], PATRONI_PORT, "/patroni")
         if said["role"] == "primary":  # One that only has the lock is not promoted yet.
@@ -109,7 +109,7 @@ def probe(asker: Asker, host: str, hosts: Sequence[str], state_dir: Path) -> thr
             report = found.get()
             if report.server != server:
                 joined_at, server = None, report.server
-            joined_at = joined_at or _primary_place(asker, hosts)
+            joined_at = joined_at or primary_place(asker, hosts)
             with suppress(NoAnswerError):
                 publish(asker, host, hosts, replace(report, joined_at=joined_at))
 

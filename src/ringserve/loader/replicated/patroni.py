@@ -94,6 +94,9 @@ def watch(
             if unwritten >= SILENT_LOOKS and _others_do_better(asker, cluster, host):
                 return "disk"
             place = stuck_at(cluster, host)
+            # An heir is listed as the leader even while it waits for this member's commits.
+            if place and not disk.primary_place(asker, [e["name"] for e in cluster["members"]]):
+                place = None
             stuck = [*(each for each in stuck if each == place), place] if place else []
             if len(stuck) >= STUCK_LOOKS:
                 stuck = []
