@@ -18,6 +18,7 @@ OLD_SPARES = (
     f'mkdir -p "$0/usage/log" && for n in $(seq {MIN_SPARES}); '
     f'do fallocate -l {SPARE_BYTES} "$0/usage/$n.spare"; done'
 )
+OLD_INDEXES = 'for each in journal ledger keys; do echo old > "$0/$each.sqlite-shm"; done'
 BEFORE = {"upgraded": OLD_SPARES, "compressed": 'btrfs property set "$0" compression zstd'}
 
 
@@ -63,8 +64,9 @@ def test_a_stage_serves_on_when_its_btrfs_is_full(btrfs, machines, monkeypatch, 
     assert_billed(machines, got)
 
 
-def test_a_loader_unloads_when_its_btrfs_is_full(btrfs, machines, monkeypatch):  # noqa: F811
-    moved = f'cp -a "$0" "$0.made" && {BTRFS} && cp -a "$0.made/." "$0"'
+@pytest.mark.parametrize("before", ["true", OLD_INDEXES], ids=["new", "after a crash"])
+def test_a_loader_unloads_when_its_btrfs_is_full(btrfs, machines, monkeypatch, before):  # noqa: F811
+    moved = f'cp -a "$0" "$0.made" && {BTRFS} && cp -a "$0.made/." "$0" && {before}'
     monkeypatch.setattr(conftest, "SMALL_DISK", f'{moved} && exec "$@"')
     machines.small_disks = {"l1"}
     keys = machines.write_api_keys({"acme": KEY})

@@ -13,7 +13,7 @@ import socket
 import sqlite3
 import time
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -396,6 +396,10 @@ class Database:
                 log.flush()
                 os.fsync(log.fileno())
             os.link(spare, _log_of(path))
+        if not self._alone and in_place.is_lacking(Path(f"{path}-shm")):
+            # A crash has left an index that copies on write. Closing removes it, if nobody reads.
+            with closing(sqlite3.connect(path)) as first:
+                first.execute("SELECT 1 FROM sqlite_master")
         connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
         try:
             if self._alone:  # The log's index is then kept in memory, and not in a new file.
