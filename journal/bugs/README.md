@@ -411,6 +411,7 @@ and not all of those have an entry.
 
 ## Admission and tenants' shares
 
+- [A tenant's new requests take the places of its cut streams](admission/cut-stream-loses-its-place.md)
 - [A burst of short prompts froze the head](admission/burst-freezes-head.md)
 - [A canary doubled a tenant's limits](admission/canary-doubles-limits.md)
 - [Choices of a long cached prompt froze the head](admission/choices-of-long-prompts-freeze-head.md)
@@ -553,6 +554,8 @@ and not all of those have an entry.
 - [A message that was continued after `<tool_call>` finished with `length`](models/continued-call-finished-with-length.md)
 - [After a continued call, the next one passed for the whole answer](models/continued-call-dropped-from-a-pair.md)
 - [A model that cannot think answered nothing after a `thinking` block](models/continued-thought-hid-the-answer.md)
+- [A template that dropped a continued thought dropped its `<think>` too](models/dropped-thought-drops-the-tag.md)
+- [A model whose tags are plain text starts a continued thought again](models/continued-thought-starts-again.md)
 - [Numbers that a mask still mishandles (open)](models/numbers-that-a-mask-mishandles.md)
 - [An overlapping oneOf was taken for anyOf in keys](models/one-of-in-keys.md)
 - [A past `thought</think>answer` kept its thought in the prompt](models/past-thought-with-no-opening-tag.md)
@@ -681,6 +684,8 @@ and not all of those have an entry.
 - [A model that was republished during `load` served half old and half new](weights/half-old-half-new.md)
 - [A source that sat half uploaded was loaded as it was](weights/half-uploaded-source.md)
 - [Behind two equal mirrors, a half upload was loaded](weights/half-upload-behind-mirrors.md)
+- [Bytes that were damaged on their way from a bucket were pinned](weights/damage-on-the-way-from-a-bucket.md)
+- [A file that one mirror lacked was left out of the model](weights/file-that-one-mirror-lacks.md)
 - [The loader's hung disk stalled `load --manifest`](weights/hung-disk-stalls-a-manifest.md)
 - [A folder that was put back was never offered](weights/late-folder.md)
 - [A supplier that had not heard of a load denied having its weights](weights/leader-offers-an-older-generation.md)

@@ -183,3 +183,17 @@ def test_a_thinking_block_stays_open_only_if_the_model_thinks(tmp_path, switch, 
     begun = {"role": "assistant", "content": [{"type": "thinking", "thinking": "So"}]}
     text = prompt(model, [*HI, begun], continue_final_message=True, reasoning_effort=effort)
     assert text.endswith("<think>So") == goes_on
+
+
+@pytest.mark.parametrize("thinking", [None, {"type": "disabled"}])
+def test_a_thought_that_the_template_drops_leaves_the_prompt_as_it_was(tmp_path, thinking):
+    def asked(*more):
+        body = {"messages": [*HI, *more], "max_tokens": 9, "thinking": thinking}
+        ready = prepare(parse(json.dumps(body).encode()), tokenizer, 8192, bytes(16))
+        return tokenizer.decode(ready.tokens.tolist()), ready.style.thinking.opened
+
+    template = "{% for m in messages %}[{{ m.role }}]{{ m.content }}{% endfor %}"
+    template += "{% if add_generation_prompt %}[assistant]<think>\n{% endif %}"
+    tokenizer = scripted(tmp_path, ["<:>"], template=template).tokenizer
+    begun = {"role": "assistant", "content": [{"type": "thinking", "thinking": "So"}]}
+    assert asked(begun) == asked()

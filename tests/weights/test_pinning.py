@@ -30,7 +30,7 @@ from ringserve.protocol.plan.file import make_manifest, read_plan
 from ringserve.protocol.plan.values import PlanError
 from tests.backends import mock_hub
 from tests.backends.models import tiny_model
-from tests.weights.sources import ACCESS_KEY, SECRET_KEY, Web, by_content, s3_server, streamed
+from tests.weights.sources import ACCESS_KEY, SECRET_KEY, Web, by_content, rot, s3_server, streamed
 
 LONG_AGO = 1_000_000_000
 ETAGS = pytest.mark.parametrize(
@@ -244,6 +244,42 @@ def test_mirrors_with_equal_etags_and_times_give_no_mixed_model(tmp_path, web, p
     web.folder, web.admits = Mirrors(), count_reads
     with pytest.raises(PlanError, match="changed while the model was being read"):
         read_plan(plan(web.url))
+
+
+def test_a_file_that_one_mirror_lacks_is_not_left_out(tmp_path, web, plan):
+    web.folder, web.refusal, asked = release(tmp_path / "v1"), 404, count()
+    (web.folder / "chat_template.jinja").write_text("{{ messages }}")
+    # Its first two requests happen to reach the mirror that lacks it.
+    web.admits = lambda request: request.path != "/chat_template.jinja" or next(asked) % 3 == 2
+    done = command("plan", "manifest", plan(web.url))
+    assert done.returncode == 1 and "chat_template.jinja changed while" in done.stderr
+
+
+@pytest.mark.parametrize("is_md5", [True, False])
+def test_damage_on_the_way_from_a_bucket_is_not_pinned(tmp_path, web, plan, monkeypatch, is_md5):
+    whole = read_plan(plan(release(tmp_path / "v1")))[1].bare
+    shard = shutil.copytree(tmp_path / "v1", tmp_path / "bad" / "v1") / "model-0.safetensors"
+    rot(shard)
+    reads, this = count(), threading.local()
+
+    class Network:
+        def __truediv__(self, name):
+            return shard if getattr(this, "damages", False) else tmp_path / name
+
+    class Handler(web.RequestHandlerClass):
+        def do_GET(self):
+            this.damages = self.path.endswith(shard.name) and not next(reads)
+            super().do_GET()
+            this.damages = False
+
+    web.folder, web.RequestHandlerClass = Network(), Handler
+    web.etag = lambda path: by_content(tmp_path / "v1" / path.name)[:: 1 if is_md5 else -1]
+    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
+    done = command("plan", "manifest", path := plan(f"s3://{ACCESS_KEY}:{SECRET_KEY}@v1"))
+    assert done.returncode == 1 and shard.name in done.stderr
+    sent = web.sent
+    assert pinned_by_command(path) == whole
+    assert web.sent - sent == shard.stat().st_size * (1 if is_md5 else 2)
 
 
 def test_a_server_that_ignores_ranges_can_be_pinned(tmp_path, web, plan):

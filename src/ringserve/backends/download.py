@@ -27,7 +27,7 @@ from ringserve.backends.remote import MissingError, RefusedError, Source, Versio
 UPLOAD_PART_BYTES = 8 << 20
 """The AWS tools upload in such parts, and S3 makes an ETag from the parts' hashes."""
 LOOKS = 16
-"""A file outside a bucket is asked about this often, to find mirrors that give it other times."""
+"""A file outside a bucket is asked about this often, to find mirrors that differ on it."""
 SAMPLES = 32
 SAMPLE_BYTES = 4096
 _md5 = partial(hashlib.md5, usedforsecurity=False)
@@ -160,9 +160,12 @@ class _Download:
         if not receipt or now != receipt.version:
             self._reused.discard(name)
         if not (receipt and now and (version := receipt.version).may_equal(now)):
-            return not (receipt or now)
+            looks = range(0 if self._source.is_bucket else LOOKS)  # Another mirror may have it.
+            return not (receipt or now or any(self._version(name) for _ in looks))
         if version.names_content:
-            return True
+            # Bytes can be damaged on their way. Encryption and other part sizes give other ETags.
+            is_sound = name in self._reused or version.etag in likely_etags(self._files / name)
+            return is_sound or self._reads_alike(name, receipt, set())
         seen = {version, now, *(self._version(name) for _ in range(LOOKS))}
         if len(seen) > 1:
             self._reused.discard(name)

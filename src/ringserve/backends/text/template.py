@@ -15,6 +15,7 @@ import datetime
 import json
 import re
 from collections.abc import Callable
+from contextlib import suppress
 from itertools import chain
 from typing import Any, NoReturn
 
@@ -152,6 +153,7 @@ class ChatTemplate:
         if any(chat.variables.get(name) is False for name in _THINKING_SWITCHES):
             chat = replace(chat, may_think=False)
         text = self._render_open(chat) if chat.continue_final_message else self._render_whole(chat)
+        chat, text = self._as_new_turn(chat, text) or (chat, text)
         think, thought = self._think_tags
         thinks = chat.add_generation_prompt and text.rstrip().endswith(think)
         for name, value in chat.variables.items():
@@ -165,6 +167,21 @@ class ChatTemplate:
         elif self._thinks_unasked and chat.add_generation_prompt and not chat.may_think:
             text += "" if text.rstrip().endswith(thought) else f"{think}\n\n{thought}\n\n"
         return text
+
+    def _as_new_turn(self, chat: Chat, text: str) -> tuple[Chat, str] | None:
+        """A template that drops a continued thought also drops the tag with which it opens one.
+
+        A model that always thinks would then give its next thought as its answer.
+        """
+        earlier = chat.messages[:-1]
+        if chat.begun or not (chat.begun_thought and earlier):
+            return None
+        asking = replace(chat, messages=earlier, add_generation_prompt=True)
+        with suppress(PromptError):
+            asked = self._render_whole(asking)
+            if asked.removeprefix(text).strip() == self._think_tags[0]:
+                return asking, asked
+        return None
 
     def _render_open(self, chat: Chat) -> str:
         """End the prompt where the last message's text ends, which a tag marks."""

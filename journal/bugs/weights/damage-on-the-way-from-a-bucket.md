@@ -1,0 +1,17 @@
+# Bytes that were damaged on their way from a bucket were pinned
+
+A lead of an independent tester, a model: part `last-clients`.
+
+**How it showed.** A mock of S3 changed eight bytes of one download, under the right ETag. The command pinned those bytes.
+
+**Cause.** The ETag was compared only with the bucket's later ETag, and never with the bytes.
+
+**Fix.** A new download is compared with its ETag. A difference proves nothing, since encryption and other part sizes give other ETags.
+So such a file is read again, and refused if the two reads differ.
+
+**Test.** `test_damage_on_the_way_from_a_bucket_is_not_pinned`.
+
+**Cost.** Each new file is hashed once more. Under KMS, or with parts other than 8 MiB, it is downloaded twice. A cached file is neither.
+
+**Not covered.** Damage that is the same in both reads looks like an encrypted object. A file is also not compared if its command
+was ended between its download and the check, since the next command finds it in the cache.
