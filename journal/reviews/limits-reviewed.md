@@ -12,7 +12,6 @@ K numbers are from the round's list of known bugs, and ids such as S1 from its l
 |---|---|
 | K1: an old snapshot of the store goes unnoticed | [The two worlds](../bugs/store/snapshot-that-no-node-in-reach-outdates.md) hold for an `unload`, which must succeed with any hosts down (B5). They do not hold for an export, which was final once the nodes in touch had its mark, even a minority: **always demanding half** would close that, and [has since been built](../bugs/usage/export-ahead-of-its-mark.md). Nor is a repeated number impossible to prevent: [that fix worked, and was undone](../bugs/store/checksum-restore-goes-unnoticed.md) for its ten-digit numbers |
 | K24: a stream that loses its ring and its gateway is silent | **A third node could keep each transcript.** Nothing was built. It is a delay, and the answer and bill are right |
-| K29: late thinking is content | It is impossible after text, where a block and an example of one are the same tokens. But `<think>a</think><think>b</think>12` also gives its second block as content, though no text precedes it. **The rule for a first block could apply again there,** in the reader, the grammar and the budget |
 | K33: a stolen gateway credential plants keys | Binding a free key is a gateway's job, but overruling a binding after `recover` is not. **Signed logs, whose unsigned entries only refuse,** would end that. Its entry says "impossible", and also that these were not built |
 | K76: a gateway whose disk fails refuses keyed requests | One attempt failed, since it allowed a second answer. **A second gateway's confirmed copy** is sound by the entry's own account. The gain is small, as that gateway could answer instead |
 | K99: lost power or dropped writes lose rows | A destroyed disk is impossible to read. With the disk intact, **syncing each step's record** would keep a stage's rows, at [about 0.2 ms a stage and token](../bugs/usage/storage-dropped-writes-in-silence.md) on a quick disk. The other objection, that a stalled disk would stop every answer, lapsed when records began to spill to memory |
@@ -21,6 +20,7 @@ K numbers are from the round's list of known bugs, and ids such as S1 from its l
 
 | Limit | Reason |
 |---|---|
+| K29: late thinking, or a second block, is content | After text, a block and an example of one are the same tokens. The review proposed the first block's rule for a block right after it. [That patch](../bugs/models/thinking-after-text.md) was built later, and lost the text of answers that begin by showing the tags |
 | `loader` 7: a source with no hashes for ETags is read again | [The patch](../bugs/weights/model-is-read-again.md) let a stale manifest pass, and a load that leaves a tensor unread cannot know that it changed. So one read for each command is the price of refusing wrong weights, and "about one copy" (W4) stays broken. The further copy for new weights is not forced, and sparing it was not tried |
 
 ## The price of a stronger promise

@@ -334,6 +334,20 @@ def test_thinking_after_a_colon_comes_back_apart(tmp_path):
     assert choice(model)["message"].get("reasoning") == "Hm."
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an answer can begin by showing one")
+def test_a_second_block_of_thinking_is_hidden_too(tmp_path):
+    model = scripted(tmp_path, ["<:>", "<think>a</think>", "\n<think>b</think>", "12"])
+    assert choice(model, include_reasoning=False)["message"]["content"] == "12"
+
+
+@pytest.mark.parametrize(
+    "shown", [r"<think>[\s\S]*?</think>", "<think>\nYour reasoning\n</think>\nYour answer"]
+)
+def test_an_answer_that_shows_the_tags_right_after_its_thinking_is_whole(tmp_path, shown):
+    model = scripted(tmp_path, ["<:>", "<think>They want the format.</think>", "\n\n" + shown])
+    assert choice(model, include_reasoning=False)["message"]["content"] == shown
+
+
 def test_a_malformed_first_call_shows_though_only_one_call_is_allowed(tmp_path):
     model = Model(tmp_path, "hermes")
     asked = prepared(model.tokenizer, "chat", HI, parallel_tool_calls=False)

@@ -18,8 +18,8 @@ Not holding the block would hide the rest of an answer, and its calls, after a s
 model thinks or shows the tags, so no reader is right for both. It stays text, and no call in it is made.
 
 **Tests.** `test_thinking_that_follows_some_text_comes_back_apart`, `test_late_thinking_comes_apart_by_every_api_and_a_shown_block_stays`,
-and on real processes `test_a_draft_in_late_or_continued_thinking_is_not_made`. `test_thinking_after_a_colon_comes_back_apart` is
-expected to fail.
+and on real processes `test_a_draft_in_late_or_continued_thinking_is_not_made`. `test_thinking_after_a_colon_comes_back_apart` and
+`test_a_second_block_of_thinking_is_hidden_too` are expected to fail.
 
 **Cost.** Late thinking is not streamed. A bare example block right after an answer's first sentences is taken for thinking.
 
@@ -31,3 +31,23 @@ no rule about wording. The expected failure passed, but `Put it between <think> 
 block in backticks vanished. A tokenizer gives a mention the same id as a real tag, so that is also how a model has learnt to write one.
 The template cannot judge either: those that drop thinking cut at any closing tag. Taking such a block for thinking loses an answer's
 text, and leaving it loses nothing, so it stays. All models here were scripted, since no trained thinking model was available.
+
+**Tried: a second block with no text before it.** A model that [reviewed the limits](../../reviews/limits-reviewed.md) saw that the rule
+for a first block could apply again in `<think>a</think>\n<think>b</think>12`. [A patch](../../experiments/second_block_of_thinking.patch)
+did so in the reader, continued messages, the grammar and the budget. It held the block until it closed, and took a tag before a space
+or punctuation for a mention. That answer then gave `12`, the budget closed the second block, and the grammar's seeded property held with
+such blocks added. But the patch lost text that is returned today:
+
+| What the model wrote after its thinking | The content |
+|---|---|
+| `<think>[\s\S]*?</think>`, a regular expression | Empty |
+| `<think>\nYour reasoning\n</think>\nYour answer`, the format | `Your answer` |
+| A Chinese sentence that begins with the opening tag, once the budget is spent | What the model says after a forced closing tag |
+
+Asking for a new line, a capital, a digit or a call after the tag, as for late thinking, saved the third. It still lost the first two,
+and missed `<think>b`. The second has just the form of a real block, so no rule about wording can save it. A thinking model begins every
+answer at that place, and taking a block there for thinking loses text, while leaving it loses none. So it stays, and
+`test_an_answer_that_shows_the_tags_right_after_its_thinking_is_whole` guards the first two.
+
+The patch is also unfinished: a message that is continued from just before or after the second opening tag is read wrongly. Its first
+grammar made a second block free, and then refused a call after a tag that never closed.
