@@ -283,6 +283,7 @@ and not all of those have an entry.
 - [The log of a gateway that restarted behind a partition was in no bill after a restore](usage/late-log-of-a-restarted-gateway.md)
 - [A late resend added nothing to its bill](usage/late-resend-added-nothing.md)
 - [A list's prompts count each other's rows as cached](usage/list-caches-itself.md)
+- [Lists wait too long for the rows that their prompts share](usage/lists-wait-for-their-lenders.md)
 - [The ledger could not read the tokens that 0.7.0 had logged](usage/logs-of-0-7-0-lost-their-tokens.md)
 - [The resend of a stream that waited 40 s states another cached count](usage/late-stream-s-resend-states-another-count.md)
 - [A report of a later period moves the usage that a rebuilt ledger awaits (open)](usage/later-report-moves-awaited-usage.md)

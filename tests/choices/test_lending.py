@@ -28,7 +28,17 @@ def branching(seed):
     return prompts[1:]
 
 
+def variants(count):
+    """Of one text, each with another block masked."""
+    return [
+        [90 if row // BLOCK_ROWS == masked else 65 for row in range(count * BLOCK_ROWS)]
+        for masked in range(count)
+    ]
+
+
 LISTS = {
+    "variants": variants(8),
+    "one ends where others part": [[65] * 32] * 3 + [[65] * 32 + [66] * 20, [65] * 33],
     "one opening": [[65] * 1000 + [end] for end in range(66, 74)],
     "equal": [[65] * 64] * 4,
     "the lender is last of many": [[65] * length for length in range(20, 260, 4)],
@@ -50,3 +60,30 @@ def test_a_list_ends_though_the_cache_holds_little_more_than_one_prompt(tiny, tm
     ring = Joined(tiny, tmp_path, cache_rows=640)
     body = {"prompt": branching(0) + branching(1), "n": 2, "max_tokens": 20, "seed": 1}
     assert ring.whole(body)["choices"] == ring.expected(body)["choices"]
+
+
+def seconds_to_answer(ring, lists):
+    """By the simulated clock, with all of them sent at once."""
+    began = ring.now
+    calls = [ring.post({"prompt": prompts, "max_tokens": 1, "seed": 1}) for prompts in lists]
+    while ring.running:
+        ring.run(0.01)
+    assert all(call.answer for call in calls)
+    return ring.now - began
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_list_of_variants_takes_no_trip_for_each(tiny, tmp_path, order):
+    ring = Joined(tiny, tmp_path)
+    ring.post({"prompt": variants(20)[::order], "max_tokens": 1, "seed": 1})
+    sessions = ring.head.work.sessions.values()
+    lenders = {each.lender for each in sessions} - {None}
+    assert len(sessions) == 20
+    assert [each.lender for each in lenders] == [None]
+
+
+def test_lists_that_await_their_openings_do_not_hold_up_each_other(tiny, tmp_path):
+    ring = Joined(tiny, tmp_path, sessions=1024, cache_rows=32768)
+    lists = [[[65 + n] * BLOCK_ROWS + [65 + end] for end in range(40)] for n in range(12)]
+    unshared = [[[65 + n, 65 + end] for end in range(40)] for n in range(12)]
+    assert seconds_to_answer(ring, lists) < 2 * seconds_to_answer(ring, unshared)

@@ -14,10 +14,13 @@ prompt needs its own room in the cache. That grows with the list, up to 128 time
 **Why no cheaper way gives 0.** Each executed row counts once, and `rows` is `prompt_tokens - cached_tokens + completion_tokens - choices`.
 So a count of 0 means that every prompt runs in full.
 
-**Fix.** When a list opens, each prompt gets a lender: the longer prompt that runs the last block which they share. It starts only
+**Fix.** When a list opens, each prompt gets a lender: the prompt that runs the last block which they share. It starts only
 once that block is back, and until then gives its turns to the lender. So the count is that of the prompts sent one at a time, longest
-first. The script's list is billed 14,000 every time. The script still calls any count above 0 a find, but the manual counts what
-other prompts of a list had computed.
+first. The script's list is billed 14,000 every time.
+
+**The script was wrong to want 0.** It quotes a sentence that 0cb5941c wrote and no release had. The manual of 0.8.0 promises only the
+formula for `rows`, and that each executed row counts once, and both hold. `list-bills-its-own-rows-as-cached-strict.py` replaces it.
+That wants the exact count and rows, in the answer and in the ledger, for each of three lists. It reports the bug on 0.9.0.
 
 **A second failure.** `experiments/borrowers_open_later.patch` opened a waiting prompt only at its lender's first token, like a
 later choice. Its tokens were then hidden from admission, so a tenant could pass its `cache_rows`.
@@ -25,5 +28,5 @@ later choice. Its tokens were then hidden from admission, so a tenant could pass
 **Test.** `test_a_list_has_the_cached_count_of_its_prompts_sent_one_by_one`, and on real processes
 `test_a_list_computes_its_common_opening_once`. They replace an expected failure that asked for 0.
 
-**Cost.** A list whose shared rows are not cached yet waits up to a trip round the ring for each level at which its prompts branch.
-It runs fewer rows. Speed was not measured. Evictions and other requests can still change what is cached, as for any request.
+**Cost.** A list whose shared rows are not cached yet waits up to a trip round the ring for each lender in turn, 7 at most.
+It runs fewer rows. The fix first caused [two delays](lists-wait-for-their-lenders.md). Evictions and other requests can still change what is cached, as for any request.

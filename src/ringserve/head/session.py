@@ -21,7 +21,7 @@ from ringserve.backends.answer import Ending
 from ringserve.backends.attachments import attachment
 from ringserve.head import digests
 from ringserve.head.reuse import Turn
-from ringserve.head.states import State
+from ringserve.head.states import AWAITS_PREFILL, State
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.ring import Lane
 from ringserve.protocol.sessions import Open, Share
@@ -251,6 +251,12 @@ class Session:
         ):
             session = lender
         return session
+
+    @property
+    def awaits_lender(self) -> bool:
+        """Whether it can neither start nor give its turn away, until some rows are back."""
+        first = self.runs_first
+        return first is not self and (first.state not in AWAITS_PREFILL or first.is_fetching)
 
     @property
     def started(self) -> bool:

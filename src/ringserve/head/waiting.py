@@ -57,15 +57,20 @@ class TenantQueue:
 
     def overdue(self, now: float) -> list[Session]:
         """The first few late prompts that have let others pass for long enough."""
-        start = self.index(Priority.LATE)
-        return self.sessions[start : min(self.index(Priority.LATE, now), start + LOOK_AHEAD)]
+        return self._first_few(self.index(Priority.LATE), self.index(Priority.LATE, now))
 
     def front(self, now: float) -> list[Session]:
-        front = self.sessions[:LOOK_AHEAD]
+        front = self._first_few(0, len(self.sessions)) or self.sessions[:1]
         if self.owed_rows <= 0 or self.is_pressed:
-            prompts = self.index(Priority.PROMPT)
+            prompts = bisect.bisect_left(front, (Priority.PROMPT, -math.inf), key=ORDER)
             front[prompts:prompts] = self.overdue(now)
         return front
+
+    def _first_few(self, start: int, end: int) -> list[Session]:
+        """Prompts that await a lender are passed over, or one list would hide all behind it."""
+        seen = map(self.sessions.__getitem__, range(start, min(end, start + MOST_LOOKS)))
+        free = (each for each in seen if not (each.lender and each.awaits_lender))
+        return list(islice(free, LOOK_AHEAD))
 
 
 class Waiting:
