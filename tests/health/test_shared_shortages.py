@@ -165,3 +165,25 @@ def test_a_host_goes_if_its_disk_alone_has_long_been_stalled(stalled_s, hosts):
         world[host].disk_stalled_s = seconds
     world.run(20)
     assert in_force(world)[1] == hosts
+
+
+def test_a_head_that_cannot_store_its_hand_over_is_not_waited_for():
+    world = loaded()
+    world["h1"].disk_stalled_s = 16
+    world.run(20)
+    assert in_force(world)[1] == "h7 h2 h3 h4"
+    assert not list(world["h1"].placements("outgoing"))
+
+
+def test_a_host_is_no_standby_until_its_disk_answers_again():
+    world = loaded()
+    world["h3"].disk_stalled_s = 16
+    world.run(20)
+    world["h3"].disk_stalled_s = 0  # It stores that it has left, and stalls again.
+    world.run(1)
+    world["h3"].disk_stalled_s = 16
+    world.run(120)
+    assert "h3" not in spares(world)
+    world["h3"].disk_stalled_s = 0
+    world.run(120)
+    assert "h3" in spares(world)

@@ -81,6 +81,7 @@ class Node:
     share_busy: float = 0.9
     starved: bool = False
     disk_stalled_s: float = 0
+    stored: int = 0
     stalled_s: float = 0
     """Of each of its stages."""
     bytes_per_s: float = 1e9
@@ -351,7 +352,8 @@ class World:
             trials, healthy = tuple(node.trials()), node.answering
             status = msgspec.structs.replace(status, trials=trials, healthy=healthy)
         else:
-            status = control.AgentStatus(self.now, sequence, *self._stages_and_reports(node))
+            node.stored = node.stored if node.disk_stalled_s else sequence
+            status = control.AgentStatus(self.now, node.stored, *self._stages_and_reports(node))
             neighbours, staged = tuple(self._neighbours(node)), tuple(node.staged())
             status = msgspec.structs.replace(status, neighbours=neighbours, staged=staged)
             status = msgspec.structs.replace(status, starved=node.starved)
@@ -408,9 +410,8 @@ class World:
         for _, _, outgoing, ring_id in node.placements("outgoing"):
             if outgoing.head == node.name:
                 healthy = all(self[host].up for host in outgoing.hosts)
-                reports.append(
-                    RingReport(ring_id, 0, healthy, running=int(node.busy), closed=not node.busy)
-                )
+                report = RingReport(ring_id, 0, healthy, running=int(node.busy), handed_over=True)
+                reports.append(msgspec.structs.replace(report, closed=not node.busy))
         return tuple(stages), tuple(reports)
 
     def _ready(self, node, ring_id):

@@ -37,6 +37,7 @@ class Stage:
     def mend(self):
         self.works.set()
         self.record._copier.submit(int).result()
+        self.record._flagger.submit(int).result()
 
     def end(self):
         self.record.close()
@@ -184,23 +185,73 @@ def test_rows_wait_for_a_flag_that_a_kill_could_cancel(story, tmp_path, new_stag
     story(tell)
 
 
-def test_no_row_is_spilled_while_the_last_flag_is_still_being_removed(
+def catch_up(stage, monkeypatch, rows):
+    stage.mend()
+    with monkeypatch.context() as patch:
+        patch.setattr(spilling, "PATIENCE_S", None)
+        stage.run(rows)
+
+
+def test_a_disk_that_stalls_as_a_flag_is_removed_gets_another_and_stops_no_row(
     story, tmp_path, new_stage, monkeypatch
 ):
+    thawed = threading.Event()
+    unlink = Path.unlink
+
+    def stalling(path, **options):
+        if path.suffix == ".behind":
+            thawed.wait()
+        unlink(path, **options)
+
     async def tell(world):
         world.disk = log.Disk(memory=tmp_path)
         async with world.agent() as reporter, reporter._in_round:
             stage = await new_stage(reporter)
             stage.run((1, 0, 0, 5))
-            stage.mend()
-            thawed = threading.Event()
-            stage.record._flagger.submit(thawed.wait)
-            with monkeypatch.context() as patch:
-                patch.setattr(spilling, "PATIENCE_S", None)
-                stage.run((1, 0, 5, 6))
+            monkeypatch.setattr(Path, "unlink", stalling)
+            catch_up(stage, monkeypatch, (1, 0, 5, 6))
             stage.works.clear()
-            assert not leaves_before(thawed, stage, (1, 0, 6, 7))
+            with ThreadPoolExecutor(1) as pool:
+                try:
+                    pool.submit(stage.run, (1, 0, 6, 7)).result(30)
+                    stage.record._flagger.submit(int).result(30)
+                    flags = set(tmp_path.glob("*/usage/*.behind"))
+                finally:
+                    thawed.set()
+            stage.end()
+            assert len(flags) == 2, "a kill would have left the removal as the last call"
+            assert len(flags.intersection(leftovers(tmp_path))) == 1
 
+    monkeypatch.setattr(log, "_mounts", lambda _: [1])
+    story(tell)
+
+
+@pytest.mark.parametrize("then", ["catches up", "stays behind", "dies"])
+def test_a_refused_flag_makes_a_crash_a_gap_only_while_rows_may_be_lost(
+    story, tmp_path, new_stage, monkeypatch, then
+):
+    async def tell(world):
+        world.disk = log.Disk(memory=tmp_path)
+        async with world.agent() as reporter, reporter._in_round:
+            scribe = reporter._scribe
+            stage = await new_stage(reporter)
+            stage.run((1, 0, 0, 5))
+            if then == "catches up":
+                catch_up(stage, monkeypatch, (1, 0, 5, 6))
+            if then == "dies":
+                stage.end()
+            else:
+                scribe.checkpoint(reporter._now(), reporter._now() + 1, [])
+            scribe.confirm(scribe.log.sync())
+            stage.end()
+        for spill in tmp_path.glob(f"{spilling.PREFIX}-*"):
+            spill.unlink()
+        async with world.loader(), world.agent():
+            rows, gaps = await world.usage()
+        assert (rows, gaps) == (6, "") if then == "catches up" else "h6 lost" in gaps
+
+    monkeypatch.setattr(spilling.SpillingRecord, "_raise_flag", refusing(errno.ENOSPC))
+    monkeypatch.setattr(log, "_mounts", lambda _: [])
     story(tell)
 
 

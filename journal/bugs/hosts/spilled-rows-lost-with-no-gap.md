@@ -14,15 +14,15 @@ at least 522 rows and no gap on a btrfs that had turned read-only, and 422 of 51
 
 **Fix.** Rows leave only if their loss would show. If the flag is refused, the stage removes its run's `intact`, which needs no room. If that is refused too,
 it goes on only on ext4 or XFS, where the mount that mends the volume leaves a gap by itself. Only those two may make the flag late.
-An agent checks its own records' flags, and a stage waits for
-the removal of the last flag before it spills again.
+An agent checks its own records' flags, and
+[a new flag does not wait for the removal of the last](second-stall-stops-a-stage.md).
 
 **Wrong guesses.** A frozen disk and an aborted ext4 already left a gap, and so does any reboot. A flag that is made at the thaw does no harm: it goes when the
 stage catches up or its record is released, and no record's name is used twice. A host that was killed 5 s after a thaw, and lost its memory, had no gap.
 
-**Tests.** The last seven in `tests/usage/test_spilling.py`, with a stand-in for the disk's faults.
+**Tests.** Most of the later ones in `tests/usage/test_spilling.py`, with a stand-in for the disk's faults.
 
-**Cost.** On any other file system, a disk that is frozen or read-only stops its stage again, and a standby takes over. After a refused flag, a later kill of that agent can leave a needless gap. One `stat` for each stage every 2 s.
+**Cost.** On any other file system, a disk that is frozen or read-only stops its stage again, and a standby takes over. After a refused flag, a kill of that agent leaves a needless gap [until the disk has caught up](once-full-disk-makes-a-gap.md). One `stat` for each stage every 2 s.
 
 **What remains.** Rows that never came round the ring go
 unseen if the flag is refused, memory is emptied within the 2 s before the agent opens the spill, and the agent outlives the stage. That test is expected to fail.

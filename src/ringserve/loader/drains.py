@@ -91,7 +91,9 @@ def handed_over(review: Review, ring: LiveRing) -> bool:
     """Whether this is an outgoing placement whose head has heard so, and takes no more requests."""
     in_force = review.state.live[ring.id.generation].rings[ring.id.ring]
     head = review.fleet.agents.get(ring.ring.head)
-    return in_force.outgoing is ring and head is not None and head.has(ring.sequence)
+    report = review.fleet.report(ring)  # A head whose disk is dead confirms no assignment.
+    has_heard = (head and head.has(ring.sequence)) or (report and report.handed_over)
+    return in_force.outgoing is ring and bool(has_heard)
 
 
 def limit_s(state: State, ring: LiveRing) -> float:

@@ -42,7 +42,7 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
             and (ring.served or ring.id in stranded)
             and host in returning(state, ring)
         ]
-        if not (agent and rings) or agent.problem:
+        if not (agent and rings) or agent.problem or agent.disk_stalled_s:
             continue
         attempt = ("spare", agent.link, agent.failed_proofs)
         repeats = max(review.fleet.times_given_up[host] - 1, 0)

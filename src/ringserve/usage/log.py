@@ -24,7 +24,7 @@ import struct
 import time
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -72,9 +72,14 @@ def is_ext4_or_xfs(folder: Path) -> bool:
     return bool(_mounts(folder))
 
 
-def forfeit(folder: Path) -> None:
-    """Keep the next run from calling this one whole, or raise `OSError`. It needs no room."""
+def forfeit(folder: Path, until: ExitStack) -> None:
+    """Keep the next run from calling this one whole, or raise `OSError`. It needs no room.
+
+    `Log.regain` undoes it, but not before `until` is closed.
+    """
     try:
+        until.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
+        fcntl.flock(descriptor, fcntl.LOCK_SH)
         for run in _runs_in(folder):
             if run.suffix:
                 (run / "intact").unlink(missing_ok=True)
@@ -228,6 +233,15 @@ class Log:
         """Whether some rows have no record but in memory, whose loss the next run could not see."""
         self._relies_on_memory = in_use
         self._mark_intact()
+
+    def regain(self, is_all_logged: Callable[[], bool]) -> None:
+        """Undo `forfeit`. The lock keeps a stage from forfeiting between the look and the mark."""
+        marker = self._own / "intact"
+        with suppress(OSError), ExitStack() as locked:
+            if self._is_marked_intact and not marker.exists():
+                locked.callback(os.close, _lock(self._folder))
+                if is_all_logged():
+                    marker.touch()
 
     def mark_closed(self) -> None:
         """Once this run's log durably says that the earlier ones are closed."""

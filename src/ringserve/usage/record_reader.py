@@ -51,6 +51,12 @@ class RecordReader:
     def ever_used(self) -> bool:
         return self.mapping.header[USED] > 0
 
+    def owes(self) -> bool:
+        mapping = self.mapping
+        mapping.remap()
+        has_dropped = mapping.header[DROPPED] != mapping.header[DROPPED_CONFIRMED]
+        return has_dropped or bool(np.any(mapping.marks[FIRST:] != mapping.confirmed[FIRST:]))
+
     def is_behind(self, witnessed: Marks) -> bool:
         """Whether it lacks something that its stage once wrote. Read the witness first."""
         mapping = self.mapping

@@ -42,7 +42,7 @@ from ringserve.usage.log import HARMLESS, Disk, Log
 from ringserve.usage.record import Label
 from ringserve.usage.record_reader import Ranges, RecordReader
 from ringserve.usage.spares import Spares
-from ringserve.usage.spilling import flag_of, spill_of
+from ringserve.usage.spilling import flags_of, spill_of
 
 STEP_S = 60
 """A busy run's checkpoints are at multiples of this, and at least as old, so that most requests
@@ -56,6 +56,10 @@ AT_ONCE = 2000
 FULL = errno.ENOSPC, errno.EDQUOT
 
 log = logging.getLogger(__name__)
+
+
+def _is_flagged(path: Path) -> bool:
+    return any(map(os.path.exists, flags_of(path)))
 
 
 class Scribe:
@@ -153,7 +157,7 @@ class Scribe:
         if spill := self._spills.pop(path, None):
             spill.close()
         memory = self._memory
-        for each in flag_of(path), spill_of(memory, path), witness.path_of(memory, path):
+        for each in *flags_of(path), spill_of(memory, path), witness.path_of(memory, path):
             with suppress(OSError):
                 each.unlink()
 
@@ -165,7 +169,7 @@ class Scribe:
 
     def _take_spills(self, now: float, ended: list[RecordReader]) -> None:
         for path in self._records.keys() - self._spills.keys():
-            was_flagged = os.path.exists(flag_of(path))  # A stage makes its spill before that.
+            was_flagged = _is_flagged(path)  # A stage makes its spill before that.
             if self._has_spill(path):
                 with suppress(ValueError, TypeError, msgspec.DecodeError):  # As good as lost.
                     self._spills[path] = RecordReader(spill_of(self._memory, path))
@@ -173,9 +177,14 @@ class Scribe:
                 self._append(Entry(now, follows_a_loss=True))
         for path in self._inherited.intersection(reader.path for reader in ended):
             # Safeguard: a lost spill is a loss
-            if path not in self._spills and flag_of(path).exists():
+            if path not in self._spills and any(map(Path.exists, flags_of(path))):
                 log.warning("the usage record %s lacks rows that were only in memory", path)
                 self._note_loss()
+
+    def _are_spills_logged(self) -> bool:
+        unopened = self._records.keys() - self._spills.keys()
+        owing = (spill.owes() for spill in self._spills.values())
+        return not (self._untaken or any(map(self._has_spill, unopened)) or any(owing))
 
     def _take_streams(self, folder: Path, closed: Closed) -> None:
         path = streams.path_of(self._memory, closed.run)
@@ -275,7 +284,7 @@ class Scribe:
         self._open.discard(path)
         # A stage that fails at every start must not use up the spares.
         reader = self._records.get(path)
-        has_spilled = path in self._spills or self._has_spill(path) or os.path.exists(flag_of(path))
+        has_spilled = path in self._spills or self._has_spill(path) or _is_flagged(path)
         if reader and not (reader.ever_used or has_spilled):
             self._release(path, is_used=False)
 
@@ -373,6 +382,7 @@ class Scribe:
         """Take the result of `log.sync`."""
         self.log.note_synced(synced)
         self._is_confirmed()
+        self.log.regain(self._are_spills_logged)
         if self.log.synced >= self._closing_end and not self.log.lost_through:
             runs = [closed.run for closed in self.log.unclosed.values()]
             self.log.mark_closed()

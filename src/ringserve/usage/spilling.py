@@ -10,12 +10,15 @@ on write. So the stage writes to a draft in its own memory, and a thread copies 
   and no spill names a gap. A stalled disk makes the flag when it wakes, even for a killed stage,
   which holds the record's lock until then. A network file system would not, so there rows wait.
 - A disk may refuse the flag too. The stage then has the whole run marked as not whole, or it fails.
+  The agent takes that back once no stage is behind, and every spill is logged.
+- The disk may stall again while a flag is being removed. So two names take turns, and the thread
+  that makes flags removes none.
 """
 
 import os
 import time
 from concurrent.futures import Future, wait
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -58,8 +61,8 @@ def spill_of(memory: Path, record: Path) -> Path:
     return memory / f"{PREFIX}-{record.stem}"
 
 
-def flag_of(record: Path) -> Path:
-    return record.with_suffix(".behind")
+def flags_of(record: Path) -> tuple[Path, Path]:
+    return record.with_suffix(".behind"), record.with_suffix(".again.behind")
 
 
 def open_record(path: Path) -> Record:
@@ -118,9 +121,11 @@ class SpillingRecord(Record):
         """The entries in which the disk is behind."""
         self._copying: Future[None] = Future()
         self._flags_late = log.is_ext4_or_xfs(path.parent)
-        self._lowering: list[Future[None]] = []
+        self._flag, self._next_flag = flags_of(path)
+        self._owning_up: list[Future[None]] = []
+        self._forfeit = ExitStack()
         self._retry_at = 0.0
-        self._flagger = Worker(disk.close)
+        self._flagger = Worker(self._let_go)
         self._copier = Worker(self._flagger.close)
 
     def close(self) -> None:
@@ -130,6 +135,10 @@ class SpillingRecord(Record):
             self._spill.close()
         super().close()
 
+    def _let_go(self) -> None:
+        self._forfeit.close()
+        self._disk.close()
+
     def add(self, table: Table) -> None:
         super().add(table)
         slots = self._changed()
@@ -137,7 +146,8 @@ class SpillingRecord(Record):
             if len(slots) and not self._copy(slots):
                 self._fall_behind(slots)
             return
-        is_due = self._copying.done() and time.monotonic() >= self._retry_at
+        is_idle = all(job.done() for job in (self._copying, *self._owning_up))
+        is_due = is_idle and time.monotonic() >= self._retry_at
         if is_due and self._copy(self._with_lacking(slots)):
             self._caught_up()
         elif len(slots):
@@ -188,10 +198,9 @@ class SpillingRecord(Record):
             self._caught_up()
             return
         if not self._lacking:
-            wait(self._lowering)  # Were the stage killed, that would be its last call.
             # Safeguard: a record that is behind its spill is flagged
-            owning_up = self._flagger.submit(self._own_up)
-            if wait([owning_up], PATIENCE_S if self._flags_late else None).done:
+            self._owning_up = [self._flagger.submit(self._own_up)]
+            for owning_up in wait(self._owning_up, PATIENCE_S if self._flags_late else None).done:
                 owning_up.result()
         self._lacking.update(slots.tolist())
 
@@ -199,15 +208,18 @@ class SpillingRecord(Record):
         try:
             self._raise_flag()
         except OSError:
-            log.forfeit(self._path.parent / "log")
+            log.forfeit(self._path.parent / "log", until=self._forfeit)
 
     def _raise_flag(self) -> None:
         """By the first system call, since a stage that is killed within that makes no second."""
-        os.close(os.open(flag_of(self._path), os.O_WRONLY | os.O_CREAT, 0o600))
+        os.close(os.open(self._flag, os.O_WRONLY | os.O_CREAT, 0o600))
 
     def _caught_up(self) -> None:
         self._lacking.clear()
-        self._lowering = [self._flagger.submit(flag_of(self._path).unlink)]
+        wait(self._owning_up)
+        self._forfeit.close()
+        self._copier.submit(self._flag.unlink)  # It has ended by the time a later copy has.
+        self._flag, self._next_flag = self._next_flag, self._flag
 
     def _new_spill(self) -> Mapping:
         path = spill_of(Path(self._label.witness).parent, self._path)

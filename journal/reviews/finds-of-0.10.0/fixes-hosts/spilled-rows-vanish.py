@@ -1,8 +1,8 @@
 """Rows are counted only in /dev/shm, which is then emptied. They must be billed, or leave a gap.
 
 The host is killed, with no loader there. The argument is the disk's fault: `frozen`, `thawed`
-(before the kill, so no gap is due), `read-only` (ext4), `failing` (btrfs) or `no-files` (it takes
-neither rows nor new files). With `--control`, memory is kept.
+(before the kill, so no gap is due), `read-only` (ext4), `failing` (btrfs) or `no-files` (the default: it
+takes neither rows nor new files). With `--control`, memory is kept.
 """
 
 import json
@@ -12,7 +12,7 @@ import time
 from disks import Clients, mount, sh
 from rig import CONTROL, main
 
-fault = sys.argv[1]
+fault = next((each for each in sys.argv[1:] if each != "--control"), "no-files")
 
 
 def scenario(rig):

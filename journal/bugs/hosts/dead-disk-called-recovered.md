@@ -1,0 +1,9 @@
+# A host whose disk was stalled could be called recovered
+
+Found by an independent tester, a model: part `last-fixes-hosts`, script `dead-disk-s-host-is-called-recovered.py`.
+
+**Cause.** The proof that makes a host a standby again did not ask about its disk, though [that may be why it was given up](frozen-disk-fails-a-load.md).
+
+**Fix.** Its time to prove itself does not run while its disk is stalled.
+
+**Test.** `test_a_host_is_no_standby_until_its_disk_answers_again`, on the loader's core.
