@@ -502,6 +502,7 @@ and not all of those have an entry.
 - [In a ring of two hosts, the sound one was given up](hosts/two-hosts-wrong-end.md)
 - [A disk that turned read-only killed a serving stage](hosts/read-only-disk-kills-a-stage.md)
 - [A frozen disk failed a load beside an idle standby](hosts/frozen-disk-fails-a-load.md)
+- [A frozen disk took the standby that a lost host then needed](hosts/dead-disk-takes-the-standby.md)
 - [After a disk was once full, any later crash of its agent was a gap](hosts/once-full-disk-makes-a-gap.md)
 - [A disk that stalled again at once stopped its stage](hosts/second-stall-stops-a-stage.md)
 - [A swap after a head's disk had frozen left the model down for a minute](hosts/dead-disk-head-holds-a-swap-up.md)

@@ -161,25 +161,38 @@ def test_a_starved_standby_whose_links_are_slow_to_come_up_is_not_given_up():
 )
 def test_a_host_goes_if_its_disk_alone_has_long_been_stalled(stalled_s, hosts):
     world = loaded()
+    reload_beside(world, stalled_s)
+    assert in_force(world)[1] == hosts
+
+
+def reload_beside(world, stalled_s):
+    """The new stages are slow to start, so the first generation stays."""
     for host, seconds in stalled_s.items():
         world[host].disk_stalled_s = seconds
+    world["h2"].slow_models.add("b")
+    world.save(plan("b", RING, "h7"))
     world.run(20)
-    assert in_force(world)[1] == hosts
+
+
+def test_a_host_that_serves_on_beside_a_dead_disk_leaves_the_standby_for_a_lost_one():
+    world = loaded()
+    world["h3"].disk_stalled_s = 16
+    world.run(30)
+    lose(world, "h2")
+    assert in_force(world)[1] == "h1 h7 h3 h4"
 
 
 def test_a_head_that_cannot_store_its_hand_over_is_not_waited_for():
     world = loaded()
-    world["h1"].disk_stalled_s = 16
-    world.run(20)
+    reload_beside(world, {"h1": 16})
     assert in_force(world)[1] == "h7 h2 h3 h4"
     assert not list(world["h1"].placements("outgoing"))
 
 
 def test_a_host_is_no_standby_until_its_disk_answers_again():
     world = loaded()
-    world["h3"].disk_stalled_s = 16
-    world.run(20)
-    world["h3"].disk_stalled_s = 0  # It stores that it has left, and stalls again.
+    lose(world, "h3")
+    world["h3"].up = True
     world.run(1)
     world["h3"].disk_stalled_s = 16
     world.run(120)

@@ -1,6 +1,6 @@
 # A host whose disk was stalled could be called recovered
 
-Found by an independent tester, a model: part `last-fixes-hosts`, script `dead-disk-s-host-is-called-recovered.py`.
+An independent tester, a model, saw it in one run of five, in part `last-fixes-hosts`. No script repeats it, so the cause is by reading.
 
 **Cause.** The proof that makes a host a standby again did not ask about its disk, though [that may be why it was given up](frozen-disk-fails-a-load.md).
 

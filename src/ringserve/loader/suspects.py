@@ -12,7 +12,7 @@
   another host. If only the head fails, it is the head that must move, since a gateway cannot.
 - If rows keep stopping at the heads of most rings, the load is at fault, and no head moves.
 - A host that holds one ring up does the same to its other rings, even if they are idle.
-- Stages serve on beside a stalled disk, but none can start there. So its host counts as a slow one.
+- Stages serve on beside a stalled disk, but none can start there. When one must, the host is slow.
 - A stage that cannot start fails a new load. But nothing comes after a rollback or a restoration,
   so there a standby is tried first.
 """
@@ -59,7 +59,7 @@ def find(review: Review) -> None:
         if not review.suspicions[ring.id]:
             review.suspicions[ring.id] = _ends_the_way_back(review, ring)
         if not review.suspicions[ring.id]:
-            review.suspicions[ring.id] = _has_a_dead_disk(review.fleet, ring)
+            review.suspicions[ring.id] = _has_a_dead_disk(review, ring)
     lasting = [each for found in review.suspicions.values() for each in found if not each.stops]
     for suspicion in lasting:
         for ring in rings:
@@ -186,13 +186,23 @@ def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:
     return [Suspicion((host,), reason, stops=True) for host, reason in failed.items()]
 
 
-def _has_a_dead_disk(fleet: Fleet, ring: LiveRing) -> list[Suspicion]:
+def _has_a_dead_disk(review: Review, ring: LiveRing) -> list[Suspicion]:
     """If several are stalled, they may share their storage, or all be writing weights."""
-    near = map(fleet.agents.get, {*ring.hosts, *ring.ring.standby})
+    near = map(review.fleet.agents.get, {*ring.hosts, *ring.ring.standby})
     match [agent for agent in near if agent and agent.disk_stalled_s]:
         case [agent] if agent.name in ring.hosts and agent.disk_stalled_s >= DEAD_DISK_S:
-            return [Suspicion((agent.name,), "its disk does not answer", stops=False)]
+            if _needs_its_disk(review, ring, agent.name):
+                return [Suspicion((agent.name,), "its disk does not answer", stops=False)]
     return []
+
+
+def _needs_its_disk(review: Review, ring: LiveRing, host: str) -> bool:
+    """Whether a stage must start or stop. Until then the standby is kept for a lost host."""
+    rings = review.state.rings(review.state.live[ring.id.generation].lineage)
+    stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
+    own = (stage for at, stage in stages if at == host)
+    is_loaded = all(stage and stage.state in ("ready", "suspended") for stage in own)
+    return not is_loaded or any(each.state != RingState.SERVING for each in rings)
 
 
 def _gateways_cut_off(review: Review, ring: LiveRing) -> list[str]:
