@@ -227,11 +227,13 @@ and not all of those have an entry.
 - [A replica that lacked confirmed commits was promoted](store/stale-replica-is-promoted.md)
 - [The member that the store waited for deleted its own data](store/awaited-member-wipes-itself.md)
 - [The last primary led on a disk that lacked confirmed commits](store/primary-lacks-its-last-second.md)
+- [Two crashes round a failover left no primary](store/second-crash-leaves-no-primary.md)
 - [A store that was stopped in good order needed its last primary](store/stopped-store-needs-its-last-primary.md)
 - [`load` said "saved", and `backup` succeeded, with the store's files gone](store/store-files-deleted.md)
 - [Two restarts of PostgreSQL were taken for a restore](store/two-restarts-taken-for-a-restore.md)
 - [A key got a second answer while the hosts with its copies were off](store/keys-of-a-gateway-forgotten-in-the-halt.md)
 - [`recover` undid a share or an amendment that hosts had heard](store/recover-undoes-an-amendment-or-a-share.md)
+- [`recover` stopped a ring that had returned under its old name](store/recover-stops-a-returned-ring.md)
 - [A stopped gateway's mark did not count](store/stopped-gateway-s-mark-did-not-count.md)
 - [After two rotations, marks counted neither for a store nor against it](store/two-rotations-drop-marks.md)
 - [An `unload` or `undrain` that no node had heard was lost with the journal](store/unheard-command-lost-with-the-journal.md)
@@ -258,6 +260,7 @@ and not all of those have an entry.
 - [Expiry dropped the usage of long answers, and of a paused loader](usage/expiry-dropped-live-usage.md)
 - [Expiry read every request while a run was silent](usage/expiry-read-every-request.md)
 - [A final period left before any node had stored its mark](usage/export-ahead-of-its-mark.md)
+- [A final period was refused by another key while the hosts were off](usage/final-period-refused-by-another-key.md)
 - [An exported period changed when its digest was lost with the store and the only gateway's disk](usage/export-digest-lost-everywhere.md)
 - [A rebuilt ledger listed other accepted gaps for an exported period](usage/export-lists-other-accepted-gaps.md)
 - [After a loader with a fast clock, every report was complete](usage/fast-clock-made-reports-complete.md)

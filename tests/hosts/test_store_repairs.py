@@ -271,6 +271,21 @@ def test_after_a_blackout_a_primary_that_lacks_only_its_last_commit_does_not_lea
     store.wait_until_whole()
 
 
+def test_two_primaries_that_crashed_round_a_failover_come_back_without_the_third(store):
+    first, *replicas = servers(store)
+    commit(store, 1)
+    sync = old_primary.read_keys(store._asker, [first.address])["sync"]
+    kill(first)
+    commit(store, 2)
+    second, third = sorted(replicas, key=lambda node: store.machine(node) != store.primary())
+    kill(second, third)
+    # As if it had died right after its promotion.
+    etcd.put(store._asker, [second.address], f"{old_primary.KEYS}sync", sync, 3600)
+    for node in first, second:
+        store.start(node)
+    assert commit(store, 3) == {1, 2, 3}
+
+
 @pytest.mark.parametrize(
     "files", [2, pytest.param(0, marks=known("its recovery moves on to the log's next file"))]
 )

@@ -197,6 +197,23 @@ def test_a_crashed_primary_that_is_behind_a_replica_gives_up_its_lock(monkeypatc
     assert (keys, said) == ({}, [True])
 
 
+@pytest.mark.parametrize(("host", "timeline"), [("last", 1), ("heir", 2)])
+def test_neither_primary_of_an_unnoted_failover_waits_for_the_third(
+    monkeypatch, tmp_path, host, timeline
+):
+    keys = {"leader": "heir", "sync": '{"leader": "last", "sync_standby": "heir,gone"}'}
+    logs = {"heir": promotion.Replica((2, 6), frozenset())}
+    facts = {"Database cluster state": "in production"}
+    monkeypatch.setattr(etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
+    monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
+    monkeypatch.setattr(old_primary, "control_facts", lambda *_: facts)
+    monkeypatch.setattr(old_primary, "log_reaches", lambda *asked: asked[2:] <= (timeline, 5))
+    monkeypatch.setattr(old_primary, "give_up_lock", lambda *_: None)
+    monkeypatch.setattr(disk, "publish", lambda *_: pytest.fail("it stays off"))
+    monkeypatch.setattr(last_second, "tell", pytest.fail)
+    last_second.wait_if_behind(None, None, host, ["last", "heir", "gone"], None, tmp_path)
+
+
 @pytest.mark.parametrize("role", ["replica", "primary"])
 def test_a_member_copies_no_heir_that_has_yet_to_be_promoted(monkeypatch, role):
     rows = ["last replica running", "heir leader running", "other quorum_standby streaming"]

@@ -76,6 +76,23 @@ def test_a_ring_that_was_added_stays_and_one_that_was_removed_does_not_return(fi
     assert serving(world) == {("a", host) for host in then.values()}
 
 
+@pytest.mark.parametrize("host", ["h2", "h3"])
+@pytest.mark.parametrize("others", [{}, EAST])
+@pytest.mark.parametrize("returns", [1, 2])
+def test_a_ring_that_returned_under_its_old_name_serves_on(host, others, returns):
+    world = World()
+    world.load(plan("a", EAST | WEST))
+    copy = world.backup()
+    for rings in (EAST, others | {"west": host}) * returns:
+        world.ask(op.Amend(plan("a", rings), PIN))
+        world.run(10)
+    world["h2"].up = host == "h2"
+    recover_from_hosts(world, copy)
+    stays_placed(world, 200)
+    assert serving(world) == {("a", each) for each in (host, *others.values())}
+    assert isinstance(world.ask(op.Wait(1)), op.Settled)
+
+
 def test_amended_limits_stay():
     world = World()
     world.load(first := plan("a", EAST))

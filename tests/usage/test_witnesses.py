@@ -47,6 +47,18 @@ def test_a_minority_makes_no_period_final_until_the_others_are_forgotten(cluster
     assert cluster.run(*export).stdout
 
 
+def test_a_final_period_is_reported_in_other_ways_while_the_hosts_are_off(cluster):
+    cluster.up(cluster.plan(RING))
+    ask(cluster, 3)
+    export = "usage", "--require-complete", "--until", time.time()
+    cluster.run(*export, "--by", "tenant")
+    for name in "h1", "h2", "h3":
+        cluster.node(name).process.terminate()
+    wait_for(lambda: sum(n["connected"] for n in cluster.json("status")["nodes"]) == 1, "the stops")
+    assert cluster.run(*export, "--by", "request").stdout
+    assert cluster.run(*export, "--tenant", "default").stdout
+
+
 def test_a_final_period_is_reported_again_though_no_node_can_store_a_mark(cluster):
     cluster.up(cluster.plan(RING))
     ask(cluster, 3)

@@ -89,13 +89,22 @@ def _take_changes(journal: Journal, memories: list[Assignment], live: LiveLoad) 
     wholes = pieced_together(memories, live.generation - 1, state.tombstones)
     whole = next((each for each in wholes if each.load.generation == live.generation), None)
     names = pieces[-1].ring_names  # One that is retired may be about to return under a new name.
-    if whole and whole.ring_names == names and {*map(written_name, names)} != {*newest.ring_names}:
-        rings = planned(whole).plan.rings
-        plan, written = _with_rings(plan, rings), _with_rings(written, rings)
-        had = {*live.rings, *live.standing()}
-        added = (r for r in whole.load.plan.rings if had.isdisjoint((r.name, written_name(r.name))))
-        _add_rings(journal, live := deepcopy(live), whole, added)
-        _write(journal, live, state.intent(live))
+    if whole and whole.ring_names == names:
+        unknown = (ring for ring in whole.load.plan.rings if ring.name not in live.rings)
+        had = live.standing()
+        added = [r for r in unknown if r.name in names or written_name(r.name) not in had]
+        added.sort(key=lambda ring: ring.name in names)  # The last of each name is the plan's.
+        new = {written_name(ring.name) for ring in added if ring.name in names}
+        if new or {*map(written_name, names)} != {*newest.ring_names}:
+            rings = planned(whole).plan.rings
+            changed = {ring.name for ring in rings if ring.name in new and ring not in plan.rings}
+            plan, written = (_with_rings(each, rings, changed) for each in (plan, written))
+            _add_rings(journal, live := deepcopy(live), whole, added)
+            _write(journal, live, state.intent(live))
+            # A ring has returned only after its namesake left, whose hosts may be off.
+            standing = state.live[live.generation].within(RingState.WAITING, RingState.SERVING)
+            namesakes = [r for r in standing if r.name in new and r.id.ring not in names]
+            journal.move(namesakes, RingState.DRAINING)
     if plan != newest.plan:
         serves = bool(live.within(RingState.SERVING))
         journal.intend(
@@ -103,8 +112,8 @@ def _take_changes(journal: Journal, memories: list[Assignment], live: LiveLoad) 
         )
 
 
-def _with_rings(plan: Plan, rings: tuple[Ring, ...]) -> Plan:
-    own = {ring.name: ring for ring in plan.rings}
+def _with_rings(plan: Plan, rings: tuple[Ring, ...], changed: set[str]) -> Plan:
+    own = {ring.name: ring for ring in plan.rings if ring.name not in changed}
     return replace(plan, rings=tuple(own.get(ring.name, ring) for ring in rings))
 
 

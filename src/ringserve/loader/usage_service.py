@@ -514,11 +514,15 @@ class LedgerService:
             commits = await self._announce()
             # Safeguard: a final period waits for its mark to be stored
             if query.until is not None and all(gap.accepted for gap in answer.gaps):
-                await self._await_witnesses((self._loader.word.term, commits), search.export())
+                mark = self._loader.word.term, commits
+                await self._await_witnesses(mark, search.export(), final.period_of(query))
         return answer
 
-    async def _await_witnesses(self, mark: tuple[int, int], export: wire.Export) -> None:
+    async def _await_witnesses(
+        self, mark: tuple[int, int], export: wire.Export, period: wire.Export
+    ) -> None:
         is_repeat = await self._call(partial(final.is_witnessed, self._db, export))
+        is_final = await self._call(partial(final.is_witnessed, self._db, period))
         delayed = (await self._call(partial(self._ledger.positions, ()))).delays
         asked: set[_Node] = set()
 
@@ -527,16 +531,18 @@ class LedgerService:
                 node.link.send(wire.Witness(*mark, export, delayed))
                 asked.add(node)
             stored = {node.name for node in asked if node.witnessed >= mark}
-            return is_repeat or len(stored) >= word.witnesses
+            # Half have a final period's mark already, so a new hash needs only those in touch.
+            needed = min(word.witnesses, len(self._nodes)) if is_final else word.witnesses
+            return is_repeat or len(stored) >= needed
 
         if not await self._wait_for(is_stored):
             raise StoreError(
                 "too few nodes can note that this is final, which takes half of them; see "
-                "`ringserve status`, and start those that are off or `forget` them"
+                "`ringserve status`, and start those that are off, or `unload` and `forget` them"
             )
         if not is_repeat and self._loader.word.witnesses:
             with suppress(StoreError):  # Then a repeat waits for the nodes again.
-                await self._call(partial(final.note_witnessed, self._db, export))
+                await self._call(partial(final.note_witnessed, self._db, export, period))
 
     async def _announce(self) -> int:
         """Otherwise a ledger from before a period closed could be put back with no halt."""

@@ -6,6 +6,7 @@ Use this inside a `transaction`.
 """
 
 import msgspec
+from xxhash import xxh3_64_intdigest
 
 from ringserve.protocol.usage import NEVER, Export, Gap, Query
 from ringserve.system.sql import Database
@@ -44,11 +45,19 @@ def note_export(db: Database, export: Export) -> None:
     db.execute("INSERT INTO usage_digests VALUES (?, ?, 0) ON CONFLICT DO NOTHING", export)
 
 
-def note_witnessed(db: Database, export: Export) -> None:
-    """Enough nodes have stored its hash and its mark. This makes its own transaction."""
+def period_of(query: Query) -> Export:
+    """Stands for every export of that period, by whichever keys and of whichever tenant."""
+    until, since, _ = _key(query)
+    period = msgspec.msgpack.encode((float(until or 0), float(since), query.generation))
+    return xxh3_64_intdigest(period) >> 1, 0
+
+
+def note_witnessed(db: Database, *exports: Export) -> None:
+    """Enough nodes have stored their hashes and their mark. This makes its own transaction."""
     with transaction(db):
-        note_export(db, export)
-        db.execute(f"UPDATE usage_digests SET is_witnessed = 1 WHERE {_IS_EXPORT}", export)
+        for export in exports:
+            note_export(db, export)
+            db.execute(f"UPDATE usage_digests SET is_witnessed = 1 WHERE {_IS_EXPORT}", export)
 
 
 def is_witnessed(db: Database, export: Export) -> bool:

@@ -35,6 +35,10 @@ def wait_if_behind(
             give_up_at = give_up_at or time.monotonic() + PATIENCE_S
             logs = {each: promotion.look_at(folder, each) for each in hosts if each != host}
             ends = [log.place for log in logs.values() if log]
+            if ends and not old_primary.log_reaches(programs, data, max(ends)[0], 0):
+                # Another server has been promoted since, and may need this one to second it.
+                old_primary.give_up_lock(asker, host, hosts)
+                return
             # Safeguard: a primary that is behind a replica does not lead
             is_behind |= bool(ends) and not old_primary.log_reaches(programs, data, *max(ends))
             if is_behind:
@@ -44,7 +48,8 @@ def wait_if_behind(
                 news = "a replica has commits that this disk lacks, so another server must lead"
             else:
                 late = _late(logs, disk.reports(asker, hosts), sync.get("sync_standby") or "")
-                if not late or time.monotonic() > give_up_at:
+                # Until `sync` names it, it needs its lock, which would run out, and a second.
+                if not late or host != sync.get("leader") or time.monotonic() > give_up_at:
                     return
                 news = f"waiting for {' and '.join(late)}, to compare logs"
             if news != told:

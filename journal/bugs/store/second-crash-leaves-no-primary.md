@@ -1,0 +1,14 @@
+# Two crashes round a failover left no primary
+
+A tester, a model, found it (`last-fixes-store`: `second-crash-after-a-failover-leaves-no-primary.py`). The primary crashed, and the other two crashed
+just after the failover. Both primaries returned, and neither led until the third did.
+
+**Cause.** [The comparison of logs](primary-lacks-its-last-second.md) brought it. Patroni rewrites `sync` a moment after a promotion. The new primary
+waited for the third member until its lock ran out. The old one, which `sync` still named, saw that it was behind, and stayed off instead of seconding it.
+
+**Fix.** A member that sees a later timeline starts as a follower. One that `sync` does not name yet waits for no late replica, since `may_promote` demands a second for it.
+
+**Tests.** `test_two_primaries_that_crashed_round_a_failover_come_back_without_the_third`, on real servers, and
+`test_neither_primary_of_an_unnoted_failover_waits_for_the_third`.
+
+**Cost.** In that moment after a promotion, a late replica gets no 30 s to show that the new primary's disk is old.
