@@ -279,8 +279,9 @@ def test_two_primaries_that_crashed_round_a_failover_come_back_without_the_third
     commit(store, 2)
     second, third = sorted(replicas, key=lambda node: store.machine(node) != store.primary())
     kill(second, third)
-    # As if it had died right after its promotion.
-    etcd.put(store._asker, [second.address], f"{old_primary.KEYS}sync", sync, 3600)
+    # As if it had died right after its promotion, and were back before its lock ran out.
+    for key, value in ("sync", sync), ("leader", second.address):
+        etcd.put(store._asker, [second.address], old_primary.KEYS + key, value, 3600)
     for node in first, second:
         store.start(node)
     assert commit(store, 3) == {1, 2, 3}
