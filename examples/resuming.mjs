@@ -24,10 +24,10 @@ export function resuming(gateways, silentMs = 10_000) {
     async function race(answer, mine, tries) {
       doubted = mine;
       const rival = { isOver: false }, next = at;
-      // A 429 passes, and the caller cannot handle it while the first try, which may hang, is open.
+      // A 429 or a restart passes, and the caller cannot retry while the first try, which may hang, is open.
       async function beside() {
-        const got = await send(tries + 1, rival);
-        if (got?.status !== 429) return got;
+        const got = await send(tries + 1, rival).catch((error) => ({ error }));
+        if (!got?.error && ![429, 502, 503].includes(got?.status)) return got;
         if (await Promise.race([answer, new Promise((go) => setTimeout(go, silentMs / 5))])) return got;
         await got.body?.cancel();
         at = next;

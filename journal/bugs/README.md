@@ -694,6 +694,7 @@ and not all of those have an entry.
 - [A source that sat half uploaded was loaded as it was](weights/half-uploaded-source.md)
 - [Behind two equal mirrors, a half upload was loaded](weights/half-upload-behind-mirrors.md)
 - [Bytes that were damaged on their way from a bucket were pinned](weights/damage-on-the-way-from-a-bucket.md)
+- [Damage that is the same in both reads is pinned (open)](weights/same-damage-in-both-reads.md)
 - [A file that one mirror lacked was left out of the model](weights/file-that-one-mirror-lacks.md)
 - [The loader's hung disk stalled `load --manifest`](weights/hung-disk-stalls-a-manifest.md)
 - [A folder that was put back was never offered](weights/late-folder.md)

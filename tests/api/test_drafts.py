@@ -197,3 +197,19 @@ def test_a_thought_that_the_template_drops_leaves_the_prompt_as_it_was(tmp_path,
     tokenizer = scripted(tmp_path, ["<:>"], template=template).tokenizer
     begun = {"role": "assistant", "content": [{"type": "thinking", "thinking": "So"}]}
     assert asked(begun) == asked()
+
+
+@pytest.mark.parametrize(
+    "cut",
+    [
+        {"content": "", "reasoning_content": "So"},
+        {"content": None, "reasoning": "So"},
+        {"content": [{"type": "thinking", "thinking": "So"}, {"type": "text", "text": ""}]},
+    ],
+)
+def test_a_chat_whose_reasoning_the_template_drops_begins_afresh(tmp_path, cut):
+    template = "{% for m in messages %}[{{ m.role }}]{{ m.content }}{% endfor %}"
+    template += "{% if add_generation_prompt %}[assistant]<think>\n{% endif %}"
+    model = scripted(tmp_path, ["<:>"], template=template)
+    continued = prompt(model, [*HI, {"role": "assistant", **cut}], continue_final_message=True)
+    assert continued == prompt(model, HI)

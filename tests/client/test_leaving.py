@@ -164,16 +164,20 @@ def test_a_stopping_gateway_is_kept_until_another_has_answered(monkeypatch, othe
     assert asyncio.run(run()) == (200, winner, set())
 
 
-def test_a_429_is_asked_about_again_while_a_stopping_gateway_hangs(monkeypatch):
+@pytest.mark.parametrize("second", [429, 502, 503, failover.PORT_CLOSED])
+def test_a_429_is_asked_about_again_while_a_stopping_gateway_hangs(monkeypatch, second):
     async def run():
-        statuses = [429, 429, 200]
+        statuses = [429, second, 200]
 
         async def gateway(request):
             if request.method == "GET" and request.url.host == "gw1":
                 raise httpx2.ConnectError("closed") from ConnectionRefusedError()
             if request.url.host == "gw1":
                 await asyncio.Future()
-            return httpx2.Response(200 if request.method == "GET" else statuses.pop(0))
+            status = 200 if request.method == "GET" else statuses.pop(0)
+            if status == failover.PORT_CLOSED:
+                raise httpx2.ConnectError("closed") from ConnectionRefusedError()
+            return httpx2.Response(status)
 
         transport = AsyncTransport(["http://gw1", "http://gw2"])
         transport._http = transport._probing = httpx2.MockTransport(gateway)

@@ -26,11 +26,13 @@ const got = await resuming(["http://gw1", "http://gw2"], 10)("http://any/", init
 console.log(await got.text(), first.aborted);
 """
 HUNG = """
-const statuses = [429, 429, 200];
+const statuses = [429, Number(process.argv[2]), 200];
 globalThis.fetch = async (url, { method, signal }) => {
   if (method === "HEAD" && url.includes("gw1")) throw { cause: { code: "ECONNREFUSED" } };
   if (url.includes("gw1")) return new Promise((_, fail) => (signal.onabort = fail));
-  return new Response("", { status: method === "HEAD" ? 200 : statuses.shift() });
+  const status = method === "HEAD" ? 200 : statuses.shift();
+  if (!status) throw { cause: { code: "ECONNREFUSED" } };
+  return new Response("", { status });
 };
 console.log((await resuming(["http://gw1", "http://gw2"], 10)("http://any/", init)).status);
 """
@@ -74,5 +76,6 @@ def test_node_tries_again_if_a_resend_fails_after_long_work(fault):
     assert printed(LATE_FAULT, fault) == "id: 1\ndata: 1\n\ndata: [DONE]"
 
 
-def test_node_asks_about_a_429_again_while_a_stopping_gateway_hangs():
-    assert printed(HUNG, "") == "200"
+@pytest.mark.parametrize("second", ["429", "502", "503", "closed"])
+def test_node_asks_about_a_429_again_while_a_stopping_gateway_hangs(second):
+    assert printed(HUNG, second) == "200"

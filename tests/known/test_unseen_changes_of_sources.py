@@ -13,7 +13,7 @@ from tests.backends import mock_hub
 from tests.backends.models import tiny_model
 from tests.known.marks import given, known
 from tests.weights.conftest import no_cloud  # noqa: F401
-from tests.weights.sources import Web
+from tests.weights.sources import ACCESS_KEY, SECRET_KEY, Web, by_content, rot
 
 TEMPLATE = "chat_template.jinja"
 hub = mock_hub.hub
@@ -90,3 +90,16 @@ def test_offline_a_model_that_only_another_tool_fetched_in_part_is_refused(
         hf_hub_download("team/tuned", name, revision=commit)
     monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
     assert not pin_unless_refused(plan(f"team/tuned@{commit}"))
+
+
+@known("bytes that differ from their ETag in both reads look like an encrypted object's")
+def test_damage_that_is_the_same_in_both_reads_is_not_pinned(tmp_path, web, plan, monkeypatch):
+    whole = read_plan(plan(web.folder))[1].bare
+    web.etag = {path: by_content(path) for path in web.folder.iterdir()}.get
+    rot(shard := web.folder / "model-0.safetensors")  # As in a caching proxy before the bucket.
+    os.utime(shard, (10**9, 10**9))
+    web.folder = tmp_path
+    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
+    pin = pin_unless_refused(plan(f"s3://{ACCESS_KEY}:{SECRET_KEY}@v1"))
+    given(web.sent > shard.stat().st_size)
+    assert pin in [None, whole]

@@ -282,6 +282,30 @@ def test_damage_on_the_way_from_a_bucket_is_not_pinned(tmp_path, web, plan, monk
     assert web.sent - sent == shard.stat().st_size * (1 if is_md5 else 2)
 
 
+@pytest.mark.parametrize("is_md5", [True, False])
+def test_damage_is_not_pinned_after_an_interrupted_command(
+    tmp_path, web, plan, monkeypatch, is_md5
+):
+    whole = read_plan(plan(release(tmp_path / "v1")))[1].bare
+    shard = tmp_path / "v1" / "model-0.safetensors"
+    etags = {path: by_content(path)[:: 1 if is_md5 else -1] for path in shard.parent.iterdir()}
+    sound, looks = shard.read_bytes(), count()
+    rot(shard)
+    os.utime(shard, (LONG_AGO, LONG_AGO))
+    # The second look at the shard would begin its check.
+    web.admits = lambda request: not request.path.endswith(shard.name) or next(looks) < 2
+    web.etag, web.refusal = etags.get, 400
+    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
+    path = plan(f"s3://{ACCESS_KEY}:{SECRET_KEY}@v1")
+    assert command("plan", "manifest", path).returncode == 1 and web.sent > len(sound)
+    shard.write_bytes(sound)
+    os.utime(shard, (LONG_AGO, LONG_AGO))
+    web.admits = lambda request: True
+    assert pinned_by_command(path) == whole
+    sent = web.sent
+    assert pinned_by_command(path) == whole and web.sent == sent
+
+
 def test_a_server_that_ignores_ranges_can_be_pinned(tmp_path, web, plan):
     def drop_range(request):
         del request.headers["Range"]

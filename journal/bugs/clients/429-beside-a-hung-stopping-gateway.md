@@ -12,3 +12,7 @@ Found by an independent tester, a model: part `last-clients`, script `hung-stopp
 Both time out without the fix. They use mocks, since the script, which passes on real processes, must wait 25 s for the transport's patience to end.
 
 **Cost.** One refused request every 2 s for each such request.
+
+**Second fix.** One refused connection ended the asking, so a restart of the other gateway brought the wait back. A tester, a model, showed that:
+part `last-fixes-text`, script `restart-after-a-429-ends-the-asking.py`. A broken connection, a 502 and a 503 are now asked about again too, and both tests have those cases.
+A 504 is not, since the work behind it would be done again each time.

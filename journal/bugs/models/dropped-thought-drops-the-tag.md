@@ -12,3 +12,7 @@ lacked the `<think>` that it otherwise ends in. A model that always thinks could
 **Test.** `test_a_thought_that_the_template_drops_leaves_the_prompt_as_it_was`.
 
 **Cost.** Such a chat is rendered once more.
+
+**Second fix.** The rule missed `reasoning_content`, the form that a chat itself returns, and a block that an empty text follows. A tester, a model, showed that:
+part `last-fixes-text`, script `dropped-reasoning-still-loses-its-tag.py`. It now holds for any continued message with thinking and no text.
+An empty message with no thinking is still rendered as `transformers` renders it. The test is `test_a_chat_whose_reasoning_the_template_drops_begins_afresh`.

@@ -173,11 +173,15 @@ class _Exchange(httpx2.AsyncByteStream):
             await asyncio.gather(*(_close(each) for each in tries if each is not winner))
 
     async def _send_beside(self, first: asyncio.Task[httpx2.Response]) -> httpx2.Response:
-        """A 429 passes, and its caller cannot handle it while `first`, which may hang, is open."""
-        while (response := await self._send_to_any()).status_code == 429:
-            if (await asyncio.wait([first], timeout=failover.ASK_S))[0]:
-                break
-        return response
+        """A 429 or a restart passes, and the caller cannot retry while `first` hangs."""
+        while True:
+            try:
+                response = await self._send_to_any()
+                if response.status_code not in (429, 502, 503) or await _ends_soon(first):
+                    return response
+            except _BROKEN:
+                if await _ends_soon(first):
+                    raise
 
     async def _send(self) -> httpx2.Response:
         """Return a stream at its status line, and any other response once it is whole."""
@@ -211,6 +215,10 @@ async def _close(sending: asyncio.Task[httpx2.Response]) -> None:
         await asyncio.wait([sending], timeout=failover.ASK_S)
     if not (sending.cancelled() or sending.exception()):
         await sending.result().aclose()
+
+
+async def _ends_soon(sending: asyncio.Task[httpx2.Response]) -> bool:
+    return bool((await asyncio.wait([sending], timeout=failover.ASK_S))[0])
 
 
 def _has_succeeded(sending: asyncio.Task[httpx2.Response]) -> bool:

@@ -174,7 +174,8 @@ class ChatTemplate:
         A model that always thinks would then give its next thought as its answer.
         """
         earlier = chat.messages[:-1]
-        if chat.begun or not (chat.begun_thought and earlier):
+        is_empty = chat.continue_final_message and not chat.begun
+        if not (is_empty and earlier and chat.messages[-1].get("reasoning_content")):
             return None
         asking = replace(chat, messages=earlier, add_generation_prompt=True)
         with suppress(PromptError):
