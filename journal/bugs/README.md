@@ -496,6 +496,7 @@ and not all of those have an entry.
 - [A host that kept stopping within its experts was never found](hosts/stops-within-experts.md)
 - [Rows that were only in memory were lost with no gap](hosts/spilled-rows-lost-with-no-gap.md)
 - [A hung keeper or parked process failed the next load](hosts/hung-helper-fails-the-load.md)
+- [A parked process that hung cost a crashed stage its memory](hosts/hung-parked-process-costs-the-memory.md)
 - [A stage that was stopped for `hung_s` was restarted](hosts/stopped-stage-is-restarted.md)
 - [A stopped keeper or parked process failed the next load](hosts/stopped-helper-fails-the-load.md)
 - [A standby with a stalled disk kept the next one out](hosts/stuck-standby-blocks-the-next.md)

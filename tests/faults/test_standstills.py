@@ -121,6 +121,19 @@ def test_a_hung_helper_process_fails_no_reload(cluster, helper):
     assert answers(cluster)
 
 
+def test_a_crashed_stage_keeps_its_memory_though_its_parked_process_hangs(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 1)))
+    (stage,) = cluster.stages()
+    for each in helpers(cluster, "parked"):
+        hang(each.pid)
+    log = cluster.node("h1").state_dir / "node.log"
+    cluster.signal_stage(stage)
+    wait_for(lambda: log.read_text().count("a stage is ready after") > 1, "the stage to return")
+    assert "has hung; killing it" in log.read_text()
+    assert "its memory was kept" in log.read_text()
+    wait_for(lambda: answers(cluster), "the ring to answer")
+
+
 JUMP_TO_ITSELF = {"x86_64": b"\xeb\xfe", "aarch64": b"\0\0\0\x14"}
 
 

@@ -66,6 +66,8 @@ class Child:
         """It has ended, or has been killed."""
         self.failed = False
         """By itself, as opposed to being killed."""
+        self.never_began = False
+        """It was killed before it took its job, so its end says nothing of a stage's memory."""
         self._jobs = jobs
         self._lifeline = lifeline
         self._pidfd = pidfd
@@ -137,6 +139,11 @@ class Child:
     def kill_if_deaf(self) -> None:
         if self.is_deaf:
             self.kill()
+
+    def kill_as_hung(self) -> None:
+        """For one that is deaf. An orphan has run its stage before."""
+        self.never_began = not self._is_orphan
+        self.kill()
 
     def write_off_if_killed(self) -> None:
         """For one that is deaf. It may be waiting for a dead disk, and it holds no device."""
@@ -317,7 +324,7 @@ class Children:
             if child.is_deaf:
                 child.write_off_if_killed()
                 if self._has_hung(child.pid, before, owes=True):
-                    child.kill()
+                    child.kill_as_hung()
         if self._connected and self._keeper_hung:
             self._keeper.abandon()
             self._lose_keeper()

@@ -129,7 +129,8 @@ class Keeping:
     def ended(self, stage: StageId, memory: Memory, process: Child) -> None:
         memory.process = None
         memory.in_use = False
-        self.holdings.ended(stage, process.failed, clock.now())
+        if not process.never_began:
+            self.holdings.ended(stage, process.failed, clock.now())
         staged = self.shelf.kept.get(stage.weights)
         if process.failed and staged and staged.memory is memory.weights:
             self.shelf.doubt(stage.weights)
