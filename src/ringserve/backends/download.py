@@ -42,8 +42,8 @@ class Receipt(msgspec.Struct, frozen=True):
     sha256: str
     mirrors_times: tuple[int, ...] = ()
     """If mirrors give it different versions, the time of each."""
-    checked: str = ""
-    """The hash of the bytes that were found sound. A command can end before it has looked."""
+    is_checked: bool = False
+    """The bytes were found sound. A command can end before it has looked."""
 
 
 def receipt_of(files: Path, name: str) -> Receipt | None:
@@ -165,7 +165,7 @@ class _Download:
             looks = range(0 if self._source.is_bucket else LOOKS)  # Another mirror may have it.
             return not (receipt or now or any(self._version(name) for _ in looks))
         if version.names_content:
-            return receipt.checked == receipt.sha256 or self._check(name, receipt)
+            return receipt.is_checked or self._check(name, receipt)
         seen = {version, now, *(self._version(name) for _ in range(LOOKS))}
         if len(seen) > 1:
             self._reused.discard(name)
@@ -188,7 +188,7 @@ class _Download:
         """Bytes can be damaged on their way. Encryption and other part sizes give other ETags."""
         fits_etag = receipt.version.etag in likely_etags(self._files / name)
         if is_sound := fits_etag or self._reads_alike(name, receipt, set()):
-            self._keep(name, msgspec.structs.replace(receipt, checked=receipt.sha256))
+            self._keep(name, msgspec.structs.replace(receipt, is_checked=True))
         return is_sound
 
     def _samples_alike(self, name: str, size: int) -> bool:
@@ -228,7 +228,7 @@ class _Download:
         path.parent.mkdir(parents=True, exist_ok=True)
         size, state = self._cached(name, version)
         earlier = receipt_of(self._files, name)
-        checked = earlier.checked if earlier and earlier.version == version else ""
+        is_checked = bool(earlier and earlier.is_checked) and size == version.size
         try:
             with path.open("ab") as file:
                 if file.tell() != size:
@@ -237,7 +237,7 @@ class _Download:
                     size += file.write(data)
                     state.update(data)
         finally:
-            receipt = Receipt(version, size, state.hexdigest(), checked=checked)
+            receipt = Receipt(version, size, state.hexdigest(), is_checked=is_checked)
             self._keep(name, receipt)
         return receipt
 
