@@ -12,3 +12,7 @@ waited for the third member until its lock ran out. The old one, which `sync` st
 `test_neither_primary_of_an_unnoted_failover_waits_for_the_third`.
 
 **Cost.** In that moment after a promotion, a late replica gets no 30 s to show that the new primary's disk is old.
+
+**Leads.** If the new primary's lock runs out before the old one starts, `wait_if_old` may keep the old one off until the third returns. That is from reading, and is older.
+In one of 13 later runs of `last-operator`'s `awaited-member-wipes-itself.py`, on a busy machine, no loader answered within 60 s of the cut's end. Its logs were not kept,
+and the cause is unknown. Three runs before this fix passed. That scene has one timeline and a current `sync`, so by reading it meets neither new rule.
