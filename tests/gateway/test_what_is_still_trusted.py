@@ -49,7 +49,7 @@ def test_a_gateway_cannot_plant_a_key_after_a_recovery(tmp_path):
     at = 1.8e9
     core = Mock(unix_time=lambda _: at, signed_mark=lambda: Mark(1, 1, 1))
     core.state = Mock(terms=[Mock(term=8)], gateways={"thief"}, agents={}, sources={})
-    core.state.recoveries = (Mock(at=at, gateways=("thief",)),)
+    core.state.recoveries = (Mock(at=at, gateways=("thief",), dropped_gateways=()),)
     (tmp_path / "thief").mkdir()
     (log := KeyLog(tmp_path / "thief")).begin(7)
     log.add(never_bound := Bound(0, bytes(16), 5, b"k" * 16, at - 1, 77, 5))
