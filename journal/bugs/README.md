@@ -247,6 +247,7 @@ and not all of those have an entry.
 - [A backup vouched for an absent node's new disk](usage/a-backup-vouched-for-an-absent-nodes-new-disk.md)
 - [A late log was dropped after a recovery or an upgrade](usage/a-late-log-was-dropped-after-a-recovery-or-upgrade.md)
 - [A node that was absent at a recovery had no gap](usage/absent-node-after-recovery.md)
+- [Two tenants share a name in CSV (open)](usage/two-tenants-share-a-name-in-csv.md)
 - [Reports dropped an absent node's accepted gap if the backup had its run](usage/absent-node-in-the-backup.md)
 - [Accepting a clock's gap reopened an exported period](usage/accepted-clock-reopened-an-export.md)
 - [A backup copied ledger rows that no report could read](usage/backup-of-unreadable-rows.md)
@@ -412,6 +413,8 @@ and not all of those have an entry.
 - [A request's wait followed rings that could not answer it](gateway/waits-by-other-rings.md)
 - [What a stolen credential can still do](gateway/what-a-stolen-credential-keeps.md)
 - [A gateway that was paused through a reload said that no model was loaded](gateway/woken-gateway-says-no-model.md)
+- [A truncated credential gives no warning (open)](gateway/truncated-credential-gives-no-warning.md)
+- [A revocation takes over a second with 30,000 tenants (open)](gateway/slow-revocation-with-many-tenants.md)
 
 ## Admission and tenants' shares
 
@@ -646,6 +649,7 @@ and not all of those have an entry.
 - [Ctrl-C during imports gave a traceback and no JSON](commands/ctrl-c-during-imports.md)
 - [The hosts of a drained ring raised `RingserveNodeSilent`](commands/drained-rings-hosts-raise-an-alert.md)
 - [A drill tested no tenant that has limits, and passed](commands/drill-and-table-keys.md)
+- [`drill` takes a model's URL for a path (open)](commands/drill-makes-a-url-a-path.md)
 - [Ctrl-C just after a save gave a traceback and no JSON](commands/early-ctrl-c.md)
 - [Exit statuses, `--json` after Ctrl-C and `check` on a host departed from the manual](commands/exit-statuses-and-json.md)
 - [An export by root left `cluster.json` unreadable to the nodes](commands/export-by-root-locked-out-nodes.md)
@@ -718,6 +722,7 @@ and not all of those have an entry.
 - [After `check`, a `load` during an upload served half of each release](weights/second-try-mixes-releases.md)
 - [A whole prefix was downloaded, a token's newline failed hosts, and a 405 was a missing file](weights/small-faults-of-sources.md)
 - [A stale manifest served the old weights](weights/stale-manifest.md)
+- [A damaged config or index stays in the cache (open)](weights/damaged-config-stays-cached.md)
 - [Standbys that could not reach the source failed a reload](weights/standby-without-access.md)
 - [Two fetches filled one disk](weights/two-fetches-fill-a-disk.md)
 - [A standby's full disk or bad link failed a load](weights/unfit-standby-fails-a-load.md)

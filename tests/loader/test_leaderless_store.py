@@ -214,6 +214,26 @@ def test_neither_primary_of_an_unnoted_failover_waits_for_the_third(
     last_second.wait_if_behind(None, None, host, ["last", "heir", "gone"], None, tmp_path)
 
 
+@known("it takes its heir's note for its own, and so its disk for an old one")
+def test_the_last_primary_starts_though_its_heir_noted_a_place_and_lost_its_lock(
+    monkeypatch, tmp_path
+):
+    keys = {"sync": '{"leader": "last", "sync_standby": "heir,gone"}', "status": '{"optime": 6}'}
+    logs, waits = {"heir": promotion.Replica((2, 6), frozenset())}, iter(range(10_000))
+    (tmp_path / "global").mkdir()
+    (tmp_path / "global" / "pg_control").touch()
+    monkeypatch.setattr(etcd, "read", lambda *asked: {} if disk.KEYS in asked else keys)
+    monkeypatch.setattr(promotion, "look_at", lambda _, host: logs.get(host))
+    monkeypatch.setattr(old_primary, "log_reaches", lambda *asked: asked[2:] <= (1, 5))
+    monkeypatch.setattr(old_primary, "give_up_lock", lambda *_: None)
+    monkeypatch.setattr(old_primary, "time", SimpleNamespace(sleep=lambda _: next(waits)))
+    has_started = False
+    with suppress(StopIteration):
+        old_primary.wait_if_old(None, "last", ["last", "heir", "gone"], None, tmp_path)
+        has_started = True
+    assert has_started
+
+
 @pytest.mark.parametrize("role", ["replica", "primary"])
 def test_a_member_copies_no_heir_that_has_yet_to_be_promoted(monkeypatch, role):
     rows = ["last replica running", "heir leader running", "other quorum_standby streaming"]

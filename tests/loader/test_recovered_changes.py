@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
-from tests.known.marks import known
+from tests.known.marks import given, known
 from tests.loader.scenes import EAST, TWO, lose, serving
 from tests.loader.world import PIN, World, plan
 
@@ -115,3 +115,24 @@ def test_an_amendment_is_not_undone_while_one_of_its_new_rings_is_absent():
     recover_from_hosts(world, copy)
     world.run(30)
     assert serving(world) >= {("a", "h2")}
+
+
+@known("of a ring that stays, and of the plan, only the limits are taken from the hosts")
+@pytest.mark.parametrize(
+    "amended",
+    [plan("a", EAST, standby="h3"), plan("elsewhere", EAST), plan("a", EAST, drain_s=7)],
+    ids=["standbys", "folder", "reload"],
+)
+def test_an_amendment_s_standbys_folder_and_reload_settings_stay(amended):
+    def in_force():
+        return world.core.state.live[1].load.plan
+
+    world = World()
+    world.load(plan("a", EAST))
+    copy = world.backup()
+    world.ask(op.Amend(amended, PIN))
+    world.run(10)
+    given(in_force() == amended)
+    recover_from_hosts(world, copy)
+    world.run(30)
+    assert in_force() == amended

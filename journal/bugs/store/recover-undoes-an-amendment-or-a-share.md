@@ -16,6 +16,7 @@ Added rings keep their names and placements, so their stages run on.
 
 **What is left.** If a ring of the amended plan has no host in contact, the journal's rings are still restored
 (`test_an_amendment_is_not_undone_while_one_of_its_new_rings_is_absent`). A refusal was not tried: it would also block recoveries in which
-the old rings serve on. An amendment's standbys, folder and reload settings are not taken, and a drain is still the operator's to repeat.
+the old rings serve on. An amendment's standbys, folder and reload settings are not taken
+(`test_an_amendment_s_standbys_folder_and_reload_settings_stay`, which passes if the gateway survives). A drain is still the operator's to repeat.
 
 **Cost.** None known.

@@ -13,6 +13,10 @@ waited for the third member until its lock ran out. The old one, which `sync` st
 
 **Cost.** In that moment after a promotion, a late replica gets no 30 s to show that the new primary's disk is old.
 
-**Leads.** If the new primary's lock runs out before the old one starts, `wait_if_old` may keep the old one off until the third returns. That is from reading, and is older.
-In one of 13 later runs of `last-operator`'s `awaited-member-wipes-itself.py`, on a busy machine, no loader answered within 60 s of the cut's end. Its logs were not kept,
+**Still open, and older.** Patroni notes the new primary's place in `status` just before it rewrites `sync`. If it crashes between the two, and its lock runs out,
+`wait_if_old` takes that place for the old primary's own, and keeps it off. On real servers, two plain runs fell before both writes, and came back in 16 s.
+In one with `sync` and `history` put back to that instant, there was no primary for the 75 s watched. The third member then brought it back, with every commit.
+No fix was tried. `test_the_last_primary_starts_though_its_heir_noted_a_place_and_lost_its_lock` is expected to fail.
+
+**A lead.** In one of 13 later runs of `last-operator`'s `awaited-member-wipes-itself.py`, on a busy machine, no loader answered within 60 s of the cut's end. Its logs were not kept,
 and the cause is unknown. Three runs before this fix passed. That scene has one timeline and a current `sync`, so by reading it meets neither new rule.
