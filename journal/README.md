@@ -177,6 +177,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Hosts lost in a slow reload, and other losses again](measurements/lost-hosts.md) | 2027-01-08 |  |
 | [The fleet on many machines](measurements/the-fleet-on-many-machines.md) | 2027-01-08 |  |
 | [The loader under a fleet's standbys, keys and losses](measurements/the-loader-under-a-fleet.md) | 2027-01-08 |  |
+| [The cost of the bug fixes since 0.8.0](measurements/cost-of-the-bug-fixes.md) | 2027-01-09 |  |
 
 ## Reviews
 
