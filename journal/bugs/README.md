@@ -722,7 +722,7 @@ and not all of those have an entry.
 - [After `check`, a `load` during an upload served half of each release](weights/second-try-mixes-releases.md)
 - [A whole prefix was downloaded, a token's newline failed hosts, and a 405 was a missing file](weights/small-faults-of-sources.md)
 - [A stale manifest served the old weights](weights/stale-manifest.md)
-- [A damaged config or index stays in the cache (open)](weights/damaged-config-stays-cached.md)
+- [A damaged config or index stayed in the cache (open)](weights/damaged-config-stays-cached.md)
 - [Standbys that could not reach the source failed a reload](weights/standby-without-access.md)
 - [Two fetches filled one disk](weights/two-fetches-fill-a-disk.md)
 - [A standby's full disk or bad link failed a load](weights/unfit-standby-fails-a-load.md)

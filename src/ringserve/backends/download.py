@@ -134,7 +134,13 @@ class _Download:
         if not (config := self._copy(CONFIG)):
             raise ModelError(f"there is no {source.url}/{CONFIG}")
         copied = {CONFIG: config, INDEX: self._copy(INDEX)}
-        copied |= source.each(self._copy, self._names() - copied.keys())
+        try:
+            names = self._names()
+        except ModelError:  # These are parsed before their check, and may have arrived damaged.
+            for name in copied:
+                _receipt_path(files, name).unlink(missing_ok=True)
+            raise
+        copied |= source.each(self._copy, names - copied.keys())
         for path in files.rglob("*"):
             if path.is_file() and not copied.get(str(path.relative_to(files))):
                 path.unlink()

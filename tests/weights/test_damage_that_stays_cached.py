@@ -9,12 +9,9 @@ from ringserve.proof.plans import ring, write_plan
 from ringserve.protocol.plan.file import read_plan
 from ringserve.protocol.plan.values import PlanError
 from tests.backends.models import tiny_model
-from tests.known.marks import given, known
-from tests.weights.conftest import no_cloud  # noqa: F401
 from tests.weights.sources import ACCESS_KEY, SECRET_KEY, Web, by_content
 
 
-@known("these two files are parsed before their check, which alone drops a damaged one")
 @pytest.mark.parametrize("name", [CONFIG, INDEX])
 def test_a_config_or_index_that_arrived_damaged_is_fetched_again(tmp_path, monkeypatch, name):
     def problem_with(data):
@@ -34,5 +31,5 @@ def test_a_config_or_index_that_arrived_damaged_is_fetched_again(tmp_path, monke
     with Web(tmp_path) as web:
         web.etag = {path: by_content(path) for path in folder.iterdir()}.get
         monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
-        given(name in problem_with(b"?" + sound[1:]))
+        assert name in problem_with(b"?" + sound[1:])
         assert problem_with(sound) == ""
