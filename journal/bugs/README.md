@@ -189,6 +189,7 @@ and not all of those have an entry.
 - [Four more copies passed for the store itself](store/more-copies-that-passed.md)
 - [Three nearly full disks took the replicated store down](store/nearly-full-disks-empty-the-store.md)
 - [A full btrfs killed the loader after every start](store/full-btrfs-kills-the-loader.md)
+- [A primary that woke from a pause took the lead back, and confirmed commits were lost](store/woken-primary-renews-a-free-lock.md)
 - [A dump from before an upgrade could not be restored in place](store/old-dump-over-an-upgrade.md)
 - [After a restore, a generation that had been replaced answered again](store/old-journal-revives-generation.md)
 - [An old primary could confirm commits while another was promoted](store/old-primary-confirms-in-a-promotion.md)

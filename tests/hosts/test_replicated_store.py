@@ -178,7 +178,7 @@ def test_the_primary_is_replaced_when_only_its_patroni_or_only_its_server_fails(
     def signalled(part, number):
         [node] = trial.victims("primary")
         family = node.family()
-        processes = [each for each in family[1:] if ("-m patroni" in title(each)) == part]
+        processes = [each for each in family[1:] if ("patroni_main" in title(each)) == part]
         send_signal(processes, number)
         if part:
             wait_for(lambda: not any(map(alive, family)), "the server to end with its Patroni")
@@ -198,7 +198,7 @@ def test_a_server_that_hangs_for_good_is_started_again_by_its_own_member(trial):
     @contextmanager
     def hung():
         [node] = trial.victims("primary")
-        server = [each for each in node.family()[1:] if "-m patroni" not in title(each)]
+        server = [each for each in node.family()[1:] if "patroni_main" not in title(each)]
         send_signal(server, signal.SIGSTOP)
         yield
         wait_for(lambda: not any(map(alive, server)), "the hung server to be killed")

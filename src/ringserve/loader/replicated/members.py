@@ -26,6 +26,7 @@ from ringserve.loader.replicated import (
     last_second,
     old_primary,
     patroni,
+    patroni_main,
     promotion,
     renewal,
     roles,
@@ -102,7 +103,8 @@ def run_postgres(folder: Path, state_dir: Path) -> int:
         "PATRONI_POSTGRESQL_PGPASS": str(state_dir / "pgpass"),
     }
     _forget_a_zombie(state_dir / "data" / "postmaster.pid")
-    argv = [sys.executable, "-P", "-m", "patroni", str(_patroni_settings(folder, state_dir, hosts))]
+    argv = [sys.executable, "-P", "-m", patroni_main.__name__]
+    argv.append(str(_patroni_settings(folder, state_dir, hosts)))
     written = disk.probe(asker, host, hosts, state_dir)
     stopped, has_left = threading.Event(), threading.Event()
 

@@ -16,7 +16,7 @@ from typing import Any
 import psutil
 from cryptography import x509
 
-from ringserve.loader.replicated import roles
+from ringserve.loader.replicated import patroni_main, roles
 from ringserve.loader.replicated.asking import Asker, NoAnswerError
 from ringserve.loader.replicated.folders import PORTS
 from ringserve.loader.replicated.log import tell
@@ -102,7 +102,7 @@ def follow_in_postgres(folder: Path, host: str) -> None:
         changed_at = time.time()
         for child in psutil.Process().children():
             with suppress(psutil.NoSuchProcess):
-                if "patroni" in child.cmdline():
+                if patroni_main.__name__ in child.cmdline():
                     child.send_signal(signal.SIGHUP)
 
     swept_for = 0.0
