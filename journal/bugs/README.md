@@ -229,6 +229,7 @@ and not all of those have an entry.
 - [The member that the store waited for deleted its own data](store/awaited-member-wipes-itself.md)
 - [The last primary led on a disk that lacked confirmed commits](store/primary-lacks-its-last-second.md)
 - [Two crashes round a failover left no primary](store/second-crash-leaves-no-primary.md)
+- [The old primary keeps the member with the later timeline from leading (open)](store/old-primary-outbids-the-later-timeline.md)
 - [A store that was stopped in good order needed its last primary](store/stopped-store-needs-its-last-primary.md)
 - [`load` said "saved", and `backup` succeeded, with the store's files gone](store/store-files-deleted.md)
 - [Two restarts of PostgreSQL were taken for a restore](store/two-restarts-taken-for-a-restore.md)

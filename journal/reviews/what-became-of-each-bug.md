@@ -103,6 +103,7 @@ These testers' scripts are not kept here.
 | `last-fixes-store` | 1 to 3 | |
 | `last-fixes-text` | 1 to 3 | Damage that is the same in both reads of a bucket was not reached |
 | `last-fixes-again` | | It found nothing |
+| `last-fixes-end` | | 1 not reached: [the store can stay without a primary](../bugs/store/old-primary-outbids-the-later-timeline.md) |
 
 ## With no entry
 

@@ -1,14 +1,17 @@
 """When a replica of the shipped store takes over from a primary that stopped in good order."""
 
 from contextlib import closing, suppress
+from importlib import import_module
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
-from msgspec import json
+from msgspec import json, yaml
+from patroni import dcs, global_config
 
 from ringserve.loader.replicated import disk, etcd, last_second, old_primary, patroni, promotion
 from ringserve.proof.local import wait_for
-from tests.known.marks import known
+from tests.known.marks import given, known
 from tests.loader.stores import set_on
 from tests.postgres import Postgres
 
@@ -232,6 +235,47 @@ def test_the_last_primary_starts_though_its_heir_noted_a_place_and_lost_its_lock
         old_primary.wait_if_old(None, "last", ["last", "heir", "gone"], None, tmp_path)
         has_started = True
     assert has_started
+
+
+@known("Patroni compares where the logs end, and not their timelines")
+def test_an_old_primary_s_longer_log_does_not_keep_the_later_timeline_from_leading(monkeypatch):
+    """Patroni's own race, with the shipped settings. The heir is away, and `sync` is outdated."""
+    import_module("patroni.postgresql")  # Or `ha` imports itself in a circle.
+    ha = import_module("patroni.ha")
+    shipped = yaml.decode(Path(patroni.__file__).with_suffix(".yml").read_bytes())
+    monkeypatch.setattr(global_config, "_GlobalConfig__config", shipped["bootstrap"]["dcs"])
+    places = {"last": (1, 0x5000000), "third": (2, 0x5001388)}
+    members = [dcs.Member(1, host, None, {"api_url": host}) for host in places]
+
+    def answer(member):
+        timeline, end = places[member.name]
+        said = {"timeline": timeline, "xlog": {"replayed_location": end}}
+        return ha._MemberStatus.from_api_response(member, said)
+
+    def wins_the_lock(host, noted):
+        timeline, end = places[host]
+        race = ha.Ha.__new__(ha.Ha)
+        race.cluster = SimpleNamespace(
+            timeline=1,
+            history=None,
+            sync=dcs.SyncState(1, "last", "heir,third", 1),
+            status=dcs.Status.empty()._replace(last_lsn=noted),
+        )
+        race.state_handler = SimpleNamespace(
+            name=host,
+            supports_multiple_sync=True,
+            last_operation=lambda: end,
+            replica_cached_timeline=lambda _: timeline,
+        )
+        race.fetch_nodes_statuses = lambda others: map(answer, others)
+        return race._is_healthiest_node(members)
+
+    noted = places["last"][1]
+    given(wins_the_lock("third", noted))
+    places["last"] = (1, 0x60000A0)  # Its crash recovery goes on to a new file of the log.
+    if wins_the_lock("last", noted):  # `may_promote` refuses it, but its note stays.
+        noted = places["last"][1]
+    assert wins_the_lock("third", noted)
 
 
 @pytest.mark.parametrize("role", ["replica", "primary"])
