@@ -338,6 +338,7 @@ and not all of those have an entry.
 - [A rebuilt ledger drops a late log from the next bill](usage/rebuilt-ledger-dates-a-late-log-afresh.md)
 - [Limits of usage that remain](usage/usage-limits-that-remain.md)
 - [A zone after a date was read as a time of day](usage/zone-read-as-a-time.md)
+- [After a recovery, a host that lost power has no gap of its own](usage/power-loss-under-a-recoverys-gap.md)
 
 ## Resends and idempotency keys
 

@@ -11,6 +11,7 @@ from ringserve.proof.simulator.aims import AIMS, aim_of
 from ringserve.proof.simulator.run import simulate, write_models
 from ringserve.proof.simulator.usage import Usage
 from ringserve.usage.search import Search
+from tests.known.marks import known
 
 pytestmark = pytest.mark.slow
 RUNS_A_TEST = 50
@@ -121,6 +122,12 @@ def test_the_promises_hold_under_random_faults(models, first):
 
 def test_a_load_whose_last_phase_was_fetching_outlives_its_nodes_reports(models):
     assert not simulate(244095251310, models).failure
+
+
+@known("the restored journal has its run as idle")
+@pytest.mark.parametrize("seed", [280879759855, 280879768525])
+def test_a_host_that_lost_power_has_a_gap_though_the_journal_forgot_its_work(models, seed):
+    assert not simulate(seed, models).failure
 
 
 @pytest.mark.parametrize("aim", [None, *AIMS])
