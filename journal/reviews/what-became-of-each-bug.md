@@ -28,7 +28,7 @@ The K numbers are from a list that is not kept here. It has none from 80 to 89. 
 | K15 | A fall in demand of under a tenth awaits the timed lift |
 | K16 | A light tenant is on time in a reload. A large one is still late, and a fix failed |
 | K17, K56 | A ring that stays stopped refuses after its 200, and one prompt of 162 waits over 20 s |
-| K26 | The last primary may lead on an old disk if the replica that knows better is late. A paused one may lead again if it wakes just after a promotion |
+| K26 | The last primary may lead on an old disk if the replica that knows better is late. A paused one may lead again if its successor ran for under about 2 s |
 | K29, K30 | Second blocks, some late ones, and past thoughts that end in mid-sentence. A fix for second blocks failed, since it lost answers' text |
 | K32, K70 | A store that goes after a key's lookup leaves rows. A gateway that dies after its binding leaves a 410 |
 | K34, K35 | A leaked key counts for nodes that have not joined since the rotation. Certificates never expire, and a plan's hosts get its URL's credentials |
@@ -103,6 +103,7 @@ These testers' scripts are not kept here.
 | `last-fixes-store` | 1 to 3 | |
 | `last-fixes-text` | 1 to 3 | Damage that is the same in both reads of a bucket was not reached |
 | `last-fixes-again` | | It found nothing |
+| `last-fixes-woken` | | It showed the rest of the woken primary (K26), which was not reached |
 | `last-fixes-end` | | 1 not reached: [the store can stay without a primary](../bugs/store/old-primary-outbids-the-later-timeline.md) |
 
 ## With no entry

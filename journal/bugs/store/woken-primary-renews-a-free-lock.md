@@ -11,7 +11,10 @@ Within a second of the waking, the old primary led again, and a replica was woun
 **Fix.** Patroni runs through `replicated/patroni_main.py`. Before such a renewal it reads etcd's `sync` key afresh, and takes no free lock if that names
 another leader. Patroni then demotes the server. Refusing every such renewal would restart a sound primary whenever etcd's leader wakes.
 
-**Still open, by reading.** A new primary writes that key, and its timeline, about 2 s after its promotion. An old one that wakes in between, to a free lock, still leads.
+An independent tester, a model, forced a free lock by pausing the other members too (part `last-fixes-woken`). The old program lost commits in 3 runs of 3, and the new one in none of 7.
+
+**Still open.** A new primary writes that key, and its timeline, about 2 s after its promotion. If it stalls or loses its lock before that, an old one that wakes to a free
+lock still leads, however late. The tester saw that in 4 runs of 6: one lost a commit, and in three no replica could follow.
 The heir could note itself in `pre_promote`. That was not tried.
 
 **Tests.** `test_a_primary_that_wakes_to_a_free_lock_does_not_lead_if_another_has` runs Patroni's client on a real etcd, and fails without the fix.
