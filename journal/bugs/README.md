@@ -121,6 +121,8 @@ and not all of those have an entry.
 - [Conversations with the same opening cross to or from a canary together (open)](loads/same-opening-crosses-a-canary.md)
 - [A second failed load brought rejected weights back](loads/second-failure-restores-rejected-weights.md)
 - [The simulator blamed a failed load for what an unload did](loads/simulator-blames-a-failure-for-an-unload.md)
+- [A host that recovers after a load can get a stage of a ring that does not name it](loads/freed-host-joins-a-ring-unplanned.md)
+- [A standby's failed read failed a later load of the same weights](loads/stale-failed-read-fails-a-load.md)
 - [A standby's fault ended a restoration](loads/standby-ends-restoration.md)
 - [In a drain, a standby that was in use got a second host's stages](loads/standby-in-use-taken-again.md)
 - [A standby was refused while an old answer drained there, and nothing answered](loads/standby-waits-for-a-drain.md)

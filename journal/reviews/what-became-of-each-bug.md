@@ -16,7 +16,7 @@ The K numbers are from a list that is not kept here. It has none from 80 to 89. 
 | Tried and failed | K21, K57 and K58 (late prompts and learnt costs), K41 (a load waits for a hung host's room), K76 (a failed disk refuses keys) |
 | Impossible, or a price | K13, K22, K36, K69, K90 to K93, K95 to K98, K100 to K102. Also K59 (a dead standby looks like one that restarts) and K62 (the checker's old rule was wrong) |
 | Not reproduced | K2 (a stage on an unplanned host: two such faults were fixed, but neither was shown to be that run's), K4 (a fleet's missing request), K19 and K55 (flaky tests), K78 (a link that stalled on starved cores) |
-| Not reached | K10 (long pauses on a slow ring), K14 and K38 (slow recovery from overload), K24 (a stream that loses ring and gateway), K33 (planted keys), K99 (rows lost with power), K18 and K52 (targets of speed), K53 (three clean runs), K65 (10,000 seeds), K66 (the exhaustive check's scope), K68 (skipped tests). For K46 and K49 to K51 (figures and ground that are unproven), only the documents were corrected |
+| Not reached | K10 (long pauses on a slow ring), K14 and K38 (slow recovery from overload), K24 (a stream that loses ring and gateway), K33 (planted keys), K99 (rows lost with power), K18 and K52 (targets of speed), K53 (three clean runs), K66 (the exhaustive check's scope), K68 (skipped tests). For K46 and K49 to K51 (figures and ground that are unproven), only the documents were corrected |
 
 | Narrowed | What is left |
 |---|---|
@@ -35,6 +35,7 @@ The K numbers are from a list that is not kept here. It has none from 80 to 89. 
 | K44, K71 | A swap waits for a drain on its standby, and its last drain refuses some resends |
 | K48 | Event ids break readers of only `data:` lines |
 | K64, K67 | The judges accept two kinds of gap. Later testers covered power cuts, recovery, upgrades and tools, but no record covers every promise |
+| K65 | Of 10,000 fresh seeds at bde8f350, four failed. [One bug is fixed](../bugs/loads/stale-failed-read-fails-a-load.md). [A missing gap](../bugs/usage/power-loss-under-a-recoverys-gap.md) and [an unplanned host](../bugs/loads/freed-host-joins-a-ring-unplanned.md) are open |
 | K73 | An export that cannot be repeated says so, unless it is from 0.8.0 or every copy of its hash is lost |
 | K74, K94 | `recover` keeps a load that only hosts heard. A halted loader moves nothing, and what no node heard is lost |
 | K75 | Rare spellings are barred, and a very intricate schema can fail |
@@ -105,6 +106,11 @@ These testers' scripts are not kept here.
 | `last-fixes-again` | | It found nothing |
 | `last-fixes-woken` | | It showed the rest of the woken primary (K26), which was not reached |
 | `last-fixes-end` | | 1 not reached: [the store can stay without a primary](../bugs/store/old-primary-outbids-the-later-timeline.md) |
+
+## The last record
+
+[`record.py`](finds-of-0.10.0/last-core/FINDS.md) ran at 53b07c30, with 17,215 requests on six clusters. That includes the brief's three failures at 800 sessions,
+on 24 layers. No rule was broken. Its table says which promises it covers, many only in part. The fixes of the woken primary and of a standby's failed read came after it.
 
 ## With no entry
 

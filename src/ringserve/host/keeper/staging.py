@@ -3,6 +3,7 @@
 - The host holds exactly the slices that its assignment stages, and reads `READERS` at a time.
 - A read that fails is reported, and tried again after `RETRY_S`. Its failure counts only against
   the load that it was begun for: the files may be mended by the next, or lie in another folder.
+  So a slice that several loads want is read for the newest.
 - A parked process has started and waits for a job. There is one for each stage that a reload or a
   takeover would start. Against crashes there is one for each device slot, up to `CRASHES_AT_ONCE`.
 """
@@ -46,7 +47,9 @@ class Shelf(Inheritable[WeightsId, WeightsNote, Memory]):
         for each in staging:
             slices = [WeightsId.of(each.load.pin, layers) for layers in each.slices]
             self._generations[each.load.generation] = slices
-            self.wanted |= dict.fromkeys(slices, each.load)
+            for weights in slices:
+                other = self.wanted.get(weights, each.load)
+                self.wanted[weights] = max(each.load, other, key=lambda load: load.generation)
         self.kept = {
             weights: Kept(kept.note, kept.memory)
             for weights, kept in self.kept.items()
