@@ -21,3 +21,5 @@ The heir could note itself in `pre_promote`. That was not tried.
 `test_a_primary_that_wakes_just_after_a_promotion_does_not_lead` is expected to fail. Two fault tests find Patroni's process by its new name, and are otherwise unchanged.
 
 **Cost.** One read after a lease has ended. It replaces a method of Patroni 4, which has no hook for this.
+
+**A slip.** These tests import Patroni, which sets the umask, so a test of unreadable weights failed in full runs. `tests/conftest.py` now puts the umask back.
