@@ -34,8 +34,7 @@ def test_every_marker_has_one_entry():
 
 
 def test_only_a_failed_assertion_counts_as_a_catch(package_copy):
-    in_stages = read(next(table for table in TABLES if table.stem == "stage"))
-    real = next(each for each in in_stages if each.without == "if False:")
+    real = next(each for table in TABLES for each in read(table) if each.name == "equality")
     cases = {
         real: "caught",
         replace(real, without=real.text): "missed",

@@ -133,7 +133,6 @@ class Merger:
                     self._scores_left[prompt] -= 1
                     yield *self._pop(first)[:2], 0
             # All prompts are billed with the first token, less what each one found in the cache.
-            # Safeguard: no token leaves until every prompt is read
             self._has_tokens = all(self._queues[first] for first in self._firsts)
         turns = self._turns
         while self._has_tokens and turns and self._queues[turns[0]]:

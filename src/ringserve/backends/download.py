@@ -124,7 +124,6 @@ class _Download:
         if changed and changed <= self._reused:  # It was the cache that was out of date.
             changed = self._attempt()
         # Another try could fall between two files of an upload, and find nothing amiss.
-        # Safeguard: a download is of one version
         if changed:
             raise ChangedError(f"{self._source.url}/{min(changed)}")
 
@@ -253,7 +252,6 @@ class _Download:
             state = hashlib.sha256()
             for data in read_range(path, 0, receipt.size):
                 state.update(data)
-            # Safeguard: a cached download is checked
             if receipt.sha256 == state.hexdigest():
                 if receipt.size == version.size:
                     self._reused.add(name)

@@ -187,7 +187,6 @@ def check_digest(pin: Pin, path: Path, name: str, found: str) -> None:
 
 
 def check_rules(pin: Pin) -> None:
-    # Safeguard: a pin of other rules is refused
     if pin.rules != RULES:
         theirs = f"version {pin.rules}" if pin.rules else "a release before 0.8.0"
         raise ModelError(

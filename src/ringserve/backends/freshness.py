@@ -173,7 +173,6 @@ def compare(source: Source | Folder, look: Look, read: Callable[[], None] = lamb
         if differing and rank > min(differing):  # The first difference decides.
             return
         piece = due[rank]
-        # Safeguard: a published manifest is compared with its files
         if hashed(inventory.path(piece), piece.offset, piece.size)[:32] != piece.digest:
             differing.append(rank)
 

@@ -87,7 +87,6 @@ def _is_damaged(path: Path, published: str | None) -> bool:
         return False
     state = hashlib.sha256() if known[40:] else hashlib.sha1(b"blob %d\0" % path.stat().st_size)
     with path.open("rb") as file:
-        # Safeguard: the hub's cache is checked
         return hashlib.file_digest(file, lambda: state).hexdigest() != known
 
 
@@ -124,7 +123,6 @@ def _snapshot(name: str, revision: str | None, config_only: bool) -> Path:
     def fetch(files: Collection[str], *, anew: bool = False) -> Path:
         patterns = list(map(glob.escape, files))
         get = partial(snapshot_download, name, allow_patterns=patterns, force_download=anew)
-        # Safeguard: only the commit that the hub names
         folder = Path(get(revision=found.sha))
         if not all((folder / each).exists() for each in files):
             raise ModelError(

@@ -40,7 +40,6 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
 
     def __post_init__(self) -> None:
         for name, _ in self.files:
-            # Safeguard: a manifest names no file outside its folder
             if "\0" in name or {"", ".", ".."} & set(name.split("/")):
                 raise ValueError(f"the file {name!r} is not within the model's folder")
         for piece in self.pieces:

@@ -65,7 +65,6 @@ class HostCache:
 
 
 def discard(pages: memoryview) -> None:
-    # Safeguard: released blocks go back to the kernel
     advise(pages, mmap.MADV_REMOVE)
 
 

@@ -95,7 +95,6 @@ def unchanging(folder: Path) -> Iterator[set[str]]:
     before, read = stamps_in(folder), set(USUAL_FILES)
     yield read
     for name in sorted(read):
-        # Safeguard: a folder is pinned at one moment
         if _stamp_of(folder / name) != before.get(name):
             raise ChangedError(folder / name)
 

@@ -58,7 +58,6 @@ def _check_certificate(path: Path) -> None:
 def _create(inventory: Inventory, folder: Path) -> None:
     if not (folder / SETTINGS_FILE).exists():
         make_folder(folder)
-        # Safeguard: a deployment never replaces a cluster's credentials
         if any(folder.iterdir()):
             raise RingserveError(f"{folder} is not empty, and has no {SETTINGS_FILE}")
         folder.chmod(0o700)

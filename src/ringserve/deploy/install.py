@@ -172,14 +172,12 @@ def _checked_record(machine: Machine, system: Files) -> Record:
             record = msgspec.json.decode(system.at(RECORD).read_bytes(), type=Record)
     except msgspec.DecodeError as error:
         raise RingserveError(f"{RECORD} is damaged ({error}); move it away") from None
-    # Safeguard: an installer keeps to its own machine
     if (record.name, record.cluster_id) != (machine.name, machine.cluster_id):
         raise RingserveError(
             f"this is {record.name} of cluster {record.cluster_id}, and the installer is for "
             f"{machine.name} of cluster {machine.cluster_id}. Nothing was changed. To reuse the "
             f"machine, stop its services, and move {SETTINGS}* and {STATE}* away"
         )
-    # Safeguard: an old installer brings back no revoked key
     if record.written_at > machine.written_at:
         raise RingserveError(
             "this machine has had a newer installer, so nothing was changed; "
@@ -192,7 +190,6 @@ def _checked_record(machine: Machine, system: Files) -> Record:
             is_ours = sha256(found).hexdigest() == record.files.get(path)
             if not is_ours and not (wanted and wanted.data == found):
                 foreign.append(path)
-    # Safeguard: an installer replaces only what it wrote
     if foreign:
         raise RingserveError(
             f"someone else wrote or edited {', '.join(foreign)}. Nothing was changed. Copy what "

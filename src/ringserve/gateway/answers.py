@@ -215,11 +215,9 @@ class Answers:
 
     def _take_end(self, now: float, message: Ended) -> None:
         request = self._sessions.get(message.session)
-        # Safeguard: equality, for a session's end
         if not (request and request.ring and admits(request.ring.id, message.ring)):
             return
         ring = request.ring
-        # Safeguard: resuming adds no session
         if message.reason == "taken_over":  # No head may refuse a replay, so it gets none.
             self.fail(request, ApiError("stream_resumed", "a resend has taken this stream over"))
             return
@@ -271,12 +269,9 @@ class Answers:
                 self._place(now, request)
             return
         is_same = request.is_body_of(message.input_hash, message.born)
-        # Safeguard: a key's input
-        # Safeguard: a key's generation, if one is asked for
         if not is_same or request.arrival.generation not in (None, message.generation):
             self.fail(request, key_reused())
             return
-        # Safeguard: the store's birth wins
         if not self._take_name(request, message.input_hash, message.born):
             return
         request.key_state = KeyState.BOUND
@@ -288,8 +283,6 @@ class Answers:
             self._place(now, request)
             return
         load = request.draft.generation.load
-        # Safeguard: the store's generation wins
-        # Safeguard: the store's load wins
         if message.generation == load.generation and request.origin.matches(load):
             self._release(now, request, request.draft)
         else:
@@ -422,7 +415,6 @@ class Answers:
         name = None
         if request.ring and request.ring.healthy and not request.must_bind:
             load = request.ring.generation.load
-            # Safeguard: a header that names a generation fixes it
             request.fixed, name = load.generation, request.completion_id(load)
             request.is_named = True
         self._out.append(Announce(request.arrival.client, name))
@@ -506,7 +498,6 @@ class Answers:
     def _open(self, now: float, request: Request, ring: RingView, prompt: Prompt) -> None:
         del self.waiting[request.arrival.client]
         draft = request.draft
-        # Safeguard: another generation starts from nothing
         if draft and draft.generation is ring.generation:
             self._interrupt(request, cancel=True)
             self._tally.replays += bool(draft.tokens)
@@ -587,7 +578,6 @@ class Answers:
             self._out.append(_word(request, draft, result, is_last=True))
             if result != "completed":
                 ring = draft.last_ring
-                # Safeguard: a client that hangs up is cancelled
                 self._out.append(ToHead(ring.head, Cancel(ring.id, request.session)))
         self._detach(request)
 

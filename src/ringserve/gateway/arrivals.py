@@ -46,14 +46,12 @@ def make_request(now: float, arrival: Arrival, random: Random) -> tuple[Request,
         arrival.ask.body_hash(arrival.ask.input_hash(arrival.tenant)),
         born=None,
         key_state=KeyState.UNKNOWN if key and not earlier else KeyState.NONE,
-        # Safeguard: a completion id fixes the generation
         fixed=earlier.generation if earlier else arrival.generation,
         origin=Origin(earlier.load_id) if earlier else None,
         token_at=now,
     )
     refusal = _refusal(request, earlier) if earlier else None
     if earlier and not refusal:
-        # Safeguard: a resend by id has its first sending's birth
         request.rename(earlier.input_hash, earlier.born)
         request.cached = earlier.cached
     return request, refusal
@@ -66,7 +64,6 @@ def key_reused() -> ApiError:
 
 
 def _refusal(request: Request, earlier: CompletionId) -> ApiError | None:
-    # Safeguard: a completion id's input
     if not request.is_body_of(earlier.input_hash, earlier.born):
         if request.arrival.position:
             text = f"this {HEADER} is from the answer to a different request"

@@ -56,11 +56,9 @@ class Births:
                 request.awaits = Awaits.LEDGER
                 return False
             return True
-        # Safeguard: a resend is born since the horizon
         if born_at < self.horizon:
             text = "this request was first sent too long ago to be sent again; use a new key"
             raise ApiError("resend_expired", text)
-        # Safeguard: an id is not born in the future
         if is_ahead:
             text = "this completion id is dated after the cluster's clock; use a new key"
             raise ApiError("resend_expired", text)

@@ -127,7 +127,6 @@ class Gateway:
         return self.router.is_open(model) and not (self.stopping or self._lapsed(self._ticked_at))
 
     def _lapsed(self, now: float) -> bool:
-        # Safeguard: a memo's lease ends
         return self.memo_until is not None and now >= self.memo_until
 
     def check_invariants(self) -> None:
@@ -200,8 +199,6 @@ class Gateway:
     def from_head(self, now: float, host: str, message: HeadToGateway) -> None:
         self._heard_at[host] = now
         view = self.rings.views.get(message.ring)
-        # Safeguard: only a ring's head speaks for it
-        # Safeguard: a ring that is not placed is not confirmed
         if view is None or view.head != host or not view.state.has_stages:
             self._refuse(host, message)
         elif isinstance(message, Tokens):
@@ -231,7 +228,6 @@ class Gateway:
             if not self.router.canaries.awaited.isdisjoint(message.answers):
                 self._admit_early(now)
         else:
-            # Safeguard: a head's news of retirement is kept
             for broken in self.rings.retire(message) or [view]:
                 self._break(now, broken, lost=True)
             self._review(now)
@@ -246,7 +242,6 @@ class Gateway:
             self.answers.births.loader_clock = memo.loader_clock
             self._assign(now, memo.known)
             for view in self.rings.views.values():
-                # Safeguard: a drained ring stays drained through a restart
                 view.drained |= view.id in memo.drained
 
     def loader_linked(self, now: float, address: str, mark: Mark | None = None) -> None:
@@ -295,7 +290,6 @@ class Gateway:
     def tokenizer_loaded(self, now: float, load: Load, result: Tokenizer | str) -> None:
         """Take a load's tokenizer, or the reason why there is none."""
         generation = self.rings.generations.get(load.generation)
-        # Safeguard: a tokenizer's load id
         if generation and generation.load.load_id == load.load_id:
             if isinstance(result, str):
                 generation.problem = result
@@ -314,7 +308,6 @@ class Gateway:
         if late_s > PAUSE_S:
             self._forgive(now, late_s)
         for view in self.rings.views.values():
-            # Safeguard: a silent ring is left
             if view.healthy and self._is_silent(now, view):
                 self._break(now, view, lost=False)
         self._admit_early(now)
@@ -391,7 +384,6 @@ class Gateway:
             return
         if isinstance(message, Tokens):
             self.tally.stale_messages += 1
-        # Safeguard: a refusal carries news of retirement (gateway core)
         self.out.append(ToHead(host, signing.refusal(self.rings.known, message.ring)))
 
     def _hear_report(self, now: float, view: RingView, report: RingReport) -> None:
@@ -452,7 +444,6 @@ class Gateway:
                 if view.id.generation in awaited and self.router.may_await(now, view):
                     continue
             is_reachable = view.head not in self._unreachable
-            # Safeguard: a ring is kept while its streams may be resumed
             unused = unused and not may_be_resumed(now, view, is_reachable=is_reachable)
             if view.leaving and unused:
                 view.unused = not (view.healthy or view.id.generation in awaited)

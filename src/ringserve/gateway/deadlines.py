@@ -39,11 +39,9 @@ class Deadlines:
                 return ApiError("overloaded", text)
         elif draft is None and not request.question:
             if idle_s > self._limits.queue_s and not self.ring_is_coming(request):
-                # Safeguard: the time limit with no ring
                 return self._no_ring(request)
         elif request.question and self._now - request.asked_at > self._limits.queue_s:
             text = "the store cannot bind the Idempotency-Key now; try again, or send none"
-            # Safeguard: the time limit with no store
             return ApiError("store_unavailable", text)
         return None
 
@@ -51,7 +49,6 @@ class Deadlines:
         """The error of a request whose generation has shown no progress for too long."""
         draft = request.draft
         idle_s = self._idle_s(request)
-        # Safeguard: the time limit with no token
         if draft and not draft.finish and idle_s > _patience_s(self._now, draft.generation):
             text = f"no ring of generation {draft.generation.number} gave a token"
             return ApiError("stalled", f"{text} for {idle_s:.0f} s")

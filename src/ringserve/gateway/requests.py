@@ -79,7 +79,6 @@ class Origin(Struct, frozen=True):
     """A stored key may have a load id of 0. Its load was then saved before this Unix time."""
 
     def matches(self, load: Load) -> bool:
-        # Safeguard: an id or key belongs to one load
         return load.load_id == self.load_id if self.load_id else load.saved_at <= self.bound_at
 
 
@@ -260,7 +259,6 @@ class Request:
         unsure = message.unsure.get(self.session, {})
         found = message.cached_by_choice or (message.cached.get(self.session, 0),)
         for choice, cached in enumerate(found):
-            # Safeguard: a replay's own rows are not cached
             own = draft.read.get((message.ring.ring, choice), 0) & (1 << unsure.get(choice, 0)) - 1
             draft.cached_by_choice += (max(0, cached - own.bit_count()),)
         draft.cached_tokens, draft.is_exact = sum(draft.cached_by_choice), not unsure
@@ -384,14 +382,11 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
     return Open(
         ring.id,
         request.session,
-        # Safeguard: the usage key is the same for a replay
         request.id,
         request.arrival.tenant,
-        # Safeguard: a replay has the tokens so far
         prompt.tokens.tobytes() + draft.tokens.tobytes(),
         prompt.options,
         len(draft.tokens),
-        # Safeguard: a replay has the text so far
         draft.text.tail,
         share=request.arrival.share,
         conversation=request.conversation.key,

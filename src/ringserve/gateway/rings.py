@@ -125,7 +125,6 @@ class Generation:
 
     @property
     def closed(self) -> bool:
-        # Safeguard: weights that were rolled back take no new request
         return self.rolled_back or self.ending
 
     @property
@@ -181,9 +180,7 @@ class RingView:
     def usable(self) -> bool:
         return (
             self.healthy
-            # Safeguard: a ring that is only placed takes nothing
             and self.state >= RingState.SERVING
-            # Safeguard: a drained ring is never used again
             and not self.drained
             and not (self.outgoing or self.report.handed_over)
             and self.generation.tokenizer is not None
@@ -238,7 +235,6 @@ class Rings:
         self.is_behind = True
         """No assignment has come since the start, or since a head told of a retirement."""
         self.assignment: Assignment | None = None
-        # Safeguard: the loader hears what outlived a restart
         self.known = remembered
         """The newest assignment, with every tombstone that this gateway has heard of."""
         self.generations: dict[int, Generation] = {}
@@ -321,8 +317,6 @@ class Rings:
 
     def is_stale(self, assignment: Assignment) -> bool:
         held = self.assignment
-        # Safeguard: an assignment's term (gateway rings)
-        # Safeguard: an assignment's sequence (gateway rings)
         return bool(held and (assignment.term, assignment.sequence) < (held.term, held.sequence))
 
     def assign(self, assignment: Assignment, current_at: float) -> list[RingView]:
@@ -338,8 +332,6 @@ class Rings:
                 view.rejected = False
         self.assignment = assignment
         self.is_behind = False
-        # Safeguard: tombstones are merged (gateway rings)
-        # Safeguard: tombstones outlive a restart
         self.known = signing.following(self.known, assignment)
         self.views = {}
         self.generations = {}
@@ -348,7 +340,6 @@ class Rings:
             if self.tombstones.covers_generation(load.generation):
                 continue
             generation = generations.get(load.generation)
-            # Safeguard: a generation's load id
             if generation is None or generation.load.load_id != load.load_id:
                 generation = Generation(load)
             self.generations[load.generation] = generation
@@ -414,7 +405,6 @@ class Rings:
             view.on_trial = ring.name in assigned.on_trial
             view.drained = view.drained and view.leaving
             generation.rings.append(view)
-            # Safeguard: a move overrules an assignment (gateway rings)
             if not self.tombstones.covers(ring_id):
                 self.views[ring_id] = view
             if old := assigned.outgoing.get(ring.name):

@@ -163,7 +163,6 @@ class Router:
     def _fixed_generation(self, request: Request, number: int) -> Generation | None:
         generation = self._rings.generations.get(number)
         if request.draft and request.draft.generation.number == number:
-            # Safeguard: a stream stays with its load id
             generation = generation if generation is request.draft.generation else None
         elif generation is None:
             known = self._rings.assignment

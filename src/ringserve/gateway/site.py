@@ -289,7 +289,6 @@ class Site:
                 error, {"tenant": tenant, "generation": name.generation, "request": str(name)}
             )
             if client.streaming:
-                # Safeguard: a cut stream ends in an error event
                 client.fail(error)
             else:
                 client.connection.transport.abort()  # Its length shows that the body is cut.

@@ -226,7 +226,6 @@ class _BrokenError(Exception):
 
 def _parse(data: bytes) -> tuple[dict[str, Tenant], dict[bytes, str]]:
     """Return each tenant's entry, and the tenant of each key's hash."""
-    # Safeguard: an empty keys file revokes nothing
     if not data.removeprefix(BOM_UTF8).strip():
         raise _BrokenError(f"it is empty; {_ADVICE}, or only a comment to revoke every key")
     text, table = _decode(data.removeprefix(BOM_UTF8))

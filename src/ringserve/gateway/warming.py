@@ -232,7 +232,6 @@ def _can_read(generation: Generation, history: History) -> bool:
     if not generation.tokenizer or len(history.tokens) >= generation.context_tokens:
         return False
     try:
-        # Safeguard: a history has only tokens that the new model knows
         generation.tokenizer.ids([int(history.tokens.max())])
     except PromptError:
         return False

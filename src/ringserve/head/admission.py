@@ -66,7 +66,6 @@ class Admission:
             return None if fits and work.tenants.warming.sessions < MOST_WARMING else 1
         if request.generated or request.purpose == "trial":
             return None
-        # Safeguard: the limit on sessions
         if not self._has_seat(session, limits):
             return 1
         queues = work.shares.queues_of(session.tenant)
@@ -96,13 +95,11 @@ class Admission:
             wait_s = max(wait_s, self._wait_s(tenant, queues, session.unsent_rows))
         longest_s = backlog.limit_s(limits.queue_s, wait_s if queues else 0, self._served_s)
         longest_s = max(longest_s, min(limits.queue_s, LEAST_ROUNDS * work.capacity.inter_token_s))
-        # Safeguard: a long wait is refused at once
         accepted = wait_s <= longest_s
         # A long, cached context may wait for room as long as its length has added to its deadline.
         reading_s = work.capacity.rows_for(session) / work.capacity.prefill_rows_per_s
         spare_s = _length_s(session, limits) - reading_s
         longest_s = max(longest_s, min(spare_s, limits.longest_wait_s))
-        # Safeguard: a prompt that would find no room is refused at once
         if accepted and work.room.will_fit(session, longest_s / max(trip_s, 1e-6)):
             return None
         self._backlogs[tenant.name] = backlog
@@ -177,7 +174,6 @@ class Admission:
         if 0 < tenant.share.sessions < sum(each.sessions for each in held) + session.seats:
             return False
         tokens, choices = sum(each.tokens for each in held), session.request.choices
-        # Safeguard: a list counts as its prompts would one by one
         if 0 < tenant.share.cache_rows <= tokens + (choices.extra_rows if choices else 0):
             return False
         free = limits.sessions - tenants.sessions + tenants.warming.sessions - (session.seats - 1)

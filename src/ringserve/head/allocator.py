@@ -106,7 +106,6 @@ class Allocator:
         self._queues.move(session, State.WAITING)
 
     def release_if_settled(self, session: Session) -> None:
-        # Safeguard: blocks and seats are freed once rows are back
         if not session.started or session.returned != session.sent:
             return
         self._room.forecast.remove(session)

@@ -117,7 +117,6 @@ class Backlog:
             self.excess_demand = max(self.excess_demand, self.demand)
         has_fallen = self.demand < FALL * self.excess_demand - 1.5 * _chance(self.excess_demand)
         has_fallen |= self.calmest_spell < math.inf and self._has_stayed_lower()
-        # Safeguard: an overload is lifted once its crowd has gone
         if has_fallen and not is_long and self.lift_at < math.inf:
             self.lift_at, self.return_s = now, RETURN_S
         if now >= self.lift_at:
@@ -141,7 +140,6 @@ class Backlog:
             self.most_sessions = max(self.most_sessions, sessions + _chance(sessions))
         if sessions > self.most_sessions or self.refused_at >= before:
             self.patience, self.lift_at, self.return_s = 0, now + NEXT_LIFT_S, RETURN_S
-        # Safeguard: every overload ends
         elif now >= self.lift_at + self.return_s + WATCH_S:
             self.patience, self.lift_at, self.return_s = 1, math.inf, BURST_S
 

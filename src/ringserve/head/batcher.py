@@ -164,7 +164,6 @@ class Batcher:
         if session.started:
             if session in self._queues.waiting.leading and lane is Lane.PREFILL:
                 return False  # It can lead only once its rows in that lane are back.
-            # Safeguard: a session's rows use one lane at a time
             return session.lane == lane or session.returned == session.sent
         if session.tenant.throttled and not self._shares.is_owed(session):
             return False
@@ -175,7 +174,6 @@ class Batcher:
         capacity, waiting = self._capacity, self._queues.waiting_for(session)
         span = self._take(session, rows, lane)
         taken = session.sent - span[1]
-        # Safeguard: tenants share prefill by its cost
         waiting.served(session, taken, capacity.plain_rows(*span))
         if not session.unsent_rows:
             if session in waiting.urgent:  # Another's turn must not throw all that reading away.

@@ -43,7 +43,6 @@ class _Idle:
 
 class KvCache:
     def __init__(self, blocks: int) -> None:
-        # Safeguard: probes have blocks of their own
         self.pool = Pool(blocks_for(PROBE_ROWS), blocks)
         self.whole_size = self.pool.size
         self.quota = self.most_quota = self.whole_size
@@ -99,7 +98,6 @@ class KvCache:
         def lacks(index: int) -> bool:
             return session.digest(index) not in self._by_key
 
-        # Safeguard: a prompt's last row always runs
         most = session.reusable_rows // BLOCK_ROWS
         bound = 1  # It doubles, so that a new prompt need not have all its digests yet.
         while bound < most and not lacks(bound):
@@ -110,7 +108,6 @@ class KvCache:
         block = last = self._by_key[session.digest(count - 1)]
         if last not in self._found[-1:]:
             parents = self._parents
-            # Safeguard: a prefix's blocks are those that the stages have linked
             blocks = [*reversed([block := parents[block] for _ in range(count - 1)]), last]
             self._found = array("I", blocks)
         return self._found
@@ -131,7 +128,6 @@ class KvCache:
         """Give the session blocks for all its tokens. The caller has checked `has_room`."""
         start = self.in_use(prefix)
         self.held += len(prefix) - start
-        # Safeguard: a block in use is not evicted
         while start < len(prefix):
             start += self._wake(prefix, start)
         np.asarray(self._users)[np.array(prefix, np.intp)] += 1
@@ -169,7 +165,6 @@ class KvCache:
     def share(self, session: Session) -> None:
         """Put the session's full, returned blocks in the prefix cache."""
         blocks = session.blocks
-        # Safeguard: only returned rows are shared
         for index in range(session.shared_blocks, session.returned // BLOCK_ROWS):
             self._add(blocks[index], session.digest(index), blocks[index - 1] if index else 0)
             self.writers[blocks[index]] = session.serial
@@ -212,14 +207,12 @@ class KvCache:
         if blocks.max(initial=-1) >= len(stamps):
             return False
         found = stamps[blocks]
-        # Safeguard: a surveyed block has the same digest
         same_rows = found["digest"].tobytes() == b"".join(self._keys.values())
         return same_rows and np.array_equal(found["parent"], np.asarray(self._parents)[blocks])
 
     def restore(self, stamps: survey.Stamps) -> int:
         """Make an empty cache's prefixes of what a survey has found. Return how many blocks."""
         stamps = stamps[: blocks_for(PROBE_ROWS) + self.whole_size]
-        # Safeguard: a new head restores nothing that the old one keeps
         blocks = survey.whole_prefixes(stamps, self.pool.withheld)[::-1]
         found = stamps[blocks]
         self.pool.take_these(set(blocks.tolist()))
@@ -269,13 +262,11 @@ class KvCache:
         block, gone = idle.last, []
         self._found = array("I")
         for _ in range(min(most, idle.count)):
-            # Safeguard: a child is evicted before its parent
             if children[block]:
                 break
             if (key := keys.pop(block)) in self._twins:
                 self._forget_twin(key, block)
             else:
-                # Safeguard: an evicted block is forgotten
                 del by_key[key]
             gone.append(block)
             block = parents[block]

@@ -130,7 +130,6 @@ class Head:
     def wants_survey(self) -> bool:
         """Once the probes are back, no batch of an earlier epoch can still change a cache."""
         epoch = self.epoch
-        # Safeguard: no session's rows go before the probes are back
         return epoch is not None and not epoch.is_surveyed and not (epoch.probes or epoch.in_flight)
 
     def heartbeat_returned(
@@ -144,20 +143,15 @@ class Head:
         self._answered_at = now
         if heartbeat.copies and self._service:
             self._service.mirrors.answered(heartbeat.copies)
-        # Safeguard: a heartbeat from before a loss opens nothing
         if heartbeat.id[1] <= self._stale_heartbeats:
             return
         epoch = self.epoch
         if epoch is None:
-            # Safeguard: only a ready ring gets an epoch
             if heartbeat.ready and not self._handed_over:
                 self._open_epoch(heartbeat)
         elif (
-            # Safeguard: a heartbeat that is not ready closes the epoch
             not heartbeat.ready
-            # Safeguard: the heartbeats' flight fingerprint
             or heartbeat.flight_fingerprint != epoch.fingerprint
-            # Safeguard: a rival head may have written to the cache
             or heartbeat.highest_epoch > epoch.number
         ):
             self._close_epoch()
@@ -166,7 +160,6 @@ class Head:
                 self._quiet_s = 0
             if epoch.is_surveyed:
                 self._serve(epoch, heartbeat)
-            # Safeguard: a new head waits to hear what the old one keeps
             elif heartbeat.survey is not None and heartbeat.taken is not None:
                 self._take_survey(epoch, heartbeat, survey.agreed(heartbeat.survey, stamps), now)
                 epoch.is_surveyed = True
@@ -180,7 +173,6 @@ class Head:
         assert self._service and heartbeat.taken is not None
         cache = epoch.work.cache
         fits = blocks_for(PROBE_ROWS) + cache.whole_size <= heartbeat.blocks
-        # Safeguard: sessions go on only if the stages still hold their blocks
         if self._service.costs and fits and cache.is_among(stamps):
             self.notes.append("the cache is whole, so the sessions go on")
             return
@@ -206,7 +198,6 @@ class Head:
         if heartbeat.size and not self._handed_over:
             self.wants_heartbeat |= quota.answered(heartbeat.size, serving=bool(epoch.costs))
             service.make_room()
-        # Safeguard: no session's rows go before their blocks have memory
         if not (epoch.costs or quota.is_followed):
             return
         self._take_costs(service, heartbeat)
@@ -223,10 +214,8 @@ class Head:
         service.costs = costs
 
     def _open_epoch(self, heartbeat: Heartbeat) -> None:
-        # Safeguard: a new epoch is above all others
         count = (max(heartbeat.highest_epoch, self._last_epoch) >> 32) + 1
         # The low bits keep two incarnations of this head from ever opening the same epoch.
-        # Safeguard: two heads never open the same epoch
         number = self._last_epoch = count << 32 | self._incarnation & 0xFFFF_FFFF
         work = self.work or self._begin_service(heartbeat)
         timed = all(cost.row_s for cost in heartbeat.stage_costs())
@@ -236,7 +225,6 @@ class Head:
         self._quiet_s = 0
 
     def _begin_service(self, heartbeat: Heartbeat) -> Work:
-        # Safeguard: the cache fits every stage
         work = Work(min(heartbeat.blocks, cache_blocks(self.limits.cache_rows)))
         self._service = Service(self.id, self.limits, work, self._totals, self.out)
         return work
@@ -247,7 +235,6 @@ class Head:
         self._service = None
 
     def alarm(self, alarm: Alarm, now: float) -> None:
-        # Safeguard: an alarm's epoch
         if self.epoch and self.epoch.number == alarm.epoch:
             self._close_epoch()
         # It may also be the news that a link or a stage is back.
@@ -258,7 +245,6 @@ class Head:
             self.close()
         if epoch := self.epoch:
             epoch.work.tier.end_epoch()
-            # Safeguard: sessions whose rows are lost are rewound
             epoch.work.rewind_all(epoch.sessions)
             epoch.work.allocator.make_room()
             if not epoch.costs:
@@ -358,7 +344,6 @@ class Head:
             return
         self._quiet_s = 0 if epoch.moved else self._quiet_s + served_s
         epoch.moved = False
-        # Safeguard: batches that never return close the epoch
         if epoch.in_flight and self._quiet_s > max(self.limits.hung_s, LOST_BATCHES_S):
             self._close_epoch()  # No stage has the batches, and they have not come back.
         elif epoch.costs:
@@ -377,7 +362,6 @@ class Head:
             )
             return
         if self._service is None or not self.serving or self._handed_over:
-            # Safeguard: a session that the ring cannot run is told
             self.out.append((gateway, Ended(self.id, request.session, "lost")))
             return
         tenants = self._service.work.tenants
@@ -420,7 +404,6 @@ class Head:
 
     def returned(self, returned: Returned, now: float) -> None:
         epoch = self.epoch
-        # Safeguard: a result's epoch
         if epoch is None or returned.epoch != epoch.number:
             return
         assert self._service
@@ -434,7 +417,6 @@ class Head:
             self._returned_tables.append(flight.table)
             results.append((lane, flight, tokens))
         self._service.returned(results, now)
-        # Safeguard: a result out of order closes the epoch
         if not in_order:
             self._close_epoch()
         elif not epoch.costs and not epoch.probes:
@@ -448,7 +430,6 @@ class Head:
         report = RingReport(
             self.id,
             now,
-            # Safeguard: a ring with no lease is not healthy
             healthy=leased and self.serving,
             intact=self.serving,
             recovering=leased and not self.serving and now < self._answered_at + ANSWERED_S,

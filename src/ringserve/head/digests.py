@@ -39,7 +39,5 @@ def _following(parent: bytes, data: bytes) -> list[bytes]:
     digests = [parent]
     for start in range(0, len(data), _BLOCK_BYTES):
         tokens = data[start : start + _BLOCK_BYTES]
-        # Safeguard: a block's key has its parent
-        # Safeguard: a block's key has all its tokens
         digests.append(blake2b(digests[-1] + tokens, digest_size=DIGEST_BYTES).digest())
     return digests[1:]

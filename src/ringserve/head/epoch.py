@@ -172,7 +172,6 @@ class Epoch:
     def receive(self, lane: Lane, number: int, now: float) -> Flight | None:
         """Take a batch out of flight. None means that it is not the one which was due."""
         flights = self.flights[lane]
-        # Safeguard: a result's number
         if not flights or flights[0].number != number:
             return None
         flight = flights.popleft()

@@ -203,7 +203,6 @@ class Group:
 
     def _paced(self) -> Iterator[Entry]:
         entries = self._merger.take()
-        # Safeguard: held tokens leave at a limited pace
         while self._allowance > 0 and (entry := next(entries, None)):
             self._allowance -= ENTRY_BYTES + len(entry[1])
             yield entry
@@ -250,7 +249,6 @@ class Group:
         first = number - number % choices.n
         unscored = len(prompt) - 1 - scores
         session.group = self
-        # Safeguard: each choice has rows of its own
         session.flags |= number << CHOICE_SHIFT
         session.choice = Choice(
             number, first, prompt, unscored, choices.scored or 0, follows, not follows

@@ -108,7 +108,6 @@ class Holding:
             self.bytes += len(entry)
             while self.bytes > MAX_BYTES and self._finished:
                 self._forget(self._finished.popleft())
-            # Safeguard: what a head holds has a limit
             is_over = self.bytes > MAX_BYTES or len(stream.transcript) > MAX_TRANSCRIPT_BYTES
             if is_over or finish == Finish.FAILED:
                 self._drop(session)
@@ -164,7 +163,6 @@ class Holding:
         for session, stream in list(self._running.items()):
             if _is_cut(stream):
                 self._since_cut_s = 0
-            # Safeguard: a held session stops
             if stream.until < served_s or _is_closed(stream):
                 self._drop(session)
         abandoned, self._abandoned = self._abandoned, []
@@ -192,7 +190,6 @@ def _is_cut(stream: Stream) -> bool:
 
 
 def _is_usable(stream: Stream) -> bool:
-    # Safeguard: a stream is handed out only so often
     return bool(stream.transcript) and stream.resumes < MAX_RESUMES and not _is_closed(stream)
 
 

@@ -42,7 +42,6 @@ class OwnRows:
         """Note what a session has saved, once its prompt's last row is back."""
         spans = self._prompts[_prompt_of(session)][1]
         own = sum(end - start for start, end in spans)
-        # Safeguard: a request's own rows are not cached
         session.saved = max(0, len(session.tokens) - own)
         if session.saved and session.opened_at - session.request.age_s <= self._since:
             self._settle_forgotten(session, spans)

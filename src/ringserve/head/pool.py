@@ -47,7 +47,6 @@ class Pool:
         self.withheld = {number for number in taken if self._first <= number < self._end}
         self.size -= len(self.withheld)
         self._never_used = max(self.withheld, default=self._first - 1) + 1
-        # Safeguard: a new head uses nothing that the old one keeps
         self._free = sorted(set(range(self._first, self._never_used)) - taken, reverse=True)
 
     def inherit(self, numbers: set[int]) -> None:

@@ -63,7 +63,6 @@ class Quota:
 
     def surveyed(self, answer: CacheSize | None) -> None:
         has_all = answer is None or answer.followed
-        # Safeguard: each epoch learns which blocks have memory
         self.is_followed = has_all and not len(self._cache.pool.released)
         self._is_shared |= not self.is_followed
 
@@ -76,7 +75,6 @@ class Quota:
     def answered(self, answer: CacheSize, *, serving: bool) -> bool:
         """Return whether there is news for the stages."""
         cache, pool = self._cache, self._cache.pool
-        # Safeguard: new blocks are used only once every stage has them
         if answer.followed and answer.number == self._number and not self.is_followed:
             pool.regain(self._asked)
             self._asked, self.is_followed = 0, True
@@ -113,10 +111,8 @@ class Quota:
         needs = self._needs()
         rounded = quota - quota % (1 << max(0, quota.bit_length() - STEP_BITS))
         soonest = owned - self._cache.pool.free - MOST_EVICTED if serving else 0
-        # Safeguard: running answers keep their room whatever the quota
         running = min(owned, needs[Need.GROWTH])
         # Answers that find no block to grow into preempt the newest of them.
-        # Safeguard: each generation has room for one session
         running = min(running, most_held)
         return max(rounded, soonest, running, needs[Need.HELD], min(quota, max(needs)))
 

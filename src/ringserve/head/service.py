@@ -101,10 +101,8 @@ class Service:
 
     def open(self, gateway: int, request: Open, now: float) -> None:
         work = self.work
-        # Safeguard: a session opens once
         if self._find(request.session):
             return
-        # Safeguard: a prompt that can never fit is refused
         if blocks_for(request.longest) > work.cache.whole_size:
             self._out.append((gateway, Ended(self._ring, request.session, "too_large")))
         elif request.choices:
@@ -118,11 +116,9 @@ class Service:
     def _open_group(self, gateway: int, request: Open, choices: Choices, now: float) -> None:
         group = Group(gateway, request, choices, self.work)
         is_new, most = not (request.resumed or request.generated), request.share.cache_rows
-        # Safeguard: a list that can never be within its tenant's rows is refused
         if is_new and 0 < most <= choices.extra_rows:
             why = f"the prompts have {sum(choices.lengths)} tokens, and your cache_rows is {most}"
             self._tell(group, "too_large", why=f"{why}; send fewer in each request")
-        # Safeguard: a tenant that holds many tokens back opens no group
         elif is_new and not has_memory_for(request.tenant, self._groups.values()):
             self.totals.refused += 1
             self._tell(group, "overloaded", 1)
@@ -218,7 +214,6 @@ class Service:
         self.totals.preempted += self.work.allocator.preemptions
         self.work.shares.part()
         for session in self._requests():
-            # Safeguard: a lost cache's sessions are told
             self._tell(session, "lost")
 
     def _note_conversation(self, session: Session) -> None:
@@ -238,7 +233,6 @@ class Service:
         self.work.tick(self.limits, served_s, self.served_s, now)
         self._followers.open_some(self.served_s)
         self.make_room()
-        # Safeguard: the tokens that are held back have a limit
         self._holds_too_much = is_over_memory(self._groups.values())
         for group in list(self._groups.values()):
             group.tick(served_s)
@@ -260,7 +254,6 @@ class Service:
         since, self._progress_at = self._progress_at, self.served_s
         # The rows that bring room may all be those of the head before.
         awaits_room = work.handover.predecessor_sessions and not in_flight
-        # Safeguard: a ring that completes no rows reports no progress
         if self.totals.rows_done == self._progress_rows and not awaits_room:
             return
         self._progress_rows = self.totals.rows_done
@@ -386,7 +379,6 @@ class Service:
             if session.state is State.PREFILLED or index == session.request.generated:
                 self._begin_stream(session, index, finish, now)
             session.token_due = min(max(session.token_due + gap_s, earliest), latest)
-            # Safeguard: no row runs past the last token
             if finish:
                 self._finish(session, finish, now)
             elif end < work.cache.whole_size * BLOCK_ROWS:

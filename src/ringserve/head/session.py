@@ -126,8 +126,6 @@ class Session:
         self.id = request.session
         self.request = request
         self.tenant = tenant
-        # Safeguard: a block's key has its tenant
-        # Safeguard: a block's key has the cache salt
         root = msgpack.encode((request.tenant, request.options.cache_salt))
         self._digests = [blake2b(root, digest_size=16, person=b"root").digest()]
         """Of the tenant and salt, and then of each whole block with all that is before it."""
@@ -234,7 +232,6 @@ class Session:
         """How many rows may come from the prefix cache. One that gives a token or a score runs."""
         last = len(self.tokens) - 1
         to_score = self.choice.to_score(0, last) if self.choice else None
-        # Safeguard: a row that is to be scored always runs
         return to_score.start if to_score else last
 
     @property
@@ -322,7 +319,6 @@ class Session:
         request = self.request
         options = request.options
         self.seat = seat
-        # Safeguard: rows that run again are a new attempt
         # Usage tells which attempt was the first by this time.
         self.began = self.began + 1e-5 if self.attempt else request.began
         self.attempt = _following(self.attempt) if self.attempt else self.id

@@ -109,7 +109,6 @@ class Shares:
         has_rivals = len(self._tenants) > 1 or self._tenants.on_devices.absent_weight > 0
         # A prompt rides only with its own generation's streams, which may have no microbatch,
         # unless the round is mixed.
-        # Safeguard: prompts ride only where most streams are
         has_most = 2 * self._queues.streams > sum(plan.conditions.streams)
         return (
             (is_full and has_rivals and (has_most or plan.layout.mixed))
@@ -176,7 +175,6 @@ class Shares:
         """The part of a microbatch that goes to prompts, where streams fill the ring."""
         tenants = (queue.tenant for queue in self._queues.waiting.queues.values())
         others = self._tenants.on_devices
-        # Safeguard: a tenant's prompts have its share of the microbatches
         return sum(self._tenants.share_of(t, others) for t in tenants if self.has_few_streams(t))
 
     def owed_rows_per_s(self, tenant: Tenant) -> float:
@@ -245,7 +243,6 @@ class Shares:
         capacity, queue = self._capacity, self._queues.waiting.queues.get(tenant.name)
         contexts = [len(each.tokens) for each in tenant.started if each.state in _ANSWERING]
         context = sum(contexts) / max(1, len(contexts))
-        # Safeguard: tenants share decode by its cost
         tenant.token_rows = capacity.cost.plain_rows(Size(1, context, context))
         spans = [(each, each.sent, len(each.tokens)) for each in queue.sessions] if queue else []
         tenant.prompt_rows = capacity.plain_rows_of(spans) / queue.rows if queue else 1

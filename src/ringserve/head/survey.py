@@ -58,7 +58,6 @@ def whole_prefixes(stamps: Stamps, taken: Iterable[int]) -> npt.NDArray[np.intp]
     parent[~sound] = 0
     # A parent's block may have been given to other rows since.
     digests = stamps.view("<u8").reshape(count, -1)[:, 0]
-    # Safeguard: a restored block's parent is the one that it was written after
     sound &= (parent == 0) | (digests[parent] == stamps["parent_digest"])
     # Block 0 is the probes', so it can stand for the root. Each pass looks twice as far up.
     sound[0] = True
@@ -69,7 +68,6 @@ def whole_prefixes(stamps: Stamps, taken: Iterable[int]) -> npt.NDArray[np.intp]
     for _ in range(count.bit_length()):
         if not ancestor.any():
             break
-        # Safeguard: a restored block has all its ancestors
         sound &= sound[ancestor]
         np.maximum.at(used, ancestor, used.copy())
         depth += depth[ancestor]

@@ -101,7 +101,6 @@ def _run_of_rows(session: Session, start: int, end: int, previous: int, flags: i
 
 def _mark_prompt(table: Table, choice: Choice, start: int) -> None:
     flags = table["flags"][: max(0, len(choice.prompt) - start)]
-    # Safeguard: choices share their prompt's rows
     flags ^= (choice.number ^ choice.first) << CHOICE_SHIFT
     if scored := choice.to_score(start, start + len(table)):
         next_tokens = choice.prompt[scored.start + 1 : scored.stop + 1]

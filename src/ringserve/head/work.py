@@ -115,7 +115,6 @@ class Work:
                 self.rewind(session)
 
     def rewind(self, session: Session) -> None:
-        # Safeguard: a rewind goes to the start of a block
         session.sent = session.returned = session.returned // BLOCK_ROWS * BLOCK_ROWS
         if session.state in (State.CLOSED, State.PREEMPTED):
             self.allocator.release_if_settled(session)
@@ -145,7 +144,6 @@ class Work:
 
     def transferred(self, transfer: Transfer) -> None:
         for (session, start, end), sound_end in self.tier.returned(transfer):
-            # Safeguard: no block after a failed one is used
             if session.returned == start * BLOCK_ROWS:
                 session.returned = sound_end * BLOCK_ROWS
                 self.cache.share(session)

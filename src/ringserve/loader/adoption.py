@@ -34,7 +34,6 @@ def merge_tombstones(journal: Journal, tombstones: Tombstones) -> None:
     """Take a node's. They do not say why a live load was retired, so it counts as unloaded."""
     state = journal.state
     for live in list(state.live.values()):
-        # Safeguard: a load that a lost commit retired is no way back
         if tombstones.covers_generation(live.generation):
             journal.intend(live.lineage, intents.unload(state.intent(live), live.generation))
     journal.retire(tombstones)
@@ -45,7 +44,6 @@ def adopt(journal: Journal, known: Assignment) -> None:
     state = journal.state
     standing = standing_of(known)
     wishes = dict(standing.intents)
-    # Safeguard: an unload during a halt clears the way back
     for generation in unloaded(state):
         wishes = {key: intents.unload(intent, generation) for key, intent in wishes.items()}
     for live in standing.live:
@@ -77,7 +75,6 @@ def drop_doubts(journal: Journal, *, start_empty: bool) -> None:
     for lineage, intent in list(journal.state.intents.items()):
         cleared = replace(intent, previous=0, fell_back=False)
         kept = Intent(floor=intent.floor) if start_empty else cleared
-        # Safeguard: a recovery starts no weights that it did not show
         if kept.good and not kept.want and kept.good.generation not in journal.state.live:
             kept = intents.unload(kept, kept.good.generation)
         journal.intend(lineage, kept)

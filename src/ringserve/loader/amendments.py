@@ -94,7 +94,6 @@ def _checked(
     shapes = {ring.name: ring for ring in way_back.plan.rings}
     shapes |= {name: ring.ring for name, ring in live.standing().items()}
     for ring in plan.rings:
-        # Safeguard: an amendment keeps a ring's slices
         if not shapes.get(ring.name, ring).same_slices(ring):
             raise RingserveError(
                 f"an amendment cannot change the stages of ring {ring.name}, but for their hosts; "
@@ -112,11 +111,9 @@ def _check_settings(live: LiveLoad, plan: Plan, pin: Pin) -> None:
     kept = (
         ("model name", plan.name == old.plan.name),
         ("back end's settings", plan.settings == old.plan.settings),
-        # Safeguard: an amendment keeps the weights
         ("weights", same_model(pin, old.pin)),
         ("files that the weights lie in", same_files(old.pin, pin)),
         # An answer may run to the end of the context, and a resend must end at the same place.
-        # Safeguard: an amendment keeps the context
         ("context_tokens", plan.limits.context_tokens == old.plan.limits.context_tokens),
         ("cache_rows of running stages", plan.limits.cache_rows == old.plan.limits.cache_rows),
         ("host_cache_rows", plan.limits.tier_blocks == old.plan.limits.tier_blocks),

@@ -62,7 +62,6 @@ class Assigner:
             for ring in state.rings()
             if has_returned or not restaged.isdisjoint(ring.ring.standby)
         )
-        # Safeguard: a ring's step reaches its hosts
         return restaged.union(*(hosts_before[ring] for ring in rings))
 
 

@@ -164,7 +164,6 @@ class LoadChecks:
             why = f"waiting for {listed('host', crowded)} to stop the old stages"
             self.wait(why, "room", ring.id)
         else:
-            # Safeguard: weights are staged before a working ring is disturbed
             return not self._can_wait(ring) or self._staged(ring)
         return False
 
@@ -187,7 +186,6 @@ class LoadChecks:
         if not self.can_fail:  # The others need not wait for a ring that may never start.
             unstaged = unstaged - (self.errors.keys() - {ring.id})
         checks = self.review.standby_checks.get(self.live.generation)
-        # Safeguard: a reload waits for its standbys
         standbys = checks.staging if checks and self._can_wait(ring) else []
         if standbys:
             self.waits.append(f"reading the weights on {listed('standby', standbys)}")
@@ -204,7 +202,6 @@ class LoadChecks:
             self._fail(f"{ring.id} on {findings.error}", ring.id, "verify")
         elif obstacle:
             self.wait(obstacle, "verify", ring.id)
-        # Safeguard: a swap stages its weights first
         ready = [self._gateways_ready, self._staged(ring)]
         if findings.error or obstacle or not all(ready):
             return False
@@ -223,7 +220,6 @@ class LoadChecks:
         if self.fleet.healthy(ring):
             # Its time runs on, or rings that are healthy only by turns would hold a load for ever.
             self.review.waited(self.live.generation, "start", ring.id)
-            # Safeguard: a ring serves only after its trials
             passes = self._passes_trials(ring)
             ready = [self._gateways_ready, self._standbys_ready(ring), self._trials_agree]
             return all([passes, *ready])
@@ -298,7 +294,6 @@ class LoadChecks:
 
     @cached_property
     def _trials_agree(self) -> bool:
-        # Safeguard: all trials have one answer
         if disagreement := trials.disagreement(self.fleet, self.live.planned()):
             self._fail(disagreement, None, "answers")
         return not disagreement

@@ -183,7 +183,6 @@ class Loader:
         unsigned_at = self.fleet.unsigned.get((hello.role, hello.name))
         if not node and unsigned_at is not None and now - unsigned_at < DOUBT_S / 2:
             return f"{hello.role} {hello.name} {UNSIGNED}"
-        # Safeguard: one process has a node's name
         if node and node.hello.incarnation != hello.incarnation and self._silent_s(node) < SILENT_S:
             self.fleet.rivals[hello.role, hello.name] = now
             return f"another {hello.role} named {hello.name} is running"
@@ -259,7 +258,6 @@ class Loader:
     def sign_with(self, signer: Signer) -> None:
         """After a rotation, every node gets its assignment again under the new keys."""
         if signer is not self._signer:
-            # Safeguard: a rotation signs every assignment again
             self._signer = signer
             self._assigner, self._news = Assigner(), True
             self.sharing.signer = signer
@@ -305,7 +303,6 @@ class Loader:
 
         The journal's last commit shows that of the ledger. The keys check the term themselves.
         """
-        # Safeguard: a mark has only counts that its term outlasted
         mark = replace(self.durable or Mark(0, 0), keys=self.marks.newest().keys)
         return self._signer.mark(mark)
 
@@ -376,16 +373,13 @@ class Loader:
         # Safeguard: only signed news is merged
         known = join.known and signer.believed(join.known)
         presented = [Mark(known.term, known.sequence)] if known else []
-        # Safeguard: only a signed mark counts
         if join.mark and signer.has_signed(join.mark):
             presented.append(join.mark)
         for mark in presented:
-            # Safeguard: a node's marks are checked
             self.marks.check(mark, str(node))
         if known:
             # Safeguard: a node's tombstones are merged
             adoption.merge_tombstones(journal, known.tombstones)
-        # Safeguard: a node with unsigned news is turned away
         if join.known and self._has_unsigned_news(join.known, known):
             self.fleet.unsigned[key] = now
             self.marks.weigh_news(join.known, key)
@@ -444,7 +438,6 @@ class Loader:
             self.listening = not (over or (present and self._expected))
         self._review.begin(now, keep_timers=not stalled, keep_questions=self.listening)
         self._news = False
-        # Safeguard: a new leader listens first
         if self.listening:
             for link, request in self._requests.items():
                 self._tell(link, request, Progress("the loader is waiting for the nodes to report"))
@@ -452,7 +445,6 @@ class Loader:
             if not (self._shown_marks or self.marks.awaited()):
                 self._shown_marks = True
                 self.marks.skip_doubtful_numbers()
-            # Safeguard: only a loader that is sure commands
             self._act() if self.sure else self._hold()
 
     def _has_reported(self, role: records.NodeRole, name: str) -> bool:
@@ -461,7 +453,6 @@ class Loader:
         return node is not None and node.news is not None and node.heard_at >= self._listening_since
 
     def _silent_s(self, node: Node) -> float:
-        # Safeguard: a loader's own stall is no node's silence
         return self._awake_s - node.heard_awake_s
 
     def _decide(self, now: float) -> None:
@@ -506,7 +497,6 @@ class Loader:
         for link, request in self._requests.items():
             reconciled = self.state.sequence
             self._answer(link, request)
-            # Safeguard: no node hears of an intent that the reconciler has not seen
             if self.state.sequence != reconciled:
                 self._reconcile()  # Nor may the next request find a load that has no rings yet.
         standbys.dismiss_unplanned(review)

@@ -155,7 +155,6 @@ class Node:
             return False
         if sequence <= self.compared_at:
             sequence = min(sequence, self.sent.sequence)
-        # Safeguard: another journal's sequence confirms nothing
         return self.sequence >= max(sequence, self.first_sent)
 
     def hear(self, status: AgentStatus | GatewayStatus) -> bool:

@@ -148,7 +148,6 @@ def restored(intent: Intent, earlier: Target, generation: int, *, old_hosts: boo
 
 def roll_back(intent: Intent, target: Target) -> Intent:
     number = target.generation
-    # Safeguard: a rollback overwrites the way back
     intent = replace(load(intent, target), good=target, previous=number, rollback=number)
     return replace(intent, fell_back=False)
 
@@ -162,7 +161,6 @@ def unload(intent: Intent, generation: int) -> Intent:
     return replace(
         intent,
         want=kept(intent.want),
-        # Safeguard: unloaded weights are no way back
         good=kept(intent.good),
         canary=kept(intent.canary),
         canary_before=kept(intent.canary_before),
@@ -226,7 +224,6 @@ def moved(
     its stages fit beside those which the target has on the new one.
     """
     used = {host for r in target.plan.rings if r.name not in running for host in r.hosts}
-    # Safeguard: every way back follows a replace
     heirs = {old: new for old, new in left.items() if replaces or new not in used}
 
     def placed(ring: Ring) -> Ring:

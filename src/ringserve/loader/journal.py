@@ -32,7 +32,6 @@ class Journal:
         moved: dict[int, list[str]] = {}
         retired = set()
         for ring in rings:
-            # Safeguard: a ring's state only rises (loader journal)
             if ring.state >= state:
                 continue
             if state == RingState.RETIRED or state > RingState.SERVING > ring.state:

@@ -83,11 +83,9 @@ class Keys:
         with database.transaction():
             is_lost = has_a_past and not database.has_table("keys")
             self._prepare(unix_time)
-            # Safeguard: a missing store of keys is refilled from the logs
             if is_lost:
                 database.execute(AWAIT_LOGS, (unix_time, unix_time + RETENTION_S))
             if not database.path:  # A row's lock is a write, which would wait for a replica.
-                # Safeguard: a new leader's count waits for the last one's commit
                 database.execute("LOCK TABLE keys_clock IN SHARE MODE")
             sql = "SELECT sure, commits, recovered_at, recovered_until FROM keys_clock"
             if not (rows := database.execute(sql)):
@@ -148,7 +146,6 @@ class Keys:
             held = dict(before)
             for bind in binds:
                 key = held.get(bind.request)
-                # Safeguard: an unknown key waits for the gateways' logs
                 if lacks_logs and not is_certain(key, self.returns.recovered_at):
                     answers.append(None)
                 else:
@@ -163,10 +160,8 @@ class Keys:
         with database.transaction():
             self.sure = self._clock.read(clock.now(), unix_time)
             # This write also makes the commit wait for a replica, which may lack a found key.
-            # Safeguard: a key that is found also waits for the replica
             database.execute("UPDATE keys_clock SET sure = ?, commits = commits + 1", (self.sure,))
             [(commits,)] = database.execute("SELECT COALESCE(MAX(commits), 0) FROM keys_clock")
-            # Safeguard: a store of keys that went back binds nothing
             if commits <= self.commits:
                 raise StoreError("the store of keys has lost commits while it was in use")
             self._check_term()
@@ -177,7 +172,6 @@ class Keys:
         """Only one process can have a SQLite journal open, so none is deposed there."""
         database = self._database
         sql = "SELECT 1 FROM leader WHERE term > ?"
-        # Safeguard: a deposed loader binds no key
         if self._term and not database.path and database.execute(sql, (self._term(),)):
             raise StoreError("another loader has taken over")
 
@@ -187,7 +181,6 @@ class Keys:
             self._database.execute(
                 "DELETE FROM keys WHERE request IN"
                 " (SELECT request FROM keys WHERE bound_at < ? ORDER BY bound_at LIMIT ?)",
-                # Safeguard: a key is kept for a day
                 (self.sure - RETENTION_S, 2 * PAGE),
             )
 

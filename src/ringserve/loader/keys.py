@@ -130,7 +130,6 @@ class KeyService:
     def take_page(self, link: Link, page: KeyPage) -> None:
         if len(page.keys) > PAGE:
             raise LinkError(f"a page may have {PAGE} keys")
-        # Safeguard: a gateway's log is taken only when it is asked for
         if page.recovered_at and page.recovered_at == self._asked_for.get(link):
             self._pages[link] = page
             self._news.set()
@@ -158,7 +157,6 @@ class KeyService:
                 self._waiting.popleft()
             if not self._waiting:
                 self._error = ""
-            # Safeguard: no key is bound unless the loader is sure
             if not (self._core.sure and await self._work(worker)):
                 with suppress(TimeoutError):
                     async with asyncio.timeout(LOOK_S):
@@ -199,7 +197,6 @@ class KeyService:
     async def _take_back(self, worker: Worker, link: Link) -> None:
         page, state, signer = self._pages[link], self._core.state, self._core.signer
         if page.keys:
-            # Safeguard: a host's copy of a key is signed
             keys = signer.believed_copies(page.keys) if _is_host(link) else page.keys
             await self._call(worker, partial(self._keys.take_back, keys))
             link.send(SendKeys(page.recovered_at))
@@ -231,13 +228,11 @@ class KeyService:
         marked = Marked(self._core.signed_mark())
         for link, keys in by_link.items():
             copies = [replace(key, question=0) for key in keys if key.generation]
-            # Safeguard: a second gateway logs each key
             if copies and (copiers := self._copiers_for(link)):
                 copies = [*map(self._core.signer.copy, copies)]
                 for copier in copiers:
                     copier.send(marked)
                     copier.send(ForKeyLog(self._keys.sure, copies))
-            # Safeguard: a key comes with its mark
             link.send(marked)
             link.send(ForKeyLog(self._keys.sure, []))
             for key in keys:
@@ -255,7 +250,6 @@ class KeyService:
         if first not in self._copiers:
             others = sorted((each for each in self._asked_for if _log_name(each) != name), key=rank)
             gateways = [each for each in others if not _is_host(each)]
-            # Safeguard: hosts log a lone gateway's keys
             self._copiers[first] = gateways[:1] + [*filter(_is_host, others)][:HOST_COPIES]
         return self._copiers[first]
 

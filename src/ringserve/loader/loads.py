@@ -153,7 +153,6 @@ def _saved_as(state: State, load_id: int) -> int:
 
 def _is_ahead_of_the_clock(review: Review) -> bool:
     """A recovery numbers on from the Unix time, so it would repeat a number that had run ahead."""
-    # Safeguard: numbers do not outrun the clock
     return 0 < review.state.next_generation - review.journal.unix_time < CLOCK_LEAD_S
 
 
@@ -238,7 +237,6 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
         target = replace(target, plan=plan)
     moved = sameness.as_run(target.plan).rings != sameness.as_run(origin.target.plan).rings
     saved_as = Saved(number, False, notes, (), origin.generation, moved and not request.old_hosts)
-    # Safeguard: a repeated rollback goes no further
     if intent.good and _is_rolled_back_to(state, lineage, target):
         live = state.live[intent.good.generation]
         if request.if_generation != live.load.follows:
@@ -406,13 +404,11 @@ def promote(review: Review, request: operator.Promote, link: int) -> Saved | Pro
         if intent.canary_before:
             return Progress(f"waiting for the amendment of generation {live.generation} to settle")
         now, then = len(intent.want.plan.rings) if intent.want else 0, len(live.load.plan.rings)
-        # Safeguard: a promotion does not shrink the fleet unasked
         if then < now and not request.force:
             raise RingserveError(
                 f"generation {live.generation} has {then} of today's {now} rings, so {now - then} "
                 "would go: add them with `load --amend` first, or pass --force"
             )
-        # Safeguard: a canary is promoted only through gateways that it answers
         for ring in filter(review.fleet.healthy, live.within(RingState.SERVING)):
             verdict = trials.judge(review.fleet, ring)
             overdue = review.waited("request", link) >= placement_s(live.load.plan, live.load.pin)
@@ -471,9 +467,7 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
 def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
     state = review.state
     fleet = review.fleet
-    # Safeguard: unload names hosts that may know better
     unconfirmed = state.agents.keys() - fleet.caught_up
-    # Safeguard: unload names hosts with leftovers
     unconfirmed.update(host for host, left in state.leftovers.items() if generation in left)
     for (retired, _), kept in state.unsilenced.items():
         if retired == generation:  # The machine that a name has left can confirm nothing.

@@ -33,7 +33,6 @@ like a restart of its machine or server."""
 
 
 def is_forgiven(state: State, mark: Mark) -> bool:
-    # Safeguard: marks from before a recovery halt nothing
     return bool(state.recoveries) and mark.term < state.terms[0].term
 
 
@@ -43,15 +42,12 @@ def lacking(state: State, mark: Mark) -> str:
         return ""
     # Terms from before marks existed have no random bits, and the journal does not list them.
     is_unlisted = mark.term < TERM_STEP
-    # Safeguard: a mark's term is in the history
     if not is_unlisted and all(each.term != mark.term for each in state.terms):
         return "journal"
     later = [each for each in state.terms if each.term > mark.term]
-    # Safeguard: a mark lies before the next term's start
     if mark.journal > (later[0].sequence - 1 if later else state.sequence):
         return "journal"
     for part in PARTS:
-        # Safeguard: a part that grew again still lacks the mark
         if any(getattr(mark, part) > each.counts[part] for each in later if part in each.counts):
             return part
     return ""
@@ -127,7 +123,6 @@ class Marks:
         parts = {node: lacking(self._journal.state, m) for node, m in self._unverified.items()}
         doubters = sorted(node for node in parts.keys() - self._could_prove if parts[node])
         is_suspect = self.origin == "copied" or self.missed_rotations
-        # Safeguard: marks that cannot be verified still vote
         if doubters and (is_suspect or 2 * len(doubters) >= len(self._enrolled)):
             self._halt(parts[doubters[0]], " ".join(doubters[0]))
 
@@ -145,7 +140,6 @@ class Marks:
 
     def term_of_recovery(self) -> int:
         journal = self._journal
-        # Safeguard: the term passes the time
         passed = max(journal.term, self._highest_term, int(journal.unix_time) * TERM_STEP)
         return next_term(passed, self.chance)
 
@@ -163,7 +157,6 @@ class Marks:
         enrolled = self._enrolled.union(back).intersection(self._journal.state.nodes())
         agree = {n for n, m in self._unverified.items() if not lacking(self._journal.state, m)}
         shown = sum(heard.get(node, False) or node in agree for node in enrolled)
-        # Safeguard: most nodes present marks
         if 2 * shown > len(enrolled) and self.origin != "copied":
             return []
         return [f"{role} {name}" for role, name in sorted(enrolled - heard.keys())]
@@ -195,7 +188,6 @@ class Marks:
         is_first_witness = commits == self._owed[part] and self._seen_by[part] == "a loader"
         if commits > self._owed[part] or is_first_witness:
             self._owed[part], self._seen_by[part] = commits, who
-        # Safeguard: the keys and the ledger hold what was marked
         if part in self._counts and self._counts[part] < self._owed[part]:
             self._halt(part, self._seen_by[part])
 

@@ -124,7 +124,6 @@ def _hosts(rings: Iterable[Ring]) -> tuple[set[str], set[str]]:
 
 
 def check_hosts(state: State, plan: Plan, lineage: int, cure: str) -> None:
-    # Safeguard: a model shares a host only if the operator says so
     for name, host in neighbours(state, plan, lineage).values():
         raise RingserveError(f"model {name!r} uses host {host}: {cure}; nothing was changed")
 

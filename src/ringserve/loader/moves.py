@@ -126,7 +126,6 @@ def drained_target(review: Review, ring: LiveRing, hosts: tuple[str, ...]) -> st
 def patience_s(review: Review, live: LiveLoad, ring: LiveRing) -> float:
     """For how long a host must be suspected before its stages move."""
     judge = review.judges.get(ring.id.unplaced)
-    # Safeguard: a host has more time while the others are in trouble too
     return max(live.load.plan.limits.lost_s, SHAKEN_S if judge and judge.shaken else 0)
 
 
@@ -147,7 +146,6 @@ def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standby
     obstacle = _standby_obstacle(review, live, ring, standbys)
     chosen = standbys.choose(ring, [host for host in ring.hosts if host in reasons])
     if chosen == ring.substitutions():
-        # Safeguard: a short pause costs no move
         if ring.move and all(overdue) and not obstacle:
             _finish(review, live, ring, ring.move, gently=not missed)
         elif ring.move:
@@ -229,7 +227,6 @@ def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing, standbys: 
     unlinked = ""
     judge = review.judges.get(ring.id.unplaced)
     for link, host, other, word in _new_links(fleet, ring):
-        # Safeguard: a standby takes over only once its links work
         if word is None or word.state != "heard":
             unlinked = f"host {host} gets no full-size probes from host {other} yet"
             is_starved = judge and judge.was_starved(host) and judge.was_starved(other)
@@ -260,7 +257,6 @@ def _follow_operator(
     for host, stage in review.fleet.incoming_stages(ring):
         if stage and cannot_start(stage):
             error = f"stage {stage.index} on host {host} failed: {stage.error}"
-    # Safeguard: an operator's move needs its links
     obstacle = findings.obstacle
     if findings.silent_hosts and set(findings.silent_hosts) <= missed_hosts(review, ring).keys():
         obstacle = ""  # A ring that has lost two hosts is mended one move at a time.
@@ -296,7 +292,6 @@ def _holds_up_a_standby(review: Review, live: LiveLoad, ring: LiveRing, standbys
     lost_s = patience_s(review, live, ring)
     overdue = [review.waited("suspected", ring.id, host) >= lost_s for host in missed]
     chosen = standbys.choose(ring, missed)
-    # Safeguard: a takeover pre-empts a replace
     if not (chosen and all(overdue)) or chosen.items() <= ring.substitutions().items():
         return ""
     return f"the ring has lost {listed('host', missed)}, and a standby must take over first"

@@ -100,12 +100,10 @@ def _complete(checks: LoadChecks) -> None:
     review, live = checks.review, checks.live
     state = review.state
     # Whatever an absent node remembers from before this load must not come back with it.
-    # Safeguard: a complete load retires all before it
     kept = [] if live.complete else [number for number in state.live if number <= live.generation]
     for low, high in pairwise([0, *kept]):
         review.journal.retire_generations(low + 1, high - 1)
     for (generation, _), ring in state.unsilenced.items():
-        # Safeguard: a load completes once older rings are silenced
         if generation != live.generation and _is_same_model(ring, live):
             if not (unfenced := unfenced_gateways(review, ring)):
                 why = "a forgotten gateway could restart and use it"

@@ -51,7 +51,6 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
                 notes[old] = f"host {old} {why}, so standby {standby} takes its stages"
                 substitutions[old] = standby
             else:
-                # Safeguard: no load walks back onto a lost host
                 raise RingserveError(
                     f"ring {ring.name} names host {old}, which {new} has replaced, and which is "
                     "still silent; edit the plan, or pass --keep-hosts to use today's hosts "

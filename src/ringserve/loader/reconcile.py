@@ -93,11 +93,9 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
         for ring in unwanted
         if ring.state < RingState.SERVING
         or ring.generation in withdrawn
-        # Safeguard: rings that were rolled back drain
         or ring.generation < intent.floor
     ]:
         return Advance(going, RingState.DRAINING)
-    # Safeguard: a rollback that serves raises the floor
     if any(ring.in_service and ring.generation >= intent.rollback > intent.floor for ring in rings):
         return replace(intent, floor=intent.rollback)
     for target in intent.wanted():
@@ -107,7 +105,6 @@ def reconcile(intent: Intent, rings: Sequence[Seen], checks: Checks) -> Step | N
             # With nothing to go back to, the rings that serve are the best that there is.
             if target is intent.want and not intent.good and rollout.within(RingState.SERVING):
                 return settle(intent)
-            # Safeguard: a load that fails returns to the last good one
             if target is intent.want and intent.pending:
                 return _fall_back(intent, rings, checks)
             serves = rollout.within(RingState.SERVING) or rollout.old
@@ -159,7 +156,6 @@ class _Rollout:
         """Its rings, but for those that it may go on without."""
         self.undrained = [ring for ring in own if not ring.drained]
         self.width = reload.rings_at_a_time or (1 if target.swaps else len(own))
-        # Safeguard: a rollback moves all rings
         if not (self.pending or self.held or target.swaps):
             self.width = len(own)  # The first ring of a rollback gets all requests.
         self.at_once = not target.swaps and self.width >= len(own)
@@ -168,7 +164,6 @@ class _Rollout:
         return [ring for ring in self.own if ring.state == state]
 
     def step(self) -> Step | None:
-        # Safeguard: only a healthy ring serves
         ready = [ring for ring in self.within(RingState.PLACING) if self.checks.proven(ring)]
         if not self.held and (self.pending or self.old) and self._is_whole():
             if self.old:
@@ -191,7 +186,6 @@ class _Rollout:
         """Whether the target can take over from all the old rings."""
         required = [ring for ring in self.own if not (ring.drained or ring.name in self.kept)]
         serving = [ring for ring in required if ring.state == RingState.SERVING]
-        # Safeguard: an old ring stays until every gateway can use the new one
         if sum(map(self.checks.proven, serving)) < len(required):
             return False
         if any(ring.answers for ring in self.own):
@@ -234,7 +228,6 @@ class _Rollout:
         waiting = self.within(RingState.WAITING)
         if self.held:
             waiting = [ring for ring in self._canary_rings() if ring.state == RingState.WAITING]
-        # Safeguard: a ring starts only where there is room
         waiting = [ring for ring in waiting if self.room.fits(ring)]
         if self.held or (self.old and not self.target.swaps):
             turns = max(0, self.width - sum(map(self._has_a_turn, self.own)))
@@ -300,7 +293,6 @@ class _Rollout:
         turns = self.width - len(out)
         broken = [ring for ring in out if ring.state == RingState.SERVING]
         # A change cannot settle until its broken ring is mended, so a further stop may be in vain.
-        # Safeguard: a broken new ring holds a change up
         if self.pending and any(ring.name not in self.kept for ring in broken):
             turns = 0
         for ring in waiting:
@@ -324,11 +316,8 @@ class _Rollout:
 
         Only a swap can stop the last one. Overlap has room for two, so the better of two stays.
         """
-        # Safeguard: a drained ring displaces none in service
         if ring.drained and any(each.in_service for each in going):
             return False
-        # Safeguard: only so many rings are out
         if turns <= 0 and any(each.answers for each in going):
             return False
-        # Safeguard: a swap verifies weights first
         return self.checks.verified(ring)

@@ -50,7 +50,6 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
         if needy := [ring for ring in rings if ring.id in stranded]:
             rings = needy
             wait_s = min(wait_s, 2 ** min(repeats + agent.failed_proofs, MOST_DOUBLINGS) - 1)
-        # Safeguard: a host that was given up proves itself first
         if review.waited(*attempt) < wait_s:
             continue
         fault = _fault(review, (*attempt, live.generation), live, rings[0], agent)

@@ -149,7 +149,6 @@ def _check_plan(review: Review, plan: Plan, offered: operator.Offer) -> None:
 def _newest(review: Review) -> tuple[str, Assignment] | None:
     """The gateway with the newest assignment, and that assignment, unless the journal has it."""
     held = [(name, node.known) for name, node in review.fleet.gateways.items() if node.known]
-    # Safeguard: recovery takes the newest assignment
     newest = max(held, key=lambda each: (each[1].term, each[1].sequence), default=None)
     if newest and marks.lacking(review.state, Mark(newest[1].term, newest[1].sequence)):
         return newest
@@ -184,7 +183,6 @@ def _roster(review: Review, role: NodeRole) -> tuple[str, ...]:
         names.update(newest[1].agents if role == "agent" else newest[1].gateways)
         stopped += adoption.standing_of(newest[1]).gateways_stopped.items()
     if role == "gateway":
-        # Safeguard: a gateway that was stopped is asked for its keys
         names.update(name for name, at in stopped if at > review.journal.unix_time - RETENTION_S)
     return tuple(sorted((names - _forgotten_in_halt(state, role)) | state.roster(role).keys()))
 
@@ -269,10 +267,8 @@ def recover(
     if request.plan:
         _check_plan(review, request.plan, offered)
     if not request.start_empty:
-        # Safeguard: recovery takes only what the operator was shown
         if offered.version != request.version:
             raise RingserveError("the nodes in contact have changed; run `recover` again")
-        # Safeguard: recovery stops no later load unasked
         if offered.later:
             numbers = listed("generation", list(map(str, offered.later)))
             raise RingserveError(
@@ -292,7 +288,6 @@ def recover(
     addresses = _addresses(state, known)
     now = int(journal.unix_time)
     journal.term = term
-    # Safeguard: the sequence passes the time
     after = max([now * SEQUENCES_PER_S, *(each.sequence for each in known)])
     gateways = {*_roster(review, "gateway"), *_forgotten_in_halt(state, "gateway")}
     dropped = tuple(sorted(gateways.difference(offered.gateways)))
@@ -302,9 +297,7 @@ def recover(
     journal.write(records.TermBegan(loader, journal.term))
     kept = [] if request.start_empty else [load.generation for load in offered.loads]
     highest = max([state.highest_generation, *(each.highest_generation for each in known)])
-    # Safeguard: generations pass the time
     first_free = max(highest, now) + 1
-    # Safeguard: recovery retires every other number
     for low, high in zip([0, *kept], [*kept, first_free], strict=True):
         journal.retire_generations(low + 1, high - 1)
     journal.write(records.NumbersRaised(highest, first_free))
@@ -360,7 +353,6 @@ def _enrol(review: Review, role: NodeRole, names: tuple[str, ...]) -> None:
     for name in sorted(roster.keys() - set(names)):
         review.journal.write(records.NodeLeft(role, name))
     for name in names:
-        # Safeguard: recovery enrols absent nodes
         if name not in roster or (role == "gateway" and name in review.state.gateways_away):
             review.journal.write(records.NodeJoined(role, name, roster.get(name, "")))
 
@@ -374,7 +366,6 @@ def renumber_moves(review: Review) -> None:
     recovered_at = int(state.recoveries[-1].at) if state.recoveries else 0
     for ring in list(state.rings()):
         is_older = ring.id.generation <= recovered_at
-        # Safeguard: placements pass the time
         if (move := ring.move) and is_older and ring.id.placement < recovered_at:
             ahead = replace(ring.id, placement=max(recovered_at, int(review.journal.unix_time)))
             review.journal.retire_placements(ahead, ring.ring.stage_hosts)

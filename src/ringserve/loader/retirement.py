@@ -47,7 +47,6 @@ def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
     staying = [
         other for other in review.state.rings(ring.lineage) if other.state <= RingState.SERVING
     ]
-    # Safeguard: a pause does not end a drain
     given_up = missed - {host for other in staying for host in other.hosts}
     stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
     failing = {host for host, stage in stages if stage and cannot_start(stage)}
@@ -58,7 +57,6 @@ def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
         # Only a swap may keep the model down for a drain, so an overlap that is to mend an outage
         # does not wait for the agent whose crash began it.
         grace_s = min(grace_s, review.drained_s(ring))
-    # Safeguard: nor does silence
     given_up &= failing | review.fleet.ended(review.now - grace_s)
     return any(review.waited("missed", ring.id, host) >= RESTART_S for host in given_up)
 
@@ -108,7 +106,6 @@ def witnesses(ring: LiveRing) -> list[str]:
 
 
 def _memos_have_lapsed(review: Review, ring: LiveRing) -> bool:
-    # Safeguard: a forgotten gateway's memo is waited out
     return not ring.in_a_memo or review.waited("memo", ring.id) >= MEMO_S
 
 
@@ -117,8 +114,6 @@ def _silenced(review: Review, ring: LiveRing) -> bool:
     if not unfenced_gateways(review, ring) and _memos_have_lapsed(review, ring):
         return True
     agents = review.fleet.agents
-    # Safeguard: or else one of the ring's own agents
-    # Safeguard: a name that has moved silences nothing
     if any(host in agents and agents[host].has(ring.sequence) for host in witnesses(ring)):
         # Safeguard: and then the lease, twice over
         return review.waited("fenced", ring.id) >= LEASE_SLACK * ring.lease_s

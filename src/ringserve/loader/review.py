@@ -81,7 +81,6 @@ class Review:
 
     @property
     def now(self) -> float:
-        # Safeguard: a review that waits for a time is made again
         self.timed = True
         return self._now
 

@@ -130,7 +130,6 @@ class Room:
 
     def _limit(self, ring: Seen) -> int:
         intent = self._intent
-        # Safeguard: a swap has room for one generation
         if intent.newest is None or intent.newest.swaps:
             return 1
         # A rollback cannot wait for a drain to end, so it may be the third.
@@ -146,7 +145,6 @@ def _has_bytes(ring: Seen, hosts: set[str], others: Collection[Seen]) -> bool:
         there = {key: each for key, each in rings.items() if hosts_at(each.ring, index) & hosts}
         found = fit(index, list(there.values())) if len(there) > 1 else None
         # A third set of weights would leave the caches next to nothing, so it borrows none.
-        # Safeguard: a third set of weights waits for room
         if found and found.borrowed and (found.weight_sets > 2 or not found.is_possible):
             return False
     return True

@@ -31,7 +31,6 @@ def by_host(state: State) -> dict[str, list[Staging]]:
                 if host not in busy and lineages.setdefault(host, live.lineage) == live.lineage:
                     named.setdefault(host, []).append(ring)
         for host, own in named.items():
-            # Safeguard: a standby stages two generations at most
             if len(found.setdefault(host, [])) < STANDBY_GENERATIONS:
                 found[host].append(_staging(live, own, [s for r in own for s in r.ring.stages]))
     for live in state.live.values():

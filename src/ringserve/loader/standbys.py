@@ -143,7 +143,6 @@ class Standbys:
     def of(self, ring: LiveRing) -> tuple[str, ...]:
         """A draining ring's list is not kept up, so it learns from others who has recovered."""
         state = self._review.state
-        # Safeguard: a replaced host is no standby of a ring that drains
         own = tuple(host for host in ring.ring.standby if not _is_dismissed(state, ring, host))
         if ring.state != RingState.DRAINING:
             return own
@@ -208,7 +207,6 @@ class Standbys:
 
     def _can_take(self, ring: LiveRing, old: str, standby: str) -> bool:
         has_begun = ring.substitutions().get(old) == standby
-        # Safeguard: a takeover needs room
         return self._is_fit(standby) and (has_begun or self._review.fits_moved(ring, old, standby))
 
     def _is_available(self, host: str) -> bool:
@@ -230,7 +228,6 @@ class Standbys:
         read = sum(each.ready for each in agent.staged.values()) if agent else 0
         stalled_s = self._review.stalled_s(("staging", live.generation, host), (fetched, read))
         absent_s = 0 if agent else self._review.waited("standby absent", host)
-        # Safeguard: a hopeless standby holds no load up
         if stalled_s >= placement_s(live.load.plan, live.load.pin):
             return False
         if agent and (fetch := agent.fetching.get(live.generation)) and fetch.error:

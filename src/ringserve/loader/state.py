@@ -326,7 +326,6 @@ class State(Struct):
         for name, ring in live.standing().items():
             ring.ring = replace(ring.ring, standby=standbys.get(name, ring.ring.standby))
         for ring in live.rings.values():
-            # Safeguard: the longest lease is remembered
             ring.lease_s = max(ring.lease_s, plan.lease_s(ring.ring))
 
     def _add(self, live: LiveLoad, record: records.RingsAdded) -> None:
@@ -376,7 +375,6 @@ class State(Struct):
         # A name that a recovery has enrolled has no address, and one that was forgotten no entry.
         has_moved = record.stranger or (before and before != record.address)
         if has_moved and record.role == "agent":
-            # Safeguard: a name that moves is noted
             self._note_new_machine(record.name)
         is_back = False
         if record.role == "gateway" and record.address:
@@ -453,7 +451,6 @@ class State(Struct):
         ring.id = replace(ring.id, placement=placement)
         ring.ring = ring.ring.placed_on(hosts)
         ring.hosts = ring.ring.hosts
-        # Safeguard: a host that a move brought silences nothing
         ring.newcomers = tuple(h for h in ring.hosts if h in ring.newcomers or h not in stayed)
         self._note_busy()
         self._move_targets(ring, left, replaces=bool(move and move.replaces))

@@ -168,7 +168,6 @@ class Store:
                 f"the journal in {where} has format {version}, and this release reads "
                 f"up to {FORMAT}; upgrade ringserve"
             )
-        # Safeguard: the journal's cluster
         if cluster_id != self._cluster_id:
             raise RingserveError(f"the journal in {where} belongs to another cluster")
         # Whoever has a SQLite file open holds its lock, so its last leader is gone.
@@ -247,7 +246,6 @@ class Store:
 
     def _halt_a_backup(self, name: str, term: int) -> None:
         database = self._database
-        # Safeguard: a backup starts halted
         if database.has_table("backup"):
             [(taken_at,)] = database.execute("SELECT MAX(taken_at) FROM backup")
             database.execute("DROP TABLE backup")
@@ -294,7 +292,6 @@ class Store:
             snapshot = None  # It is only a cache, and must not use up the reserve.
         if rows and self._reserve and (snapshot or self._inner_bytes < reserve.INNER_BYTES // 2):
             self._inner_bytes = database.hold_room(reserve.INNER_BYTES) - len(snapshot or b"")
-        # Safeguard: the journal has room on a full disk
         room = self._room(sum(len(row[2]) for row in rows)) if rows else nullcontext()
         with room, database.transaction():
             weakness = database.weakness()
@@ -309,13 +306,11 @@ class Store:
             beats = bool(rows) or not database.path  # No standby watches a file, so spare the disk.
             if beats:
                 held = database.change(
-                    # Safeguard: the term check, with entries
                     "UPDATE leader SET term = ?, beat = beat + 1 WHERE term = ? AND beat >= ?",
                     (term, *ours),
                 )
             else:
                 held = len(
-                    # Safeguard: the term check, with none
                     database.execute("SELECT 1 FROM leader WHERE term = ? AND beat >= ?", ours)
                 )
             if not held:

@@ -42,7 +42,6 @@ DEAD_DISK_S = 15.0
 
 def find(review: Review) -> None:
     """Fill `review.suspicions`."""
-    # Safeguard: a drained ring fails over until it is idle
     rings = [ring for ring in review.state.rings() if not review.state.is_off(ring)]
     before = review.judges
     review.judges = {}
@@ -147,9 +146,7 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
     gone = [
         host
         for host in fleet.silent(ring.hosts)
-        # Safeguard: a host has time to dial the loader again
         if review.now - fleet.hung_up_at.get(host, review.started_at) >= RESTART_S
-        # Safeguard: a host that may not have heard of its ring has longer
         and (ring.served or _is_more_than_late(review, host))
         # A misspelt name fails the load instead.
         and (host in review.state.agents or ring.state >= RingState.SERVING)
@@ -226,7 +223,6 @@ def _gateways_cut_off(review: Review, ring: LiveRing) -> list[str]:
 
 
 def _is_broken(fleet: Fleet, ring: LiveRing) -> bool:
-    # Safeguard: a ring that answers loses no host
     if ring.ring.head in fleet.agents:
         return not fleet.healthy(ring)
     if any(ring.id in gateway.healthy for gateway in fleet.gateways.values()):

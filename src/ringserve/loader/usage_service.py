@@ -397,7 +397,6 @@ class LedgerService:
                 return self._open_and(work, count)
 
         result = await self._worker.call(job)
-        # Safeguard: the loader hears the ledger's count first
         await self._loader.ask()
         return result
 
@@ -405,7 +404,6 @@ class LedgerService:
         """After an error the store may be another copy, so it is opened again."""
         is_open, self._is_open = self._is_open, False
         if not is_open:
-            # Safeguard: the ledger is counted before it is written
             count()
         if self._horizon is None:
             self._horizon = self._ledger.open(self._now(), has_a_past=self._has_a_past)
@@ -512,7 +510,6 @@ class LedgerService:
         answer = search.answer()
         if collected.is_sure:  # Otherwise no period closes.
             commits = await self._announce()
-            # Safeguard: a final period waits for its mark to be stored
             if query.until is not None and all(gap.accepted for gap in answer.gaps):
                 mark = self._loader.word.term, commits
                 await self._await_witnesses(mark, search.export(), final.period_of(query))

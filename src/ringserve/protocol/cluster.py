@@ -139,7 +139,6 @@ def _context(own: Path, trusted: Path, server: bool, *_stamps: object) -> ssl.SS
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname = False  # A certificate names a role, which the handshake checks.
-    # Safeguard: certificates are verified
     context.verify_mode = ssl.CERT_REQUIRED
     if server:
         context.num_tickets = 0

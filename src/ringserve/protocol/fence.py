@@ -97,7 +97,6 @@ class Tombstones(Struct, frozen=True):
     def merge(self, other: "Tombstones") -> "Tombstones":
         # Safeguard: a merge keeps retired generations
         whole = Tombstones(_join(self.generations + other.generations))
-        # Safeguard: a merge keeps retired rings
         rings = (ring for ring in self.rings | other.rings if not whole.covers_generation(ring[0]))
         retired = Tombstones(whole.generations, frozenset(rings))
         newest = {(move.generation, move.ring): move for move in sorted(self.moves | other.moves)}

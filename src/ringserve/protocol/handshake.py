@@ -131,26 +131,20 @@ class Identity:
                 raise NameTakenError(peer.reason)
             raise RejectedError(peer.reason)
         who = f"{peer.role} {peer.name}"
-        # Safeguard: the wire version
         if peer.version != WIRE_VERSION:
             raise RejectedError(
                 f"{who} runs ringserve {peer.software} with wire version {peer.version}, but "
                 f"{self.role} {self.name} runs {__version__} with wire version {WIRE_VERSION}"
             )
-        # Safeguard: the cluster id
         if peer.cluster_id != self.cluster.id:
             raise RejectedError(f"{who} belongs to another cluster")
-        # Safeguard: the certificate names the role
         if (("commonName", peer.role),) not in certificate["subject"]:
             raise RejectedError(f"{who} does not hold a credential for that role")
         for ((kind, bound),) in certificate["subject"]:
-            # Safeguard: a credential is bound to its name
             if kind == "userId" and bound != peer.name:
                 raise RejectedError(f"{who} holds the credential of {peer.role} {bound}")
         purpose = dialled or peer.purpose
         dialler, listener = (self.role, peer.role) if dialled else (peer.role, self.role)
-        # Safeguard: which roles may dial
-        # Safeguard: which role may listen
         if dialler not in DIALLERS[purpose] or listener != LISTENERS[purpose]:
             raise RejectedError(f"role {dialler} may not open a {purpose} link to role {listener}")
         return peer

@@ -52,7 +52,6 @@ def after_question(
     if held and bind.withdraws:
         askers = held.askers and tuple(each for each in held.askers if each != -bind.question)
         return replace(held, askers=askers)
-    # Safeguard: a key is free again only if nobody has answered under it, or still could
     if held and held.askers == () and retired.covers_generation(held.generation):
         held = None
     # Safeguard: a key's first binding wins
@@ -64,7 +63,6 @@ def after_question(
     if not bind.only_looks:
         load = bind.generation, bind.request, unix_time, bind.load_id
         return Bound(0, bind.input_hash, *load, bind.born, bind.cached, askers=(bind.question,))
-    # Safeguard: a key's first lookup fixes its birth
     if held and held.born >= bind.born:
         return held
     return Bound(0, b"", 0, bind.request, unix_time, born=max(birth_at(unix_time), bind.born))
@@ -92,7 +90,6 @@ def only_refusing(copy: Bound) -> Bound:
 
 def ends_whole_log(page: KeyPage, recovered_in: int) -> bool:
     """`recovered_in` is the recovery's term. Unlike its time, that follows all earlier ones."""
-    # Safeguard: a log on a new disk ends no wait
     return not page.keys and page.begun_in < recovered_in
 
 
@@ -123,5 +120,4 @@ class SureClock:
             self._offset = self._lowest
             self._day_began_at = now
             self._lowest = offset
-        # Safeguard: a clock that is set forward expires no key
         return now + self._offset

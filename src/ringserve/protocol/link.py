@@ -338,7 +338,6 @@ async def dial(identity: Identity, address: str, purpose: Purpose, name: str = "
     """Make a link, to the node of that name if one is given, or raise `LinkError`."""
     hello = replace(identity.hello(purpose), link=1 + secrets.randbits(62))
     link = await _connect(identity, address, hello)
-    # Safeguard: a link goes to the node that is meant
     if name and link.peer.name != name:
         link.abort()
         raise UnreachableError(address, f"it is {link.peer.role} {link.peer.name}, not {name}")
@@ -495,7 +494,6 @@ async def accept(
         while hold and not renewed and await hold(peer):
             if reader.at_eof() or link.has_ended:
                 raise LinkError("the dialler has gone")
-            # Safeguard: a rotation reaches those that are held
             if not identity.cluster.standing(identity.role).trusts(link._trust.certificate):
                 raise RejectedError("the credential that it dialled with is no longer trusted")
             if len(identity.cluster.settings.loaders) == 1:

@@ -56,7 +56,6 @@ class Memos:
         `stored` is the disk's assignment. `begin_usage` is `Scribe.begin_unjournaled`.
         """
         known, ahead = self.memo.known, self.memo.loader_clock
-        # Safeguard: a memo that is older than the disk is dropped
         is_newest = known and (stored is None or _place(stored) <= _place(known))
         if is_newest and ahead and begin_usage(now + ahead[0]):
             self.since = now + ahead[0]

@@ -112,7 +112,6 @@ class Signer:
                 yield only_refusing(copy)
 
     def _unsealed(self, seal: Seal) -> Assignment | None:
-        # Safeguard: a seal is checked
         if _signed(self._believed_keys, seal.signature, SEAL + seal.body):
             sealed: Assignment | bytes = _SEALED.decode(seal.body)
             if isinstance(sealed, bytes):
@@ -130,13 +129,11 @@ class Signer:
         sealed = self._unsealed(known.seal) if known.seal else None
         if sealed is None:
             return None
-        # Safeguard: a memory that is out of range is not believed
         if max(sealed.term, sealed.sequence, sealed.highest_generation) >= NUMBER_LIMIT:
             return None
         tombstones = sealed.tombstones
         for notice in known.notices:
             if not tombstones.includes(notice):
-                # Safeguard: a remembered notice is checked
                 if not _genuine(signers, notice):
                     break  # Or a long list of forgeries would hold the loader up.
                 tombstones = tombstones.merge(notice.tombstones)
@@ -145,7 +142,6 @@ class Signer:
 
 def refusal(known: Assignment | None, ring: RingId) -> Refused:
     """What a node answers to a message about a ring that it does not hold."""
-    # Safeguard: a refusal carries news of retirement (protocol signing)
     if not known or not known.tombstones.covers(ring):
         return Refused(ring)
     return Refused(ring, notice=next((each for each in known.notices if each.covers(ring)), None))
@@ -176,7 +172,6 @@ def following(known: Assignment | None, assignment: Assignment) -> Assignment:
         return assignment
     kept = (notice for notice in known.notices if not assignment.tombstones.includes(notice))
     tombstones = assignment.tombstones.merge(known.tombstones)
-    # Safeguard: a notice outlives the next assignment
     return replace(assignment, tombstones=tombstones, notices=(*assignment.notices, *kept))
 
 

@@ -76,7 +76,6 @@ class StateFile:
             self._mark_due.clear()
             data = msgspec.json.encode(mark := self.mark or self._written)
             try:
-                # Safeguard: a node stores its mark
                 await asyncio.to_thread(write_durably, self._mark_path, data)
             except OSError:  # The usage log tells of a disk's trouble.
                 self._mark_due.set()
@@ -115,7 +114,6 @@ class StateFile:
                 raise RingserveError(
                     f"{self._path} has format {found.version}, but this release reads {VERSION}"
                 )
-            # Safeguard: the assignment's cluster
             if found.cluster_id != self._cluster_id:
                 raise RingserveError(f"{self._path} belongs to another cluster")
             if found.version < 2:
@@ -148,7 +146,6 @@ class StateFile:
             self._base = b""
             packed = patches.make(b"", body) if len(body) > PLAIN_BYTES else b""
             stored = _State(VERSION, self._cluster_id, None if packed else known, packed)
-            # Safeguard: the assignment is synced
             write_durably(self._path, msgspec.json.encode(stored))
             self._base, self._base_bytes = packed and body, len(packed)
         except OSError as error:

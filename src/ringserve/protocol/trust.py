@@ -21,7 +21,6 @@ class Trust:
 
     def is_lost(self, standing: Standing) -> bool:
         """Count one check."""
-        # Safeguard: an untrusted link is cut
         self.failed = 0 if standing.trusts(self.certificate) else self.failed + 1
         return self.failed >= UNTRUSTED_CHECKS
 

@@ -25,7 +25,6 @@ def write_durably(path: Path, data: bytes) -> None:
         with open(descriptor, "wb") as file:
             file.write(data)
             # Safeguard: a file is synced
-            # Safeguard: a file is flushed before its sync
             file.flush()
             os.fsync(descriptor)
         os.replace(draft, path)

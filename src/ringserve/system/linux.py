@@ -46,9 +46,7 @@ def _syscall(*arguments: int) -> int:
 
 def die_with(parent: int) -> None:
     """Be killed, even while stopped, when the thread that forked this process ends."""
-    # Safeguard: the parent-death signal
     _prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-    # Safeguard: a parent that died before the call
     if os.getppid() != parent:  # It died before the call, so no signal will come.
         os._exit(1)
 
@@ -57,9 +55,7 @@ def die_without(lifeline: int) -> None:
     """Be killed, even while stopped, once no process holds the other end of this pipe."""
     fcntl.fcntl(lifeline, fcntl.F_SETOWN, os.getpid())
     fcntl.fcntl(lifeline, fcntl.F_SETSIG, signal.SIGKILL)
-    # Safeguard: the lifeline
     fcntl.fcntl(lifeline, fcntl.F_SETFL, os.O_ASYNC)
-    # Safeguard: a lifeline that was dropped before the call
     if is_readable(lifeline):
         os._exit(1)
 

@@ -161,7 +161,6 @@ class Database:
             self._check_files()
             if self._warnings:  # The only sign that its wait for the replica was cancelled.
                 raise StoreError(f"PostgreSQL: {self._warnings[0]}")
-            # Safeguard: two servers have each commit
             if needs_copy:
                 self._await_copy()
         except BaseException as error:
@@ -243,7 +242,6 @@ class Database:
             return LAGGING
         if fsync == "off":
             return NO_FSYNC
-        # Safeguard: a role that cannot see the replicas says so
         if any(confirms is None for confirms, _ in streams):
             return UNSEEN
         if whole_pages == "off":
@@ -381,7 +379,6 @@ class Database:
         # Two connections that write and checkpoint together can lose commits before SQLite 3.51.3.
         self._lock = os.open(path.with_suffix(".lock"), os.O_CREAT | os.O_RDWR, 0o600)
         try:
-            # Safeguard: SQLite has one writer
             fcntl.flock(self._lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             raise StoreError(f"{path} is in use by another process") from None
@@ -410,7 +407,6 @@ class Database:
             connection.execute("PRAGMA synchronous = EXTRA")
             connection.execute(f"PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES}")
             connection.execute(f"PRAGMA journal_size_limit = {MAX_IDLE_WAL_BYTES}")
-            # Safeguard: SQLite's folder is synced
             sync_folder(path.parent)
             connection.execute("SELECT 1 FROM sqlite_master")  # This opens the write-ahead log.
             files = filter(Path.exists, (path, _log_of(path)))
@@ -455,9 +451,7 @@ class Database:
         connection.execute("SET default_transaction_isolation = 'read committed'")
         # A session's own setting also outlasts a later change of the server's.
         stricter = connection.execute("SHOW synchronous_commit").fetchone() == ("remote_apply",)
-        # Safeguard: PostgreSQL syncs every commit
         connection.execute(f"SET synchronous_commit = {'remote_apply' if stricter else 'on'}")
-        # Safeguard: PostgreSQL must sync its files
         if connection.execute("SHOW fsync").fetchone() == ("off",):
             raise StoreError(f"PostgreSQL: {NO_FSYNC}")
         return connection

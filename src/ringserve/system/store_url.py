@@ -35,7 +35,6 @@ def settings(url: str) -> dict[str, str]:
     except (Error, UnicodeError):
         found = None
     # Raised out here, so that no traceback has libpq's error as its context.
-    # Safeguard: the rest of a password is not dialled
     if (
         found is None
         or any("@" in str(value) for name, value in bare.items() if name not in _MAY_HOLD_AT)

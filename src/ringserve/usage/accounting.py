@@ -144,7 +144,6 @@ class Request(_Added, array_like=True, gc=False):
 
     def attempt(self, session: int) -> Attempt | None:
         for attempt in self.attempts:
-            # Safeguard: the usage key has the session
             if attempt.session == session:
                 return attempt
         return None
@@ -203,7 +202,6 @@ class Request(_Added, array_like=True, gc=False):
         for at, its_rank, its_prompt, _, its_completion in claims:
             if at < before:
                 rank = its_rank if its_rank > rank else rank
-                # Safeguard: the sending that got most is billed
                 if its_completion > completion or not prompt:
                     prompt, completion = its_prompt, its_completion
         if rank >= 0:
@@ -214,7 +212,6 @@ class Request(_Added, array_like=True, gc=False):
             counts[_PROMPT] += sign * prompt
             counts[_CACHED] += sign * cached
             counts[_COMPLETION] += sign * completion
-        # Safeguard: a resend that outlived its details adds only repeats
         if self.outlived_at is not None and self.outlived_at < before:
             for attempt in self.attempts:
                 for layer, start, end in attempt.stretches(before):
@@ -309,7 +306,6 @@ class Request(_Added, array_like=True, gc=False):
         for attempt, layer, start, end in stretches:
             if attempt.choice == choice:
                 ran |= attempt.bits(start, end)
-                # Safeguard: an earlier sending's rows are not cached
                 if attempt.began < began and layer == last_layer:
                     own |= attempt.bits(start, end)
         # Rows that a head had sent may have been lost with it, and then run by another request.
@@ -365,10 +361,8 @@ def _credit(
 ) -> list[tuple[Attempt, int, int, int]]:
     """For each stretch of each attempt: its layer, the rows credited and the rows repeated."""
     stretches = [(attempt, *stretch) for attempt, own in attempts for stretch in own]
-    # Safeguard: the furthest attempt has the credit
     stretches.sort(key=lambda each: (-each[1], each[0].began, each[0].session))
     credits = []
-    # Safeguard: a cached position's rows are repeats
     taken = defaultdict(int, free)
     for attempt, layer, start, end in stretches:
         bits = attempt.bits(start, end)

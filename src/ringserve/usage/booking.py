@@ -142,7 +142,6 @@ class Booking:
         account = self._account(arrival, report.run)
         if account.run.role != arrival.role:  # Its own node may still bring that log.
             return Booked({report.run: report.end})
-        # Safeguard: a ledger that went back is sent the rest again
         if report.after <= account.position < report.end:
             # Safeguard: a hole in a log is a gap
             has_hole = report.start > account.position
@@ -197,7 +196,6 @@ class Booking:
         if author is not account:
             author.note_work()
             author.may_send_more = False
-        # Safeguard: no fact is dated before its run's checkpoint
         earliest = 0 if is_old else author.through
         # Safeguard: nothing is booked into a closed period
         earliest = max(earliest, self._head.closed)
@@ -219,7 +217,6 @@ class Booking:
         self._datings += [dating] * len(entry.deliveries)
         for part in entry.parts:
             self._parts[part.ring].append((part, dating))
-            # Safeguard: dropped sessions make a gap
             if part.dropped:
                 cause = f"{account.node} had no room to record some sessions"
                 until = max(earliest, min(entry.at or now, now))
@@ -284,7 +281,6 @@ class Booking:
             self._note_hole(account, at)
             account.position = closed.length
             account.whole = True
-        # Safeguard: a log that is shorter than the ledger's copy is not whole
         elif closed.whole and account.position == closed.length:
             account.whole = True
         if account.whole or closed.dead:
@@ -299,7 +295,6 @@ class Booking:
             self._tenants[delivery.tenant] = tenant, at
         born = delivery.born or began
         news = self._about((delivery.request, delivery.generation), tenant, born, at)
-        # Safeguard: details outlast a birth that a faster clock gave
         news.latest = max(news.latest, min(born, now + RETENTION_S))
         news.claims.append(claim_of(at, delivery))
         by_choice = delivery.cached_by_choice
@@ -392,17 +387,14 @@ class Booking:
         grown: list[tuple[object, ...]] = []
         for key in keys:
             news = self._news.pop(key)
-            # Safeguard: a request's details are read back
             row = stored.get(key)
             details = row[2] if row else aside.get(key)
             request = decode_request(details) if details else Request(news.tenant, NEVER, 0)
-            # Safeguard: repeats that were set aside are recalled
             if request.has_shed:
                 read_repeats(db, key, request, {each[0] for each in news.ranges})
             is_paid = aside.get(key) == spared.COMPLETED
             if is_aged := news.born <= self._expired:
                 is_aged = is_paid or news.born < spared_since or bool(row and key in aside)
-            # Safeguard: a report that is older than its details is not booked
             if is_aged and not self._drop_aged(key, request, news, is_paid):
                 continue
             if details and not row:

@@ -46,12 +46,9 @@ def advance(
     # A dead run's whole log is booked: the next run on its disk sends it before it says so.
     accounts = [a for a in awaited(db) if not a.is_dead and a.booked_through > now - AWAITED_S]
     silences = [gap for each in accounts if (gap := each.gap(now))]
-    # Safeguard: no details go while logs are read again
     silences += (gap for gap in gaps.open_losses(db) if gap.until > now - AWAITED_S)
     heard = min((gap.since for gap in silences), default=now)
-    # Safeguard: details wait for the hosts' rows
     if heard >= head.confirmed_at:
-        # Safeguard: details wait for every gateway to confirm the horizon
         confirmed = [each.horizon for each in accounts if each.run.role == "gateway"]
         spared.end_unconfirmed(db, head.confirmed)
         head = head._replace(
@@ -92,7 +89,6 @@ def delete(db: Database, head: Head, most: int) -> bool:
         (head.cleared - LONG_S, head.cleared, most),
     )
     if expiring := {(request, generation): end for request, generation, end in oldest}:
-        # Safeguard: a written-off run's details are set aside
         kept = spared.set_aside(db, expiring)
         _delete(db, "requests", expiring)
         _delete(db, "repeats", expiring.keys() - kept)

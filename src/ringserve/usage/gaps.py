@@ -43,7 +43,6 @@ def touching(
     # A log that the lost store had would be billed again, if it came after a later period closed.
     holding = [gap for gap in lost if not gap.accepted]
     holding += (gap for gap in of_runs if gap.since < head.lost_at)
-    # Safeguard: no later period closes before a loss of the store is accepted
     touched = {*([] if is_closed else holding)}
     touched.update(gap for gap in found if gap.until >= since and gap.since < until)
     ordered = sorted(touched, key=lambda gap: (gap.cause, gap.since, gap.id))
@@ -62,7 +61,6 @@ def judged(db: Database, gaps: Iterable[Gap], end: float) -> Iterator[Gap]:
     """Say which of these are accepted, for a period with this end."""
     accepted = dict(db.execute("SELECT gap, at FROM usage_accepted"))
     for gap in gaps:
-        # Safeguard: accepting a loss covers no later time
         yield replace(gap, accepted=accepted.get(gap.id, -math.inf) >= min(gap.until, end))
 
 
@@ -145,7 +143,6 @@ def accept(db: Database, head: Head, name: str, now: float) -> None:
     db.execute("UPDATE usage_losses SET accepted = 1 WHERE gap = ?", (name,))
     if any(gap.id == name for gap in rewinds(db)):
         # The operator vouches for the present clock, so only an export stays closed ahead of it.
-        # Safeguard: accepting a clock reopens no export
         update(db, closed=min(head.closed, max(now, final.last_end(db))))
     db.execute(
         "INSERT INTO usage_accepted VALUES (?, ?) ON CONFLICT (gap) DO UPDATE SET at = excluded.at",

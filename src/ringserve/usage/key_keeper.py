@@ -73,7 +73,6 @@ class KeyKeeper:
                 await asyncio.to_thread(self._log.try_add, *keys)
             elif to_log := [key for key in keys if key.generation]:
                 try:
-                    # Safeguard: a key is logged before its answer leaves
                     await asyncio.to_thread(self._log.add, *to_log)
                 except OSError:  # As with a stalled disk, these requests end in a refusal.
                     keys = [key for key in keys if not key.generation]
@@ -83,7 +82,6 @@ class KeyKeeper:
                 await self._send_page(*wanted)
 
     async def _send_page(self, send: Send, order: SendKeys) -> None:
-        # Safeguard: a log that was cut off is sent again from its start
         if self._sending != (send, order):
             self._sending = send, order
             self._rest = self._log.newest_first()

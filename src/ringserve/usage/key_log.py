@@ -57,7 +57,6 @@ class KeyLog:
 
     def begun_in(self) -> float:
         """The term. It is infinite if the log is missing, has a hole, or that file is damaged."""
-        # Safeguard: a key log with a hole ends no wait
         if self._files(HOLE) or self._deleted():
             return math.inf
         try:
@@ -80,7 +79,6 @@ class KeyLog:
         entries = [_packed(key) for key in keys]
         hour = _hour_of(keys)
         try:
-            # Safeguard: a key log that was deleted has a hole
             if deleted := self._deleted():
                 self.begin(self._term)
                 (self._folder / f"{hour}{HOLE}").touch()
@@ -130,7 +128,6 @@ class KeyLog:
         return sorted((int(path.stem), path) for path in paths if path.stem.isdecimal())
 
     def _expire(self) -> None:
-        # Safeguard: a gateway's clock alone expires no key
         hour = int((min(time.time(), self.sure) - RETENTION_S) // HOUR_S)
         if hour != self._expired_hour:
             for begun, path in self._files(HOLE, *SUFFIXES):

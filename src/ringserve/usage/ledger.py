@@ -38,7 +38,6 @@ class Ledger:
         with tables.naming_damage(), db.transaction():
             is_missing = not db.has_table("usage_ledger")
             head = tables.lock(db)
-            # Safeguard: a ledger that is missing is noticed
             if is_missing and has_a_past:
                 gaps.note_loss(db, head, now)
             return expiry.at_start(db, head, now)
@@ -61,7 +60,6 @@ class Ledger:
         """Return the runs that the journal may drop. `on_disk` has each node's last offer."""
         db = self._db
         with transaction(db) as head:
-            # Safeguard: a recovery is a gap
             if is_recovery := journaled.recovered not in (0, head.recovered):
                 gaps.note_loss(db, head, now)
                 update(db, recovered=journaled.recovered)
@@ -79,7 +77,6 @@ class Ledger:
                 tables.put_generations(db, head, new)
                 update(db)
             if is_recovery:
-                # Safeguard: a node that is absent at a recovery is awaited
                 absent.stand_in(db, journaled.named, journaled.runs.values(), now)
             if journaled.named:
                 self._note_returns(on_disk or {}, closed)
@@ -98,7 +95,6 @@ class Ledger:
         account.seal(closed)
         if not account.follow(run):
             return False
-        # Safeguard: a gap does not grow over the periods that closed after its end
         if earlier and earlier.until < closed:
             for spell in spells:
                 gaps.add_gap(self._db, run.name, spell.cause, None, spell.since, spell.until)

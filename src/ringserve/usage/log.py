@@ -159,7 +159,6 @@ class Log:
     def _identify(self) -> None:
         # Safeguard: a power loss is noticed
         self._page_cache = self._disk.page_cache_id(self._folder).hex()[:16]
-        # Safeguard: a copied folder is noticed
         self._anchor = f"{_anchor_ns(self._folder):x}"
 
     @property
@@ -209,7 +208,6 @@ class Log:
                 with suppress(OSError):
                     os.truncate(last.path, end - last.start)  # Its reserve is now this run's.
             stamp, is_format_2, _ = path.suffix[1:].partition("_2")
-            # Safeguard: a run whose disk refused something is not whole
             is_intact = not is_format_2 or (path / "intact").exists()
             whole = stamp == self._page_cache + self._anchor and is_intact
             self.unclosed[path] = Closed(run, end, whole, dead=stamp[16:] == self._anchor)
@@ -333,7 +331,6 @@ class Log:
         if result:
             with self.trying("sync"):
                 if isinstance(result, OSError):
-                    # Safeguard: a failed sync is not forgotten
                     self._segments[-1].end = min(self._segments[-1].end, self.synced)
                     raise result
                 del self._held[: max(0, result - self.synced)]
@@ -391,7 +388,6 @@ class Log:
         size = sum(each.end - each.start for each in self._segments)
         while len(self._segments) > 1:
             oldest = self._segments[0]
-            # Safeguard: age deletes no entry that is not booked
             is_booked = booked.get(oldest.run, 0) >= oldest.end
             expired = is_booked and oldest.written_at < expires
             if size <= self._kept_bytes and not expired:

@@ -175,7 +175,6 @@ class Record:
         """Record a batch that has been computed, before its output can leave."""
         while True:
             witness = self._witness.marks if self._witness else _NO_WITNESS
-            # Safeguard: probes count for nothing
             done, self._serial = _record.add(
                 table, PROBE, self._seats, self._map.entries, witness, self._spare, self._serial
             )
@@ -185,7 +184,6 @@ class Record:
             if time.monotonic() >= self._full_until:
                 self._find_spare()
             if not self._spare:
-                # Safeguard: a dropped session is counted
                 self._map.header[DROPPED] += 1
                 self._spare.append(NOWHERE)
 
@@ -193,7 +191,6 @@ class Record:
         """Take the lowest free entries: more when more are busy, so that searches stay rare."""
         mapping = self._map
         used = max(mapping.header[USED], 1)
-        # Safeguard: an owed entry is not reused
         busy = mapping.marks[:used] != mapping.confirmed[:used]
         busy[self._seats["entry"]] = busy[NOWHERE] = True
         wanted = max(MIN_SPARE, int(np.count_nonzero(busy)) // 16)

@@ -123,7 +123,6 @@ class RecordReader:
         return Ranges(self, parts, slots, marks, dropped)
 
     def confirm(self, taken: Ranges) -> None:
-        # Safeguard: only what was reported is confirmed
         for slot, mark in zip(taken.slots.tolist(), taken.marks.tolist(), strict=True):
             self.mapping.write_word(HEADER_BYTES + slot * ENTRY.itemsize + CONFIRMED_AT, mark)
         if taken.parts[0].dropped:

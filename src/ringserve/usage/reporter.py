@@ -198,7 +198,6 @@ class Reporter:
         async with self._in_round:
             self._round_began = clock.now()
             running = self.running()
-            # Safeguard: a request that is under way holds its details back
             horizon = min([self._horizon, *(each.born for each in running)])
             births = (each.born for each in running if each.began < each.born + RESUMED_S)
             self._running_since = min(births, default=NEVER)

@@ -52,7 +52,6 @@ class Account(msgspec.Struct, array_like=True):
 
     def seal(self, closed: float) -> None:
         """Call it before any change."""
-        # Safeguard: a closed period gets no new gap
         if not self.gap(closed):
             self.sealed = closed
 
@@ -62,7 +61,6 @@ class Account(msgspec.Struct, array_like=True):
         run = replace(newer, since=min(self.run.since, journaled.since))
         if run == self.run:
             return False
-        # Safeguard: a run that was written off is awaited again once it gets work
         if max(journaled.since, journaled.rest[1]) > self.written_off_at:
             self.written_off_at = 0
         self.run = run
@@ -90,7 +88,6 @@ class Account(msgspec.Struct, array_like=True):
         """What may be missing up to `now`."""
         run = self.run
         since = max(self.booked_through, self.sealed)
-        # Safeguard: a gap ends where its host left the ring
         until = min(now, run.idle_since, self.ended_at if self.is_dead else NEVER)
         rest_began, rest_ended = run.rest
         if since >= rest_began:
@@ -109,7 +106,6 @@ class Account(msgspec.Struct, array_like=True):
     def spells(self, gap: Gap) -> list[Gap]:
         """Its gap as it is to be stored. A period may have closed while the run had no ring."""
         rest_began, rest_ended = self.run.rest
-        # Safeguard: a stored gap leaves out the time when its run was idle
         if gap.since < rest_began and rest_ended < gap.until:
             before = make_gap((gap.id, rest_began), gap.cause, gap.since, rest_began)
             return [before, replace(gap, since=rest_ended)]

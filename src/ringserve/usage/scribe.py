@@ -148,7 +148,6 @@ class Scribe:
             self._inherited.discard(path)
 
     def _note_loss(self) -> None:
-        # Safeguard: a damaged record is a loss
         self._closing = [replace(each, whole=False) for each in self._closing]
         for folder in filter(Path.is_dir, self.log.unclosed):  # For a later run to see.
             (folder / "intact").unlink(missing_ok=True)
@@ -176,7 +175,6 @@ class Scribe:
             if was_flagged and path not in self._spills and path not in self._inherited:
                 self._append(Entry(now, follows_a_loss=True))
         for path in self._inherited.intersection(reader.path for reader in ended):
-            # Safeguard: a lost spill is a loss
             if path not in self._spills and any(map(Path.exists, flags_of(path))):
                 log.warning("the usage record %s lacks rows that were only in memory", path)
                 self._note_loss()
@@ -190,7 +188,6 @@ class Scribe:
         path = streams.path_of(self._memory, closed.run)
         try:
             if path.exists() or (folder / "streams").exists():
-                # Safeguard: the streams of a killed gateway are billed
                 self.deliver(0, list(streams.left_in(path)), left_by=closed.run)
         except (FileNotFoundError, ValueError, TypeError, msgspec.DecodeError):
             self._closing = [replace(each, whole=False) for each in self._closing]
@@ -210,13 +207,11 @@ class Scribe:
         So no report is complete without this run, though no loader has heard of it.
         """
         self._through = now
-        # Safeguard: a run that is not journaled logs its start
         self._append(Entry(now, through=now))
         return not self.log.errors.keys() - HARMLESS
 
     def serves(self, run: int, name: str, since: float) -> None:
         """Have the ledger await a gateway's run. The one before it may have closed its own log."""
-        # Safeguard: a head logs a gateway that is not journaled
         self._append(Entry(0, gateways=((run, name, since),)))
 
     def witness(self, export: Export) -> None:
@@ -364,7 +359,6 @@ class Scribe:
                     self._unconfirmed.append(taken)
         self.deliver(now, [each for each in running if each.began < before])
         closed = []
-        # Safeguard: a run is closed only when its stages have ended
         if self._inherited <= {reader.path for reader in self._ended} and not self._untaken:
             closed, self._closing = self._closing, []
         if last and not (self._open or self._closing or self._untaken):
@@ -395,7 +389,6 @@ class Scribe:
         if self.booked.get(self._run, 0) < self._unconfirmed_end:
             if self._unconfirmed_from < self.log.lost_through:
                 self._unconfirmed, self._ended = [], []  # The next checkpoint logs them again.
-            # Safeguard: a range stays in its record until it is durable
             elif self._unconfirmed and self.log.synced < self._unconfirmed_end:
                 return False
         for taken in self._unconfirmed:

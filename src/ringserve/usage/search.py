@@ -100,7 +100,6 @@ class Search:
             self._judge(head)
             sql = "SELECT generation, model FROM usage_generations WHERE since < ?"
             self._models = {n: model.decode() for n, model in db.execute(sql, (self._until,))}
-        # Safeguard: an earlier release's export keeps its columns
         self._names_models = query.until is None or query.until > head.upgraded
         older = None
         if head.upgraded and (query.every_gap or not self._names_models):
@@ -125,7 +124,6 @@ class Search:
                 self._gaps.append(make_gap("expired", cause, 0, head.expired))
             is_rebuilt = any(gap.cause == gaps.LOST for gap in self._gaps)
             is_whole = all(gap.accepted for gap in self._gaps)
-            # Safeguard: a rebuilt ledger gives no other export
             if is_rebuilt and is_whole and final.has_changed(db, self.export()):
                 self._gaps.append(make_gap(self.export(), CHANGED, self._since, self._until))
             if older:
@@ -171,7 +169,6 @@ class Search:
         since = max(self._since, saved[0][0] if saved else 0)
         until = min(self._until, through)
         is_closed = self._until <= head.closed
-        # Safeguard: a final period keeps its gaps
         listed = final.listed(db, query)
         if listed is None:
             self._gaps = gaps.touching(db, head, number, since, until, is_closed=is_closed)
@@ -179,10 +176,8 @@ class Search:
             self._gaps = listed
         if "stage" in query.by:  # Its lines have only rows.
             self._gaps = [gap for gap in self._gaps if gap.cause != gaps.NO_OUTCOMES]
-        # Safeguard: no period closes unless the loader is sure of its store
         if not (is_closed or self._collected.is_sure):
             self._gaps.append(make_gap("unsure", UNSURE, min(head.closed, until), until))
-        # Safeguard: a period that has not ended is not complete
         if query.until is not None and self._until > until:
             self._gaps.append(make_gap("future", "the period has not ended", until, self._until))
         elif self._since > through:
@@ -201,7 +196,6 @@ class Search:
             self._gaps.append(make_gap(cause, cause, 0, until))
         # No gap touches an empty period, so that shows nothing about the time before it.
         if max(since, head.closed) < until and all(gap.accepted for gap in self._gaps):
-            # Safeguard: a complete report closes its period
             update(db, closed=until)
             is_closed = query.until is not None
         if query.every_gap:
@@ -325,7 +319,6 @@ class Search:
     def _sum(self, day: int, tenant: int, generation: int, counts: dict[Measure, int]) -> None:
         sums = self._sums[self._group(day, tenant, generation)]
         for (ring, layer, measure), amount in counts.items():
-            # Safeguard: warming rows are in no bill
             sums[ring, layer, WARMING if tenant == _OWN else measure] += amount
 
     def _named(self, tenant: int) -> str:

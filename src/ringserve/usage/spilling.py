@@ -198,7 +198,6 @@ class SpillingRecord(Record):
             self._caught_up()
             return
         if not self._lacking:
-            # Safeguard: a record that is behind its spill is flagged
             self._owning_up = [self._flagger.submit(self._own_up)]
             for owning_up in wait(self._owning_up, PATIENCE_S if self._flags_late else None).done:
                 owning_up.result()

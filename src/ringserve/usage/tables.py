@@ -183,7 +183,6 @@ def lock(db: Database) -> Head:
 def update(db: Database, **changes: float) -> None:
     """Count a commit, and change these fields of the `Head`."""
     fields = "".join(f", {name} = ?" for name in changes)
-    # Safeguard: the ledger counts its commits
     db.execute(f"UPDATE usage_ledger SET commits = commits + 1{fields}", [*changes.values()])
 
 

@@ -40,7 +40,6 @@ class Arrival:
         self.tell()
 
     def _write(self, data: bytes | memoryview) -> int:
-        # Safeguard: a supplier writes only within its piece
         data = data[: self.place.piece.size - self.written]
         self._make_room(len(data))  # Others may have been writing to this disk too.
         with self.place.path.open("r+b") as file:
@@ -51,5 +50,4 @@ class Arrival:
 
     @property
     def is_right(self) -> bool:
-        # Safeguard: a fetched piece is checked
         return self._hash.hexdigest()[:32] == self.place.piece.digest

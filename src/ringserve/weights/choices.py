@@ -112,7 +112,6 @@ class Choices:
         trying = search.met(Miss.TRYING)
         yield from (Supplier("host", name) for name in (() if trying else route.ahead))
         yield from (Supplier("host", name) for name in route.behind)
-        # Safeguard: only a chain's first host goes to the source
         search.deferred = trying and self._failed_rounds % (route.depth + 1) != route.depth
         yield from () if search.deferred else self._origins()
 
@@ -194,7 +193,6 @@ def to_prune(
 ) -> list[str]:
     """Models that nothing needs go, longest unused first, until the rest of them fit the budget
     and `short` bytes are freed. Unfinished ones are outside the budget, and go last."""
-    # Safeguard: needed weights are never pruned
     spare = [each for each in stored if each.digest not in keep]
     spare.sort(key=lambda each: (each.digest in unfinished, each.used_at))
     excess = max(short, sum(each.size for each in spare if each.digest not in unfinished) - budget)

@@ -86,7 +86,6 @@ class Depot:
 
     def _models(self) -> list[Path]:
         found = (each for each in self._root.glob("*") if re.fullmatch("[0-9a-f]{32}", each.name))
-        # Safeguard: only what was fetched is pruned
         return [each for each in found if (each / INVENTORY).exists() and not each.is_symlink()]
 
     def list_earlier_models(self) -> None:
@@ -175,7 +174,6 @@ class Depot:
 
     def make_room(self, size: int) -> None:
         """Prune until so many more bytes leave the reserve free, or raise `OSError`."""
-        # Safeguard: a fetch never fills the disk
         if size and self._short(size) > 0:
             with self._lock:
                 self.prune(self._short(size))

@@ -201,7 +201,6 @@ class Fetch:
 
     async def _get(self, search: Search) -> bool:
         arrival = self._arrivals[search.piece]
-        # Safeguard: an unchanged tensor is not sent
         if place := await asyncio.to_thread(self._depot.find, search.piece.digest):
             chunks = read_range(place.path, place.piece.offset, place.piece.size)
             while data := await asyncio.to_thread(next, chunks, b""):

@@ -114,9 +114,7 @@ class Supplies:
                 while want.generation not in self._shares:
                     await self._assigned.wait()
         if not (share := self._shares.get(want.generation)):
-            # Safeguard: a node that has not heard of a load does not deny having its weights
             raise LinkError(f"this node has not heard of generation {want.generation}")
-        # Safeguard: a peer gets only the weights that it was granted
         if want.digest not in self._granted_to(link.peer, share, want.grant):
             raise LinkError(f"{link.peer.role} {link.peer.name} was not assigned these weights")
         sent, send = 0, partial(self._send, link, pipe, want)
@@ -131,7 +129,6 @@ class Supplies:
                     return Lack(trying=True)
                 elif sent < arrival.written:
                     sent = await send(arrival.place, sent, arrival.written)
-                # Safeguard: nobody waits for a host that gets nothing
                 elif (left_s := want.patience_s - self._idle_s(want)) <= 0:
                     break
                 else:

@@ -157,7 +157,6 @@ def _outline(config: Config, digests: dict[str, str]) -> Pin:
 
 def _open(folder: Path, pin: Pin, kept: Mapping[str, Array] = {}) -> Checkpoint:
     checkpoint = Checkpoint(folder, pin, kept)
-    # Safeguard: the arithmetic check (backends llama backend)
     files.check_arithmetic(pin, arithmetic(checkpoint.config))
     return checkpoint
 

@@ -215,7 +215,6 @@ class Checkpoint:
 
     def _account(self, path: Path, name: str, digest: str) -> None:
         if self.pin:
-            # Safeguard: the digest check (backends llama checkpoint)
             files.check_digest(self.pin, path, name, digest)
         self.digests[name] = digest
 

@@ -153,7 +153,6 @@ class NativeEngine:
         for _ in range(self._helpers):
             self._pool.submit(_kernel.work, self._model, steps, len(x), sequences, progress)
         damage, self.experts_s = _kernel.work(self._model, steps, len(x), sequences, progress)
-        # Safeguard: the kernel checks the weights and the cache that it reads
         if damage:
             in_weights = damage == _kernel.DAMAGED_WEIGHTS
             raise DamagedError(DAMAGED_WEIGHTS if in_weights else DAMAGED_CACHE)

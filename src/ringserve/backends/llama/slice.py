@@ -66,13 +66,11 @@ class LlamaSlice:
             x[part] = self._engine.forward(table[part], x[part])
             if self._engine.stored:
                 self._stored.append((table[part], self._engine.stored))
-            # Safeguard: the time of experts is no evidence of a slow host
             layers_s += clock.now() - entered - self._engine.experts_s
             self.stopped_s += max(0, clock.now() - entered - (self._processor_s() - ran_s))
             chosen = part.start + np.flatnonzero(table["flags"][part] & SAMPLE)
             if self._sampler and len(chosen):
                 tokens += self._sampler.sample(table[chosen], self.logits(x[chosen]))
-            # Safeguard: a sequence's tokens and links are checked after sampling
             self._cache.check_links(table[part])
         if self._sampler:
             self._sampler.end_step()
@@ -92,7 +90,6 @@ class LlamaSlice:
 
     def _embed(self, table: Table) -> Floats:
         rows: Array = self._embedding["rows"][table["token"]]
-        # Safeguard: the embedding's rows pass their checksums
         if sums_of(rows).tobytes() != self._embedding["sums"][table["token"]].tobytes():
             raise DamagedError(DAMAGED_WEIGHTS)
         return rows.astype(np.float32)

@@ -220,7 +220,6 @@ class Sampler:
         is_probe = row.flags & PROBE and not row.flags & HAS_SAMPLER
         session = None if is_probe else self._seats.pop(row.seat, None)
         spread = float(logits.max()) - float(logits.min())
-        # Safeguard: unsound logits give no token
         if not 0 < spread < math.inf:
             return _failure(f"the model's logits are {'not finite' if spread else 'all equal'}")
         if row.flags & SCORE:
@@ -234,7 +233,6 @@ class Sampler:
                 session = self._open(row, order)
                 if session is None:
                     return 0, b"", int(Finish.RETRY)
-            # Safeguard: a session's options are never left out
             elif session is None or (session.id, session.position) != (row.session, row.position):
                 return _failure("the last stage was not given the request's sampling options")
             else:

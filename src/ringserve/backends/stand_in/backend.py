@@ -194,12 +194,10 @@ class StandIn(Backend):
 
 
 def _read_pinned(folder: Path, pin: Pin, layers: range) -> Lanes:
-    # Safeguard: the arithmetic check (backends stand_in backend)
     files.check_arithmetic(pin, ARITHMETIC)
     names = tensor_names(layers)
     tensors = read_tensors(folder, names)
     for name, row in zip(names, tensors, strict=True):
-        # Safeguard: the digest check (backends stand_in backend)
         files.check_digest(pin, folder / files.WEIGHTS, name, files.digest(row.data))
     padded = [layer for layer in layers if f"padding.{layer}" in pin.digests]
     found = padding_digests(folder, padded) if padded else {}

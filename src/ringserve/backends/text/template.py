@@ -255,7 +255,6 @@ class ChatTemplate:
             shown = self._try(marked, form)
             found = set(map(int, _MARKS.findall(shown)))
             lost = [part for number, part in enumerate(parts) if shown and number not in found]
-            # Safeguard: no text of a chat is left out
             if not lost:
                 return text
             param, what = lost[0]

@@ -72,12 +72,9 @@ def digest(data: bytes) -> bytes:
 
 
 def key_nonce(tenant: str, key: str) -> bytes:
-    # Safeguard: tenants' keys are apart
     return digest(digest(tenant.encode()) + key.encode())
 
 
 def request_id(nonce: bytes, input_hash: bytes, born: int = 0) -> bytes:
-    # Safeguard: the usage key has the birth
     birth = born.to_bytes(8) if born else b""
-    # Safeguard: the usage key has the input
     return digest(nonce + input_hash + birth)

@@ -57,7 +57,6 @@ class Notes(ABC):
                 return
             self._waiting.popleft()
             start, end = max(0, self._hidden.start - at), max(0, self._hidden.stop - at)
-            # Safeguard: log probabilities spell only what is sent
             sent = text[:start] + text[end : size - at]
             if sent != text:
                 part = sent, *logprobs[0][1:]

@@ -24,7 +24,6 @@ def in_order_of_calls(messages: list[_Message]) -> list[_Message]:
             turns.append(_as_one_answer(list(run.values())))
             if made := turns[-1][-1].get("tool_calls"):
                 calls.append(_Calls(made))
-        # Safeguard: a result goes to its own call
         elif role == "tool" and calls:
             calls[-1].take(run, len(turns))
             turns.append([])

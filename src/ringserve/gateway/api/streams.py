@@ -43,7 +43,6 @@ def parse_event_id(header: bytes) -> Position:
     """An id has a checksum, since one that has lost a digit would otherwise repeat some text."""
     match = _ID.fullmatch(header)
     completion = parse_completion_id(match[1].decode()) if match else None
-    # Safeguard: an event id's checksum
     if not (match and completion and int(match[8], 16) == crc_hqx(header[:-5], 0)):
         raise bad_id("is not the id of an event")
     start, end, events = int(match[4]), int(match[5] or match[4]), int(match[6] or 0)

@@ -56,7 +56,6 @@ def thinking_after(
     ending = _folded(features.decode(prompt[-most:].tolist())) if features else ""
     if begun_thought and ending.endswith(opener + _folded(begun_thought)):
         begun = begun_thought
-    # Safeguard: a prompt can open thinking
     opened = ending.removesuffix(_folded(begun)).endswith(opener)
     if (opened or think_tags.opens_thinking(begun, opener)) and closer not in _folded(begun):
         midway = bool(begun.strip()) and not _folded(begun).endswith(opener)
@@ -149,7 +148,6 @@ class ThoughtParser:
         if _is_undecided(preamble, rest, opener) and not last:
             self._held = text
             return before, ""
-        # Safeguard: a tag that is mentioned opens no thinking
         self._place = "tag" if think_tags.opens_thinking(preamble + text, opener) else "past"
         return before, text
 

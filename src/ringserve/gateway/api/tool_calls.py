@@ -218,7 +218,6 @@ class CallParser:
         if doubt := self._doubt:
             ends_in_calls = self.all_whole and not any(type(e) is Content for e in doubt.events)
             was_mentioned = not self._may_think and finish != Finish.LENGTH
-            # Safeguard: thinking that was cut off makes no call
             if was_mentioned or (ends_in_calls and finish == Finish.END_TOKEN):
                 self._events += doubt.events
             else:
@@ -239,7 +238,6 @@ class CallParser:
             self._recent, self._before_tag = "", self._previous
         recent, self._previous = self._recent + character, self._previous[-1:] + character
         self._recent = recent if opening.startswith(recent) or closing.startswith(recent) else ""
-        # Safeguard: a call between thinking tags is a draft
         if recent == closing:
             self._after_tag = self._may_think = False
             if self._doubt:
@@ -432,7 +430,6 @@ class CallParser:
         elif begun == '"' and "," in self._held and (is_within or self._name_first):
             self._add_arguments(self._held)  # A brace too many has cut them short.
             self._held, self._read = "", self._in_text
-        # Safeguard: JSON after a call's frame is text
         elif begun == "{" and is_within:
             self._held, self._read = self._parted(self._held)[:-1], self._in_object
             self._read(character)
@@ -476,7 +473,6 @@ class CallParser:
             return None
         if not call and self._is_marked:
             return name, "{}"
-        # Safeguard: a call is a name and arguments alone
         if list(call) not in (["arguments"], ["parameters"]):
             return None
         key, value = call.popitem()

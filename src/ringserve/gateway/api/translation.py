@@ -140,7 +140,6 @@ def translated(chat: ChatBody, labels: dict[str, Raw], translation: Translation)
         ask,
         session=label_hash(labels, "session_id"),
         translation=translation,
-        # Safeguard: a resend keeps to its API
         extras_hash=ask.extras_hash + translation.endpoint.encode(),
     )
 

@@ -253,7 +253,6 @@ class Connection(asyncio.Protocol):
         if reset != self._resets:
             self._resets = reset
             sock = self.transport.get_extra_info("socket")
-            # Safeguard: a killed gateway resets a stream that has no chunks
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", reset, 0))
 
     def _finish(self) -> None:

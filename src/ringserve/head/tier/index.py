@@ -212,7 +212,6 @@ class Index:
         kept = int(KEPT_SHARE * (self.blocks if self._runs >= MAX_RUNS else self.quota) / tenants)
 
         def spare(run: Run) -> int:
-            # Safeguard: a tenant keeps part of the tier
             return self.blocks if run.tenant == taker else max(0, self.by_tenant[run.tenant] - kept)
 
         if victim := self._leaves.worst(spare):

@@ -123,7 +123,6 @@ class Mover:
             authors = np.asarray(self.index.authors)[moves["place"]]
             moves["label"]["author"] = self._authors[moves["block"]] = authors
             self._order(Direction.FETCH, piece, moves)
-            # Safeguard: a session waits for its fetch
             session.sent, session.lane = piece.end * BLOCK_ROWS, None
             self.is_due = True
 
@@ -170,7 +169,6 @@ class Mover:
         fetched = []
         while self._away and self._away[0].number <= transfer.number:
             order = self._away.popleft()
-            # Safeguard: a lost transfer has failed
             failed = transfer.failed if order.number == transfer.number else range(MAX_MOVES)
             at = 0
             for piece in order.pieces:

@@ -44,8 +44,6 @@ class Arrivals(Generic[P]):
         self._feed(lambda now: self._core.batch_refused(self._host, ring))
 
     def _deliver(self, arrival: Arrival[P], now: float) -> None:
-        # Safeguard: a replaced link delivers nothing
-        # Safeguard: a batch in a closed ring's memory is not delivered
         if self.is_current and self.pool_of(arrival.batch.ring) is arrival.pool:
             buffer = Buffer(arrival.batch, arrival.index, arrival.flag)
             if arrival.flag:

@@ -39,7 +39,6 @@ class Buffers:
     def release(self, *buffers: Buffer) -> None:
         for buffer in buffers:
             buffer.released = True
-            # Safeguard: a buffer outlasts the stage that may still write to it
             if buffer in self.held and (not buffer.flag or buffer.void):
                 self.held.remove(buffer)
                 self._free(buffer)

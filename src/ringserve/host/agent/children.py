@@ -154,7 +154,6 @@ class Child:
         self.pid = pid
         self._pidfd = pidfd
         self._begin()
-        # Safeguard: a kill that comes before the birth
         if self._doomed:
             self.kill()
 

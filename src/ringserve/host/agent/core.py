@@ -122,13 +122,11 @@ class AgentCore:
         return signing.refusal(self.known, ring)
 
     def refused(self, refusal: Refused, now: float) -> None:
-        # Safeguard: news of another load stops nothing
         if self.known is None or self._pipeline(refusal.ring) is None:
             return
         # Safeguard: a peer's news of retirement is obeyed
         if known := signing.convinced(self.known, refusal):
             self._adopt(known, now)
-            # Safeguard: a peer's tombstone goes to the loader
             self.out.append(do.Rejoin())
 
     # The loader
@@ -136,17 +134,14 @@ class AgentCore:
     def assign(self, assignment: Assignment, now: float) -> None:
         known = self.known
         # Safeguard: an assignment's term (agent core)
-        # Safeguard: an assignment's sequence (agent core)
         if known and (assignment.term, assignment.sequence) < (known.term, known.sequence):
             return
         self._admitted = True
         self._displaced = False
-        # Safeguard: tombstones are merged (agent core)
         self._adopt(signing.following(known, assignment), now)
 
     def held(self, notices: tuple[Notice, ...], now: float) -> None:
         """Take retirements from a loader that sends no assignment."""
-        # Safeguard: a retirement admits no restarted agent
         if self._admitted and self.known and (known := signing.with_notices(self.known, notices)):
             self._adopt(known, now)
             self.out.append(do.Rejoin())
@@ -170,7 +165,6 @@ class AgentCore:
 
     def send_status(self, now: float) -> None:
         self._status_at = now
-        # Safeguard: a dying stage is still reported
         stages = [stage for hosted in self.rings.values() for stage in hosted.status(now)]
         rings = tuple(m.head.report(m.lease.holds(now), now) for m in self.members if m.head)
         unreachable = tuple(self._unreachable.values())
@@ -198,12 +192,10 @@ class AgentCore:
                 continue  # It has lost its sessions, so there is nothing to drain.
             move = known.tombstones.move_after(ring_id)
             for index, stage in enumerate(ring.stages):
-                # Safeguard: a replaced host stops its stages
                 if stage.host == name and (move is None or move.hosts[index] == name):
                     stages.setdefault((ring_id.unplaced, index), (load, ring))
             if move is None and name in ring.hosts:
                 linked.append(ring)
-            # Safeguard: a move ends the placements before it
             if role is not _Role.INCOMING and move is None and name in ring.hosts:
                 placements[ring_id] = (load, ring, role)
         for member in self.members:
@@ -219,8 +211,6 @@ class AgentCore:
         }
         for ring_id, hosted in self.rings.items():
             hosted.standbys = standbys.get(ring_id, ())
-        # Safeguard: the assignment is stored
-        # Safeguard: the assignment is acknowledged once stored
         self.out.append(do.Store(known))
         for placement in placements.values():
             self._take_part(*placement, now)
@@ -281,7 +271,6 @@ class AgentCore:
         self.rings[member.id.unplaced].leave(member.id)
         self.out.append(do.Log(member.id, "leaving the ring"))
         if member.head:
-            # Safeguard: a retired head refuses its gateways
             self.out += (do.ToGateway(each, self._refusal(member.id)) for each in self._gateways)
             member.head.close()
             self._drain_head(member, member.head)
@@ -290,7 +279,6 @@ class AgentCore:
 
     def tick(self, now: float) -> None:
         # Time in which this process did not run counts against no stage and no request.
-        # Safeguard: the host's own pause blames no stage
         elapsed_s = 0 if self._ticked_at is None else min(now - self._ticked_at, 2 * TICK_S)
         # Safeguard: nothing runs on the disk's word
         self._ticked_at = now
@@ -341,14 +329,12 @@ class AgentCore:
             self.refused(message, now)
             return
         pipeline = self._pipeline(message.ring)
-        # Safeguard: only a ring's own hosts speak for it
         if pipeline is None or host not in pipeline.member.hosts:
             self.out.append(do.ToPeer(host, self._refusal(message.ring)))
             return
         match message:
             case Returned():
                 pipeline.receive_returned(message, now)
-            # Safeguard: a host that gets no rows withholds heartbeats
             case Heartbeat() if self._lacks_rows(pipeline.member):
                 pass  # So the lease lapses, and the ring says that it cannot answer.
             case Heartbeat():
@@ -379,7 +365,6 @@ class AgentCore:
         self._watch.closed(host)
         for pipeline in self.pipelines:
             if pipeline.member.head and pipeline.member.returns_from == host:
-                # Safeguard: a broken link from the last stage closes the epoch
                 pipeline.lose("the link that brings results broke", now)
                 self._flush(pipeline, now)
 
@@ -497,7 +482,6 @@ class AgentCore:
         self._gateways.remove(gateway)
         for member in self.members:
             if member.head:
-                # Safeguard: a lost gateway's sessions stop
                 member.head.gateway_left(gateway)
                 self._drain_head(member, member.head)
 
@@ -520,7 +504,6 @@ class AgentCore:
             case Resume():
                 head.resume(gateway, message)
             case Cancel():
-                # Safeguard: a cancelled session stops
                 head.cancel(message)
             case Confirm():
                 pipeline.member.confirm(message.asked_at, now)
@@ -571,7 +554,6 @@ class AgentCore:
     def _drain_head(self, member: Membership, head: Head) -> None:
         """Usage is recorded before the tokens that it counts can leave."""
         if tables := head.take_returned_tables():
-            # Safeguard: returned rows are recorded at the head
             self.out.append(do.RecordReturned(member.id.unplaced, member.ring, tables))
         if head.notes:
             self.out += (do.Log(member.id, note) for note in head.notes)

@@ -137,17 +137,14 @@ class HostedRing:
             stage.start_if_due(now)
             stage.memory.tick(elapsed_s)
             hung_s = stage.load.plan.limits.hung_s
-            # Safeguard: a ring that is down gives up its cache
             if stage.loaded and self._slot(index).device.must_forfeit(stage.memory, hung_s):
                 self._lose_stage(index, "gave its cache to another generation", now)
                 stage.empty_cache()
-            # Safeguard: a ring that is down shrinks its tier
             if stage.loaded and not self._leased(index, now):
                 stage.trim_tier()
         self._aim_mirror()
         for placement, pipeline in self.pipelines.items():
             # Its head may be gone, and would then keep its blocks from the new one for ever.
-            # Safeguard: a draining placement ends with its lease
             if placement < self._shared.newest_served and not pipeline.member.lease.holds(now):
                 pipeline.lose("its lease lapsed while it drained", now)
 
@@ -170,7 +167,6 @@ class HostedRing:
         elif isinstance(message, Held):
             stage.happen(Event.HELD)
         else:
-            # Safeguard: a stage that refuses a step is killed
             stage.fault(message.error, message.bad_model)
             self._lose_stage(index, "failed", now)
         self._slot(index).dispatch(now)
@@ -179,7 +175,6 @@ class HostedRing:
         stage = self.stages[index]
         stage.exited(now)
         self._host.out.append(Log(stage.ring_id, f"a stage ended: {stage.error}", index))
-        # Safeguard: a stage's end closes the epoch
         self._lose_stage(index, "ended", now)
         while stage.steps:
             step = stage.steps.popleft()
@@ -235,7 +230,6 @@ class HostedRing:
         pipeline = self.pipelines.pop(ring.placement)
         if ring.placement == self._shared.newest_served:
             self._shared.newest_served = 0  # A recovery may put an earlier one back in force.
-        # Safeguard: a placement's epoch ends with it
         pipeline.end_epoch()
         for index, queue in pipeline.queues.items():
             pipeline.slots[index].queues.remove(queue)
@@ -248,18 +242,14 @@ class HostedRing:
         """Stages see the longest lease. No step is handed to them without its placement's own."""
         members = (pipeline.member for pipeline in self.pipelines.values())
         if member := max(members, key=lambda member: member.lease.until, default=None):
-            # Safeguard: stages get the agent's lease
             self._host.out.append(SetLease(member.id, member.lease.until))
 
     def connection_changed(self, connection: Connection, was_up: bool, now: float) -> None:
         for pipeline in self.pipelines.values():
             member = pipeline.member
-            # Safeguard: a broken link to the head closes the epoch
             if connection not in member.connections:
                 continue
             # A link that replaces a live one has lost whatever the old one still carried.
-            # Safeguard: a broken link closes the epoch
-            # Safeguard: a replaced link closes the epoch
             if was_up:
                 pipeline.lose(f"the link with {connection[1]} broke", now)
             if connection in self._host.connections_up:
@@ -271,12 +261,10 @@ class HostedRing:
         """Add this host's condition to a heartbeat, or withhold it."""
         pipeline = self.pipelines[heartbeat.ring.placement]
         pipeline.keeps, pipeline.claims = heartbeat.keeps, heartbeat.claims
-        # Safeguard: what a placement keeps counts for one epoch
         if heartbeat.keeps and heartbeat.keeps[0] != pipeline.epoch and pipeline.epoch_open:
             pipeline.lose("its head has given it up", now)
         queues = pipeline.queues.values()
         stages = [queue.stage for queue in queues]
-        # Safeguard: a hung stage withholds heartbeats
         if any(stage.overdue_s for stage in stages):
             return None
         is_surveyed = heartbeat.keeps or (heartbeat.size and heartbeat.size.number)
@@ -291,24 +279,20 @@ class HostedRing:
         costs = b"".join(self._cost(pipeline, stage).pack() for stage in stages)
         return replace(
             self._between_placements(heartbeat, pipeline),
-            # Safeguard: a heartbeat says what is down
             ready=heartbeat.ready and linked and all(stage.loaded for stage in stages),
             busy=heartbeat.busy or busy,
             flight_fingerprint=self._mix(heartbeat.flight_fingerprint, pipeline.flight_losses),
             copies=heartbeat.copies and self.mirrors.take(heartbeat.copies),
             survey=self._surveyed(heartbeat.survey, pipeline),
-            # Safeguard: a heartbeat gathers the highest epoch
             highest_epoch=max(heartbeat.highest_epoch, pipeline.epoch),
             blocks=min(heartbeat.blocks, *(stage.blocks for stage in stages)),
             costs=heartbeat.costs + costs,
             size=self._sized(heartbeat.size, pipeline),
             tier=reduce(lambda room, each: each.tier.add_to(room), stages, heartbeat.tier),
-            # Safeguard: a heartbeat says what an earlier placement keeps
             taken=self._taken(heartbeat),
         )
 
     def _sized(self, size: CacheSize | None, pipeline: Pipeline) -> CacheSize | None:
-        # Safeguard: only the head of the open epoch resizes a cache
         if size is None or not (pipeline.epoch_open and pipeline.epoch == size.epoch):
             return size and replace(size, followed=False)
         for queue in pipeline.queues.values():
@@ -318,12 +302,10 @@ class HostedRing:
     def _surveyed(self, marks: bytes | None, pipeline: Pipeline) -> bytes | None:
         for index in pipeline.queues:
             if marks:
-                # Safeguard: a survey asks every stage
                 marks = survey.narrow(marks, self.stamps(index))
         return marks
 
     def _mix(self, fingerprint: int, losses: int) -> int:
-        # Safeguard: a restart changes the heartbeats' fingerprints
         history = b"%d %d" % (self._host.incarnation, losses)
         return xxh3_64_intdigest(history, fingerprint)
 

@@ -26,7 +26,6 @@ class Lease:
     def stamp(self, heartbeat: HeartbeatId, now: float, length_s: float) -> bool:
         """Note a heartbeat that is about to be forwarded. An old one must not be: False."""
         incarnation, counter = heartbeat
-        # Safeguard: a heartbeat is stamped once
         if counter <= self._newest.get(incarnation, 0):
             return False
         self._newest[incarnation] = counter

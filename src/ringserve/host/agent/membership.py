@@ -130,7 +130,6 @@ class Membership:
             if not self.skips_tick(now):
                 self.send_heartbeat(now)
         for host in () if self.lease.holds(now) else hosts_to_ask(self.ring, self._host):
-            # Safeguard: a host with no lease asks its neighbour
             self._out.append(ToPeer(host, Ask(self.id)))
 
     def skips_tick(self, now: float) -> bool:
@@ -142,7 +141,6 @@ class Membership:
     def confirm(self, asked_at: float, now: float) -> None:
         lapsed = now >= self._confirmed_until
         # Safeguard: confirmation counts from the question
-        # Safeguard: confirmation is never dated ahead
         self._confirmed_until = max(self._confirmed_until, min(asked_at, now) + self.lease_s)
         if lapsed:
             self.send_heartbeat(now)
@@ -151,7 +149,6 @@ class Membership:
         # Safeguard: the head needs confirmation
         if self.head and now < self._confirmed_until:
             keeps = (self.head.keeps() or (0, b"")) if self._draining else None
-            # Safeguard: the head vouches only for returned heartbeats
             heartbeat = Heartbeat(self.id, self.head.next_heartbeat(), self._returned, keeps=keeps)
             heartbeat = replace(heartbeat, claims=self.head.claims(), leaves=self.head.leaves())
             heartbeat = replace(heartbeat, size=self.head.cache_size(now), tier=ANY_ROOM)
@@ -164,9 +161,7 @@ class Membership:
     def receive_heartbeat(self, heartbeat: Heartbeat, now: float) -> None:
         if self.head is None:
             self._forward(heartbeat, now)
-            # Safeguard: only a later heartbeat proves a heartbeat
             self._extend_lease(heartbeat.after)
-        # Safeguard: the head knows its own heartbeats
         elif heartbeat.id[0] == self._incarnation and heartbeat.id > (self._returned or (0, 0)):
             self._returned = heartbeat.id
             stamps = self._hosted.stamps(0) if heartbeat.survey else survey.NO_STAMPS

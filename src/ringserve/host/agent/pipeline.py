@@ -67,17 +67,14 @@ class Pipeline:
 
     def in_epoch(self, batch: Batch | Returned | Transfer) -> bool:
         # Safeguard: a batch's epoch
-        # Safeguard: a closed epoch runs nothing
         return self.epoch_open and batch.epoch == self.epoch
 
     def lose(self, why: str, now: float) -> None:
         """A batch or a stage may have been lost here, so no more of the epoch may run."""
-        # Safeguard: a loss changes the heartbeats' flight fingerprint
         self.flight_losses += 1
         if self.epoch_open:
             self._out.append(Log(self.member.id, f"closed the epoch: {why}"))
             self.end_epoch()
-            # Safeguard: a loss raises an alarm
             self.member.receive_alarm(Alarm(self.member.id, self.epoch), now)
 
     def mended(self, now: float) -> None:
@@ -93,20 +90,15 @@ class Pipeline:
             self._buffers.release(*queue.waiting)
             queue.handed_back = []
             for lane in Lane:
-                # Safeguard: waiting batches go with a closed epoch
                 queue.lanes[lane].clear()
                 queue.expected[lane] = 0
 
     def _open_epoch_with(self, batch: Batch) -> None:
-        # Safeguard: only a probe opens an epoch
-        # Safeguard: an epoch opens once
         if not (batch.epoch > self.epoch and batch.opens_epoch):
             return
-        # Safeguard: a placement opens no epoch after its successor has
         if batch.ring.placement < self._shared.newest_served:
             return
         self._shared.newest_served = batch.ring.placement
-        # Safeguard: waiting batches go when an epoch opens
         self.end_epoch()
         self.epoch = batch.epoch
         self.epoch_open = True
@@ -135,9 +127,6 @@ class Pipeline:
         self._open_epoch_with(batch)
         if not self.in_epoch(batch):
             self._buffers.release(buffer)
-        # Safeguard: no batch is skipped
-        # Safeguard: no batch is repeated
-        # Safeguard: no batch waits for a restarted stage
         elif batch.number == queue.expected[batch.lane] and queue.stage.loaded:
             queue.expected[batch.lane] += 1
             queue.lanes[batch.lane].append(buffer)
@@ -176,8 +165,6 @@ class Pipeline:
         self.slots[stage.index].dispatch(now)
 
     def _not_started(self, step: Step) -> None:
-        # Safeguard: a step that was handed back runs again
-        # Safeguard: a closed epoch's unstarted step is dropped
         if self.in_epoch(step.buffers[0].batch):
             self.queues[step.buffers[0].batch.stage].handed_back = step.buffers
         else:
@@ -191,7 +178,6 @@ class Pipeline:
         if first.lane is Lane.DECODE and not is_last and self.in_epoch(first):
             step.passed_on = True
             for buffer in step.buffers:
-                # Safeguard: a batch that is passed on early keeps its ready flag
                 buffer.flag = flag
             self._pass_on(step, now)
 
@@ -206,7 +192,6 @@ class Pipeline:
         for buffer in step.buffers:
             buffer.flag = 0  # The stage has run them, so their earlier writer had finished.
         first = step.buffers[0].batch
-        # Safeguard: a closed epoch's output goes no further
         if not self.in_epoch(first):
             self._buffers.release(*step.buffers)
         elif first.stage + 1 < len(self.member.ring.stages):
@@ -233,7 +218,6 @@ class Pipeline:
         self._buffers.release(*step.buffers)
         pairs = zip(batches, done.tokens, strict=True)
         results = [(batch.lane, batch.number, tokens) for batch, tokens in pairs]
-        # Safeguard: results that end on the head's host go by way of the second recorder
         if member.returns_to:
             tables = member.head.tables_to_relay(batches) if member.head else ()
             returned = Returned(member.id, self.epoch, results, tables)
@@ -246,16 +230,13 @@ class Pipeline:
         if member.head:
             member.head.returned(returned, now)
             self.slots[0].dispatch(now)
-        # Safeguard: the second recorder records only its own epoch
         elif member.relays and self.in_epoch(returned):
-            # Safeguard: the second recorder records
             self._out.append(RecordReturned(member.id.unplaced, member.ring, returned.tables))
             self._out.append(ToPeer(member.ring.head, replace(returned, tables=())))
 
     # Blocks that move between the stages' devices and the host's memory
 
     def take_transfer(self, transfer: Transfer, now: float) -> None:
-        # Safeguard: a transfer's epoch
         if self.in_epoch(transfer):
             self.transfers.take(transfer, [queue.stage for queue in self.queues.values()], now)
 

@@ -57,7 +57,6 @@ class StageQueue:
         return [*self.handed_back, *self.lanes[Lane.DECODE], *self.lanes[Lane.PREFILL]]
 
     def can_run(self, now: float) -> bool:
-        # Safeguard: a stage that hangs after its notice gets no step
         if self.stage.state not in FREE or self.stage.overdue_s:
             return False
         if self.handed_back and any(buffer.flag for buffer in self.handed_back):

@@ -86,7 +86,6 @@ class DeviceSlot:
         stage.happen(Event.STEP)
         stage.steps.append(step)
         # A stage keeps its own steps apart by itself.
-        # Safeguard: a generation waits for the other to leave the device
         after = {flag for other, flag in finishing.items() if other is not stage}
         after.update(buffer.flag for buffer in buffers if buffer.flag)
         # A short step is not announced, since that would cost more than it saves.

@@ -239,7 +239,6 @@ class Supervisor:
     def happen(self, event: Event) -> None:
         self.state = LIFE[self.state][event]
         # Were a held stage still overdue, no heartbeat could bring the lease that it waits for.
-        # Safeguard: a held step withholds no heartbeats
         if event is not Event.NEARLY_DONE:
             self._silent_s = 0
             self.overdue_s = 0
@@ -250,7 +249,6 @@ class Supervisor:
         self.ring = ring
         self.memory.leaving = False
         if self.state is State.RETIRING:
-            # Safeguard: a stage waits for its old process
             self.happen(Event.ASSIGN)
 
     def retire(self) -> None:
@@ -278,7 +276,6 @@ class Supervisor:
         """Have the stage hold the blocks that its head wants, and add its device's quota."""
         memory = self.memory
         released = size.released
-        # Safeguard: a late heartbeat releases nothing
         if not self.loaded or (size.epoch, size.number) < memory.heard.get(placement, (0, 0)):
             return replace(size, followed=False)
         memory.heard[placement] = size.epoch, size.number
@@ -287,7 +284,6 @@ class Supervisor:
             self._resize(released)
         so_far = size.quota, size.most_quota, size.most_held
         quota, most, held = map(min, self._device.quota(memory), so_far)
-        # Safeguard: a heartbeat says whether every stage has the blocks
         followed = size.followed and released is not None and released == memory.released
         return replace(size, quota=quota, most_quota=most, most_held=held, followed=followed)
 
@@ -418,7 +414,6 @@ class Supervisor:
             self._excused_s = min(earlier_s + max(0, elapsed_s - self._granted_s), MAX_EXCUSED_S)
             self._silent_s += elapsed_s
             self.overdue_s = max(0, self._silent_s - self._excused_s - self._allowed_s())
-        # Safeguard: a hung stage is killed
         return "the stage hung on a batch" if self.overdue_s > plan.limits.hung_s else ""
 
     def _allowed_s(self) -> float:

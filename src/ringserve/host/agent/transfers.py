@@ -49,13 +49,11 @@ class Transfers:
         self._wake_at = math.inf
 
     def end_epoch(self) -> None:
-        # Safeguard: transfers go with a closed epoch
         self._visits.clear()
         self._newest = -1
 
     def take(self, transfer: Transfer, stages: list[Supervisor], now: float) -> None:
         # The head gives a transfer up once a later one is back, and then reuses its blocks.
-        # Safeguard: a transfer that was overtaken is dropped
         if transfer.number <= self._newest:
             return
         self._newest = transfer.number

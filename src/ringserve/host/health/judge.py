@@ -251,7 +251,6 @@ class Judge:
         shared = len(stuck) + len(cuts) > 1 and not sound
         reasons = stuck | reasons
         extent = len(reasons) + len(cuts)
-        # Safeguard: a fault that hosts share blames none of them
         if self._is_settling(math.inf if shared else extent):
             return [], set()
         found = [Suspicion((host,), reason, stops=True) for host, reason in reasons.items()]
@@ -282,7 +281,6 @@ class Judge:
                 stuck_s = self._lasted("stage", host, stage.index)
                 if stage.state == "hung":
                     yield host, f"stage {stage.index} is hung"
-                # Safeguard: a stage that has failed has time to start again
                 elif stuck_s >= RESTART_S:
                     yield host, f"stage {stage.index} was killed, but does not end"
 
@@ -300,7 +298,6 @@ class Judge:
         hosts = {host for host in ring.hosts if frozenset([host]) in places}
         bad = [each for each in links(ring) if frozenset(each) in places and hosts.isdisjoint(each)]
         found = [*((host,) for host in sorted(hosts)), *_cuts(bad, ())]
-        # Safeguard: stops on several hosts count only if the others have next to none
         for ends in _if_few(found, ring) if stand_out or len(found) == 1 else ():
             reason = f"rows keep stopping {_between(ends)}" if len(ends) == 2 else KEEP_STOPPING
             yield Suspicion(ends, reason, stops=mostly)

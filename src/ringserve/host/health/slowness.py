@@ -152,7 +152,6 @@ class Slowness(Generic[Key]):
                 rest = [other for other in others if samples[other].host not in slow_too]
                 peaks = [self._pasts[other].recent_peak(now) for other in rest or others]
                 usual = self._middle(ratios[other] for other in others) if others else ratio
-                # Safeguard: hosts that are slow in turn share a fault
                 ratio /= max(1, usual, *peaks)
                 as_old = [each for each in others if samples[each].usual_age_s > age_s - SAME_AGE_S]
                 as_old = as_old or [
@@ -163,7 +162,6 @@ class Slowness(Generic[Key]):
                     ratio = max(ratio, remembered[key] / max(1, usual, *peaks))
             since = now if past.slow_since is None else past.slow_since
             established = now - since >= SLOW_FOR_S
-            # Safeguard: what is slow but holds nothing up is left alone
             matters = established or self._holds_up(busy, ratio)
             is_slow = matters and self._is_slow(cost, ratio)
             past.slow_since = since if is_slow else None

@@ -139,7 +139,6 @@ def _spell(stops: deque[tuple[float, float]], earliest: float, now: float) -> fl
         if began < earliest:
             break
         total_s += length_s
-        # Safeguard: a flapping host is given up
         if count >= STALLS and total_s >= max(STALLED_S, STALLED_SHARE * (now - began)):
             return began
     return None

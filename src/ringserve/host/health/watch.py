@@ -98,7 +98,6 @@ class Watch:
         return redial
 
     def closed(self, host: str) -> None:
-        # Safeguard: a neighbour that closes its link has time to start again
         if (peer := self._peers.get(host)) and peer.state == "heard":
             peer.grace_s = RESTART_S
             self._say(peer, "awaited")
@@ -113,7 +112,6 @@ class Watch:
 
         Returns the pulse that is due to every neighbour, if one is.
         """
-        # Safeguard: the host's own pause blames no neighbour
         on_time_s = min(elapsed_s, self._tick_s) if elapsed_s < 2 * self._tick_s else 0
         for host, peer in self._peers.items():
             self._age(peer, on_time_s)

@@ -74,7 +74,6 @@ def take_over(where: str, own_signature: str) -> list[Parcel]:
             kill_pidfd(keeper.number)
             is_readable(keeper.number, ANSWER_S)
             return []
-        # Safeguard: orphans of another state folder or wire version are not adopted
         if packets and packets[0][0] == msgspec.msgpack.encode(own_signature):
             decode = msgspec.msgpack.Decoder(Hold).decode
             return [Parcel(decode(label), descriptors) for label, descriptors in packets[1:]]

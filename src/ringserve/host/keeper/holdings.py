@@ -156,7 +156,6 @@ class Holdings(Inheritable[StageId, StageNote, Memory]):
 
     def ended(self, stage: StageId, by_itself: bool, now: float) -> None:
         if kept := self.kept.get(stage):
-            # Safeguard: a stage that failed, or crashed twice, gets fresh memory
             if by_itself or now < kept.note.crashed_at + SECOND_CRASH_S:
                 del self.kept[stage]
             kept.note.crashed_at = now
@@ -165,7 +164,6 @@ class Holdings(Inheritable[StageId, StageNote, Memory]):
     def assign(self, stages: Collection[tuple[RingId, int]]) -> None:
         """An assignment has these stages, and each that is new has made its `claim`."""
         self._assigned = stages
-        # Safeguard: what the first assignment does not ask for is dropped
         self.drop_inherited()
         for stage in list(self.kept):
             if (stage.ring, stage.index) not in stages:

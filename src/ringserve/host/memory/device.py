@@ -139,7 +139,6 @@ class Device:
             is_coming = not kept and (new.stage.weights, new.stage.device) in present
             new.shares = is_coming or kept is not None
             room = self._free_bytes() - (0 if kept else new.weight_bytes)
-            # Safeguard: a stage starts only when its weights fit
             new.lacks_room = is_coming or room < PROBE_BLOCKS * new.block_bytes
             if new.lacks_room:
                 return False
@@ -184,10 +183,8 @@ class Device:
     def resize(self, asker: Allocation, released: bytes) -> bool:
         """Whether a stage may be told to hold all its blocks but these."""
         blocks = asker.blocks_without(released)
-        # Safeguard: a cache grows only into free memory
         if blocks > self._most_blocks(asker):
             return False
-        # Safeguard: memory counts until the stage has released it
         asker.blocks = max(asker.blocks or 0, blocks)
         asker.released, asker.resizing = None, released
         return True
@@ -210,7 +207,6 @@ class Device:
         return (asker.blocks or 0) + max(0, spare) // asker.block_bytes
 
     def _free_bytes(self) -> int:
-        # Safeguard: nothing grows beside memory of unknown size
         if any(each.blocks is None for each in self.allocations):
             return 0
         return self.budget_bytes - self.weight_bytes - self.cache_bytes

@@ -56,7 +56,6 @@ class Claim:
         _lock(number, fcntl.F_OFD_SETLK, fcntl.F_UNLCK, start + pages, _RANGE_PAGES - pages)
         if pages:
             _lock(number, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, start, pages)
-        # Safeguard: a stage that would overfill its device fails
         if grows and (held := held_bytes(number)) > self._device_bytes:
             raise OutOfMemoryError(
                 f"the device is out of memory: it has {self._device_bytes / 1e9:g} GB "

@@ -84,5 +84,4 @@ def _divide(room_bytes: int, tiers: Sequence[Holding], may_grow: bool) -> None:
     asked = sum(max(0, share - each.held) * each.size.block_bytes for each, share in shares)
     free = min(asked, max(0, room_bytes - held_bytes(tiers))) if may_grow else 0
     for each, share in shares:
-        # Safeguard: a tier grows only into free memory
         each.granted = min(share, each.held + max(0, share - each.held) * free // max(1, asked))

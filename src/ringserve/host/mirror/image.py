@@ -102,9 +102,7 @@ class Images:
         for each in self._staging:
             for ring in each.rings:
                 hosts = dict(enumerate(ring.stage_hosts))
-                # Safeguard: a mirror takes only its own ring's blocks
                 ours = admits(each.load.ring_id(ring.name).unplaced, ring_id)
-                # Safeguard: a mirror takes a stage's blocks only from its host
                 if ours and all(hosts.get(index) == host for index in stages):
                     return each.load.plan.limits.mirrored_rows // BLOCK_ROWS
         return 0

@@ -32,13 +32,10 @@ def _derive(secret: bytes, label: str) -> bytes:
 
 
 def _under_each_key(secret: bytes, sender: End, call: str) -> Iterator[Cipher]:
-    # Safeguard: each direction has its own keys
     secret = _derive(secret, f"from the {sender}")
     for first in count(0, RECORDS_A_KEY):
-        # Safeguard: a record's nonce is its number
         nonces = map(int.to_bytes, range(first, first + RECORDS_A_KEY), repeat(NONCE_BYTES))
         yield zip(repeat(getattr(AESGCM(_derive(secret, "key")), call)), nonces)
-        # Safeguard: a key is replaced before its limit
         secret = _derive(secret, "next secret")
 
 

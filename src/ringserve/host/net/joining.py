@@ -102,7 +102,6 @@ async def join(link: Link, origin: str, *, only_timing: bool = False) -> Sockets
             link.send(Joined(local))
             await link.receive(_JOINED)
         on_failure.pop_all()
-    # Safeguard: rows are encrypted on every socket but a Unix one
     return Sockets(sockets, None if local else reply.secret)
 
 
@@ -139,7 +138,6 @@ class Door:
     async def invite(self, link: Link) -> Sockets:
         loop = asyncio.get_running_loop()
         awaited = {secrets.token_bytes(TICKET_BYTES): loop.create_future() for _ in range(SOCKETS)}
-        # Safeguard: each link for rows has a fresh secret
         secret = secrets.token_bytes(SECRET_BYTES)
         invitation = Invitation(secret, tuple(awaited), f"ringserve/{secrets.token_hex(16)}")
         self._awaited.update(awaited)
@@ -169,7 +167,6 @@ async def _accept_local(listener: socket.socket, ticket: bytes) -> socket.socket
     sock, _ = await asyncio.get_running_loop().sock_accept(listener)
     with ExitStack() as on_failure:
         on_failure.enter_context(sock)
-        # Safeguard: a local socket needs the ticket too
         if not secrets.compare_digest(await _read_ticket(sock), ticket):
             raise LinkError("another process took the local socket")
         on_failure.pop_all()

@@ -151,15 +151,12 @@ class Outbox:
         due = None
         for each in lane.values():
             hop = each.batch.ring, each.batch.stage
-            # Safeguard: a batch never overtakes another of its hop and lane
             if hop in held_up:
                 continue
             if each.header_sent_at is None:
                 announces = each.to_announce and len(each.unsent) <= lead_bytes
                 return Turn(Record(HEADER, announces, each.ticket, memoryview(_encode(each.batch))))
-            # Safeguard: rows wait for their ready flag
             outcome = self._flags.peek(each.flag) if each.flag else Outcome.SET
-            # Safeguard: rows with a void flag never leave
             if outcome is Outcome.VOID:
                 return Turn(Record(ABORT, False, each.ticket, _EMPTY))
             if outcome is not Outcome.PENDING:
@@ -229,7 +226,6 @@ class Inbox(Generic[P]):
             return
         if record.kind == ROWS:
             arrival.unfilled = arrival.unfilled[len(record.body) :]
-        # Safeguard: a batch's records fill its buffer exactly
         if record.kind == LAST_ROWS and len(record.body) < len(arrival.unfilled):
             raise LinkError("a batch has fewer rows than its header says")
         if record.kind in (LAST_ROWS, ABORT):
@@ -248,7 +244,6 @@ class Inbox(Generic[P]):
             batch = _decode(record.body)
         except (ValueError, msgspec.DecodeError) as error:
             raise LinkError(f"a malformed header: {error}") from error
-        # Safeguard: a batch fits its buffer
         if not 0 < batch.rows <= MAX_BATCH_ROWS:
             raise LinkError(f"a batch of {batch.rows} rows, where the limit is {MAX_BATCH_ROWS}")
         if not 0 <= batch.attachment_bytes <= MAX_ATTACHMENT_BYTES:
@@ -265,7 +260,6 @@ class Inbox(Generic[P]):
 
     def _end(self, arrival: Arrival[P], whole: bool) -> None:
         if arrival.flag:
-            # Safeguard: a link sets a ready flag only for whole rows
             if whole:
                 self._flags.set(arrival.flag)
             else:

@@ -189,7 +189,6 @@ class Sender(_Thread):
             return
         run, yields, flag = turn
         steady = now < self._steady_until
-        # Safeguard: a sender waits for the flag of a batch that is due
         if flag and self._flags.wait(flag) is not Outcome.SET:
             return
         size = writer.write(run, steady, yields, flag != 0)
@@ -216,7 +215,6 @@ class Receiver(_Thread):
         ended: Callable[[str], object],
     ) -> None:
         super().__init__(sockets, ended)
-        # Safeguard: a record that fails its tag ends the link
         self._reader = Reader(tuple(sockets), decrypting(secret), SHORT_S)
         self._inbox = inbox
         self._gaps = Gaps()

@@ -39,7 +39,6 @@ def cache_bytes(layout: Layout, blocks: int) -> int:
 
 
 def owner_of(ring: RingId, index: int) -> int:
-    # Safeguard: a checksum names its generation, ring and stage
     return xxh3_64_intdigest(msgspec.msgpack.encode((ring.unplaced, index)))
 
 
@@ -145,7 +144,6 @@ class Blocks:
         sealed = np.flatnonzero(self._checksums[: used if self.planes else 0])
         sound = np.zeros(used, bool)
         self.note(sealed)
-        # Safeguard: a kept block passes its checksum
         sound[sealed] = self._of_seal[sealed] ^ self._of_bytes[sealed] == self._checksums[sealed]
         self.seals.records[:used][~sound] = BLANK
         return len(sealed)
@@ -180,7 +178,6 @@ class Blocks:
         released[len(bits) :] = False
         used = self.seals.used
         written = self.seals.records["next_position"][:used] != 0
-        # Safeguard: a released block loses its seal
         self.seals.records[np.flatnonzero(released[:used] & written)] = BLANK
         self.memory.resize(released)
         return len(released) - int(np.count_nonzero(released))

@@ -144,7 +144,6 @@ class StageCore:
         if self._lost_device:
             self._lost_device = False
             return NotStarted()
-        # Safeguard: a step waits for its ready flags
         for flag in step.after:
             if not await io.wait_for_flag(flag):
                 return NotStarted()
@@ -161,14 +160,11 @@ class StageCore:
             await io.wait_for_device(started, sum(each[1] for each in step.batches), step.slowdown)
         finally:
             io.cancel_announcement()
-        # Safeguard: a ready flag is set only under a lease
         seconds = io.now() - started
         # Safeguard: the lease, before output leaves
         if not self._leased():
-            # Safeguard: a stage that was held gives its device up
             self._lost_device = bool(step.flag)
             io.say(Held())
-            # Safeguard: held output waits for the lease
             while not self._leased():
                 await io.sleep()
         if step.flag:
@@ -196,7 +192,6 @@ class StageCore:
         for buffer, count, attached in step.batches:
             table, rows = io.batch(buffer, count)
             attachment = io.attachment(buffer, count, attached) if attached else b""
-            # Safeguard: a table passes its checksum
             if not sums.table_is_sound(table, attachment):
                 raise DamagedError(_DAMAGED_BATCH)
             batches.append((table, rows))
@@ -205,9 +200,7 @@ class StageCore:
         whole = joined(tables)
         touched = Touched.by(whole)
         earlier_rows = blocks.copy(touched.continued, touched.earlier_rows, self._word_rows)
-        # Safeguard: a block that a step continues passes its checksum
         blocks.check(touched.continued, with_bytes)
-        # Safeguard: each row's position
         if not all(map(blocks.seals.advance, tables)):
             raise StepError("a stage was handed a row at the wrong position")
         for attachment in filter(None, attachments):
@@ -220,7 +213,6 @@ class StageCore:
             # Safeguard: rows are recorded before they leave
             io.record(table)
         ran_at = io.now()
-        # Safeguard: a step leaves the earlier rows of its blocks as they were
         blocks.compare(earlier_rows)
         self._check_what_was_read(whole, touched)
         checking_s = io.now() - ran_at
@@ -233,12 +225,10 @@ class StageCore:
         if hasattr(layers, "row_sums"):
             tokens = layers.run(batches)
             for (table, _), (read, written) in zip(batches, layers.row_sums, strict=True):
-                # Safeguard: the rows that a slice has summed pass their checksums
                 if read and read != sums.carried(table):
                     raise DamagedError(_DAMAGED_BATCH)
                 sums.carry(table, written)
             return tokens
-        # Safeguard: other rows pass their checksums
         if not is_first and not all(starmap(sums.rows_are_sound, batches)):
             raise DamagedError(_DAMAGED_BATCH)
         tokens = layers.run(batches)
@@ -247,15 +237,12 @@ class StageCore:
         return tokens
 
     def _check_what_was_read(self, whole: Table, touched: Touched) -> None:
-        # Safeguard: the rows that a step has stored are as it made them
         if self._holds_last_run and not self._holds_last_run():
             raise DamagedError(DAMAGED_CACHE)
         read = touched.only_read
         if self._earlier_blocks:
             earlier = np.fromiter(self._earlier_blocks(whole), np.int64)
             read = np.setdiff1d(np.append(read, earlier), touched.written)
-        # Safeguard: a block that a step has read passes its checksum
         self._blocks.check(read, self._checks_bytes)
         if self._checks_bytes:
-            # Safeguard: the weights pass their checksum after each step
             self._check_weights()

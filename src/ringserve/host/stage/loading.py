@@ -141,7 +141,6 @@ def load(
     _sleep_until(in_place_at)
     if saved is not None and records:
         blocks.restore(map_read_only(saved)[: records * blocks.record.itemsize])
-    # Safeguard: a new process verifies the blocks that it finds
     checked_bytes = blocks.verify() * layout.block_bytes
     copy_s = 0 if saved is None else charges.copy_s(checked_bytes)
     _sleep_until(in_place_at + copy_s + charges.check_s(checked_bytes))
@@ -164,7 +163,6 @@ def check_again(job: Launch, loaded: Loaded) -> None:
     """An agent can write to its stages' memory, and the last one may have done so as it died."""
     started = clock.now()
     layout, _ = weights.unpack(loaded.weights)
-    # Safeguard: an adopted stage verifies its blocks
     checked_bytes = layout.weight_bytes + loaded.blocks.verify() * layout.block_bytes
     charges = backend_named(job.pin.backend).charges(job.settings)
     _sleep_until(started + charges.check_s(checked_bytes))
@@ -177,11 +175,9 @@ def _read(job: Launch | ReadAhead, descriptor: int, spare: float = 0) -> Layout:
     patience_s = 0 if backend.simulated else GIVE_WAY_S
     with open(descriptor, "wb", closefd=False) as file:
         for piece in weights.pack(layout, backend.read_weights(*what)):
-            # Safeguard: weights wait for tiers to give way
             while patience_s > 0 and _is_short(len(piece), SPARE_SHARE):
                 time.sleep(_LOOK_S)
                 patience_s -= _LOOK_S
-            # Safeguard: reading ahead does not fill a host's memory
             if spare and _is_short(len(piece), spare):
                 raise RingserveError("the host's memory has no room for the weights")
             file.write(piece)

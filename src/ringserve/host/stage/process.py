@@ -103,7 +103,6 @@ def _last_word(channel: socket.socket) -> Iterator[None]:
             traceback.print_exc()
             text = f"{type(error).__name__}: {error}"
         with suppress(OSError):
-            # Safeguard: wrong weights are named as such
             channel.sendall(frame(Failed(text[:MAX_ERROR_CHARS], isinstance(error, ModelError))))
         os._exit(0)
 
@@ -158,7 +157,6 @@ def _be_stage(
     arena = Arena(shared[0], job.pin.row_bytes)
     flags = ReadyFlags(shared[1])
     if loaded is None:
-        # Safeguard: the device slot's lock
         _lock_slot(job)
     setproctitle(f"ringserve stage {place}")
     wake_on_time()
@@ -210,7 +208,6 @@ class _BlockingIO:
         return clock.now()
 
     def lease_until(self) -> float:
-        # Safeguard: the lease is read from shared memory
         return self._arena.lease_until
 
     def say(self, message: StageMessage) -> None:

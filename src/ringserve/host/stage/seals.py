@@ -61,7 +61,6 @@ class Seals:
 
     def advance(self, table: Table) -> bool:
         """Note rows that are about to run. Each must continue the row before it, or the cache."""
-        # Safeguard: no row is written to a released block
         if not _blocks.advance(table, self.records, self._used, self.released):
             return False
         choices = table["flags"] >> CHOICE_SHIFT

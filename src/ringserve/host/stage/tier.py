@@ -77,7 +77,6 @@ class Tier:
         moves = np.frombuffer(order.moves, MOVE)[: max(1, PIECE_BYTES // self._place_bytes)]
         released = self._blocks.seals.released
         made = (moves["place"] < self.size.places) & (moves["block"] < len(released))
-        # Safeguard: no block is fetched into released memory
         made[made] = ~released[moves["block"][made]]
         possible = moves if made.all() else moves[made]
         if order.direction is Direction.SPILL:
@@ -97,10 +96,8 @@ class Tier:
     def _spill(self, moves: Moves, most_held: int) -> Mask:
         numbers, places = moves["block"].astype(np.int64), moves["place"]
         stamps = self._blocks.seals.records["stamp"][numbers].view("<u8").reshape(-1, 4)
-        # Safeguard: a block that was given to other rows is not spilled
         made: Mask = (stamps[:, :2] == moves["label"]["digest"]).all(axis=1)
         is_new = made & ~self._is_held[places]
-        # Safeguard: a tier takes no more than its host grants
         made &= ~is_new | (self._held + np.cumsum(is_new) <= most_held)
         numbers, places, labels = numbers[made], places[made], moves["label"][made]
         labels["checksum"] = self._checksums(self._blocks.noted(numbers), labels)
@@ -119,14 +116,12 @@ class Tier:
         seals.used, seals.authors[numbers] = end, labels["author"]
         blocks.memory.write(numbers, self._data[places])
         found = self._checksums(blocks.memory.sums(numbers), labels)
-        # Safeguard: a fetched block passes its checksum
         made: Mask = found == self._labels["checksum"][places]
         stamps = np.zeros(len(moves), STAMP)
         stamps.view("<u8").reshape(-1, 4)[:, :2] = labels["digest"]
         stamps["parent_digest"], stamps["serial"] = labels["parent_digest"], labels["serial"]
         stamps["parent"] = moves["parent"]
         sound = numbers[made]
-        # Safeguard: a fetched block is linked to its new parent
         self._relink(sound, moves["parent"][made])
         seals.records["stamp"][sound] = stamps.view(f"V{STAMP.itemsize}")[made]
         seals.records["next_position"][sound] = (labels["index"][made] + 1) * BLOCK_ROWS
@@ -145,7 +140,5 @@ class Tier:
                 self._give_back(pages)
 
     def _checksums(self, sums: npt.NDArray[np.uint64], labels: Labels) -> npt.NDArray[np.uint64]:
-        # Safeguard: a copy's checksum has its digest
         named: npt.NDArray[np.uint64] = sums ^ labels["digest"][:, 0] ^ labels["digest"][:, 1]
-        # Safeguard: a copy's checksum has its owner
         return named ^ np.uint64(self._blocks.owner)

@@ -54,7 +54,6 @@ def _pieces(layout: Layout, arrays: Iterable[tuple[str, Array]]) -> Iterator[byt
 
 
 def check(memory: memoryview) -> None:
-    # Safeguard: kept weights pass their checksum
     if xxh3_64_digest(memory[:-_WORD]) != memory[-_WORD:]:
         raise DamagedError(DAMAGED_WEIGHTS)
 

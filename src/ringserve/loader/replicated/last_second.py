@@ -39,7 +39,6 @@ def wait_if_behind(
                 # Another server has been promoted since, and may need this one to second it.
                 old_primary.give_up_lock(asker, host, hosts)
                 return
-            # Safeguard: a primary that is behind a replica does not lead
             is_behind |= bool(ends) and not old_primary.log_reaches(programs, data, *max(ends))
             if is_behind:
                 # That replica has all that is here, so an heir need not wait for this member.

@@ -29,7 +29,6 @@ def wait_if_old(asker: Asker, host: str, hosts: Sequence[str], programs: Path, d
     while True:
         with suppress(NoAnswerError):
             place = _place_as_primary(asker, host, hosts)
-            # Safeguard: a primary on an old disk does not lead
             if place is None or log_reaches(programs, data, *place):
                 return
             if not told:

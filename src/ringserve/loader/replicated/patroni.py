@@ -39,7 +39,6 @@ def stuck_at(cluster: dict[str, Any], host: str) -> str | None:
     states = sorted(
         (member["role"], member["state"]) for member in members if member["name"] != host
     )
-    # Safeguard: a replica keeps its data unless both others have it
     if states != [("leader", "running"), ("quorum_standby", "streaming")]:
         return None
     for member in members:

@@ -141,5 +141,4 @@ class ResponsesEncoder(BlockEncoder):
 def error_data(error: ApiError) -> bytes:
     """The API has these fields at the top, but OpenAI's clients raise only if there is `error`."""
     fields = {"type": "error", "code": error.code, "message": str(error), "param": error.param}
-    # Safeguard: a cut response raises in OpenAI's client
     return encode(fields | decode(error.body()))
