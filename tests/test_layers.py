@@ -11,8 +11,8 @@ import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
 LAYERS = (
-    "client system rows backends protocol weights usage head host gateway loader migrate deploy "
-    "proof cli"
+    "client system rows backends protocol log weights usage head host gateway loader migrate "
+    "deploy proof cli"
 )
 """Each imports only from those before it. `migrate` has a test of its own below."""
 SHELLS = {
@@ -28,8 +28,9 @@ SHELLS = {
     "host/memory": "tally",
     "host/mirror": "image sender shell",
     "host/stage": "arena flags loading process",
-    "loader": "backup key_store keys ledger_process ledger_view reserve shell store usage_service "
+    "loader": "backup key_store keys ledger_process ledger_view shell store usage_service "
     "waiting_room",
+    "log": "copy errors lone reader reserve store writer",
     "protocol": "cluster credentials handshake link lobby memo_file node redial state_file tcp "
     "tls_thread trust",
     "weights": "arrival courier depot fetch messages peers pipe process supply window",

@@ -30,7 +30,8 @@ print(len(journal.replay()[0].agents))
 """
 COMMIT_BESIDE_A_GREEDY_WRITER = """
 import contextlib, pathlib, sys
-from ringserve.loader import core, records, reserve, store
+from ringserve.loader import core, records, store
+from ringserve.log import reserve
 folder = pathlib.Path(sys.argv[1])
 store.create(folder, "c")
 journal = store.Store(folder, "c")

@@ -9,10 +9,11 @@ from types import SimpleNamespace
 
 import pytest
 
-from ringserve.loader import backup, reserve
+from ringserve.loader import backup
 from ringserve.loader import usage_service as service
 from ringserve.loader.ledger_process import service_on
 from ringserve.loader.ledger_view import Answers, LoaderView, News
+from ringserve.log import reserve
 from ringserve.protocol.usage import Query
 from ringserve.system import sql, sql_worker
 from ringserve.system.errors import RingserveError

@@ -16,12 +16,13 @@ from typing import TYPE_CHECKING
 
 import msgspec
 
-from ringserve.loader import checksums, marks, reserve
+from ringserve.loader import checksums, marks
 from ringserve.loader.core import Commit
 from ringserve.loader.election import Lead
 from ringserve.loader.records import Entry, Record
 from ringserve.loader.renewed import Renewed
 from ringserve.loader.state import State
+from ringserve.log import reserve
 from ringserve.protocol.marks import next_term
 from ringserve.system import sql_seal
 from ringserve.system.errors import RingserveError

@@ -20,9 +20,9 @@ from typing import TypeVar
 
 import msgspec
 
-from ringserve.loader import reserve
 from ringserve.loader.backup import send_backup
 from ringserve.loader.ledger_view import LoaderView, Word
+from ringserve.log import reserve
 from ringserve.protocol import usage as wire
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.link import Link

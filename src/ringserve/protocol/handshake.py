@@ -24,7 +24,16 @@ MAX_HELLO_BYTES = 4096
 LENGTH = struct.Struct("<I")
 
 Purpose = Literal[
-    "control", "operator", "usage", "sessions", "ring", "rows", "mirror", "weights", "source"
+    "control",
+    "operator",
+    "usage",
+    "sessions",
+    "ring",
+    "rows",
+    "mirror",
+    "weights",
+    "source",
+    "copy",
 ]
 FOR_WEIGHTS = "weights", "source"
 """From an agent, and from a loader."""
@@ -40,6 +49,7 @@ DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "mirror": ("agent",),
     "weights": ("agent", "gateway"),
     "source": ("agent", "gateway"),
+    "copy": ("agent", "gateway"),
 }
 LISTENERS: dict[Purpose, Role] = {
     "control": "loader",
@@ -51,6 +61,7 @@ LISTENERS: dict[Purpose, Role] = {
     "mirror": "agent",
     "weights": "agent",
     "source": "loader",
+    "copy": "loader",
 }
 
 

@@ -108,7 +108,13 @@ def _log_of(path: Path) -> Path:
 
 class Database:
     def __init__(
-        self, location: str | Path, name: str, idle_ms: int = STALLED_MS, *, is_urgent: bool = False
+        self,
+        location: str | Path,
+        name: str,
+        idle_ms: int = STALLED_MS,
+        *,
+        is_urgent: bool = False,
+        read_only: bool = False,
     ) -> None:
         """`location` is a PostgreSQL URL, or the folder for the SQLite file `name`.sqlite.
 
@@ -116,6 +122,8 @@ class Database:
         `is_urgent`, one that hangs or lags counts as away, since an unload must not wait for it.
         """
         self._is_urgent = is_urgent
+        self._read_only = read_only
+        """Another process writes the file."""
         self._uncopied = ""
         """Where the log ended when a commit last gave up on the replicas."""
         self._name = name
@@ -143,6 +151,13 @@ class Database:
     def fails_over(self) -> bool:
         """Once connected: whether the URL names several servers."""
         return self._servers > 1
+
+    @property
+    def is_open(self) -> bool:
+        return self._connection is not None
+
+    def exists(self) -> bool:
+        return self.path is None or self.path.exists()
 
     @contextmanager
     def transaction(self) -> Iterator[None]:
@@ -369,6 +384,8 @@ class Database:
         """SQLite goes on writing to a file that has lost its name, where nobody will find it."""
         for path, inode in self._files.items():
             if not path.exists() or path.stat().st_ino != inode:
+                if self._read_only:
+                    raise StoreError(f"{path} was replaced")
                 self._gone = FileGoneError(f"{path} was deleted or replaced while it was in use")
                 raise self._gone
 
@@ -376,6 +393,10 @@ class Database:
         return sql if self.path else sql.replace("%", "%%").replace(ARRAY, "%b").replace("?", "%s")
 
     def _open_file(self, path: Path) -> sqlite3.Connection:
+        if self._read_only:
+            self._files = {path: path.stat().st_ino}
+            uri = f"{path.absolute().as_uri()}?mode=ro"
+            return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
         # Two connections that write and checkpoint together can lose commits before SQLite 3.51.3.
         self._lock = os.open(path.with_suffix(".lock"), os.O_CREAT | os.O_RDWR, 0o600)
         try:

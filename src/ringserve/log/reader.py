@@ -1,0 +1,72 @@
+"""Reads the confirmed records of one stream from a loader's own copy."""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable
+from pathlib import Path
+from typing import TypeVar
+
+from ringserve.log.copy import Copy
+from ringserve.log.records import STREAMS, Outline, Record, Stream
+from ringserve.protocol.position import Position
+from ringserve.system.sql_worker import SharedWorker
+
+POLL_S = 0.05
+
+T = TypeVar("T")
+
+
+class Reader:
+    """Each call may raise `StoreError`, and may be tried again."""
+
+    def __init__(self, copy: Copy) -> None:
+        self.copy = copy
+        self.confirmed = 0
+        """What the leader in this process knows to be confirmed, before its copy says so."""
+        self._worker = SharedWorker(copy.database)
+
+    @classmethod
+    def beside_loader(cls, location: str | Path, cluster_id: str) -> "Reader":
+        """For another process, given `Store.copy_location`."""
+        return cls(Copy(location, cluster_id, read_only=True))
+
+    async def call(self, job: Callable[[], T]) -> T:
+        """Run a job on the thread that owns `copy`."""
+        return await self._worker.call(job)
+
+    async def read(self, stream: Stream, after: int, *, unconfirmed: bool = False) -> list[Record]:
+        """The next page, which is empty at the end. Released records are left out."""
+        return await self.call(lambda: self.read_blocking(stream, after, unconfirmed=unconfirmed))
+
+    def read_blocking(
+        self, stream: Stream, after: int, *, unconfirmed: bool = False
+    ) -> list[Record]:
+        """For a reader that is used on one thread, with no event loop."""
+        with self.copy.transaction():
+            extent = self.copy.extent()
+            upto = extent.last if unconfirmed else max(extent.confirmed, self.confirmed)
+            after = max(after, extent.floors[STREAMS.index(stream)] - 1)
+            return [row.record() for row in self.copy.page(after, min(upto, extent.last), stream)]
+
+    async def wait(self, stream: Stream, after: int) -> list[Record]:
+        """The next page, once there is one."""
+        while not (page := await self.read(stream, after)):
+            await asyncio.sleep(POLL_S)
+        return page
+
+    async def pages(
+        self, stream: Stream, after: int, *, unconfirmed: bool = False
+    ) -> AsyncIterator[list[Record]]:
+        """Every page up to the end."""
+        while page := await self.read(stream, after, unconfirmed=unconfirmed):
+            yield page
+            after = page[-1].index
+
+    async def outline(self) -> Outline:
+        return await self.call(self.copy.outline)
+
+    async def has(self, position: Position) -> bool:
+        """Whether a cache that has applied this record is of this log."""
+        return (await self.outline()).has(position)
+
+    def close(self) -> None:
+        self._worker.close()

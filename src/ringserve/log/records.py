@@ -1,0 +1,128 @@
+"""The log's records, and the outline by which two logs are compared."""
+
+import hashlib
+from bisect import bisect_right
+from collections.abc import Iterable
+from typing import Literal, get_args
+
+import msgspec
+from msgspec import Struct
+from msgspec.structs import replace
+
+from ringserve.protocol.position import Position
+
+Stream = Literal["log", "journal", "keys", "usage", "upgrade"]
+"""The stream `log` is the store's own. Each term and each era begins with a record of it."""
+STREAMS: tuple[Stream, ...] = get_args(Stream)
+MAX_PAYLOAD_BYTES = 48 << 20
+PAGE_BYTES = 1 << 20
+"""A page or a commit ends with the record that takes it past this size."""
+DIGEST_BYTES = 16
+
+Indexes = tuple[int, ...]
+"""One index for each of `STREAMS`."""
+ZEROS: Indexes = (0,) * len(STREAMS)
+
+
+class Record(Struct, frozen=True, array_like=True):
+    index: int = 0
+    term: int = 0
+    era: int = 0
+    stream: Stream = "log"
+    payload: bytes = b""
+    lasts: Indexes = ZEROS
+    """Each stream's last record before this one. It shows an omission in a log with gaps."""
+    floors: Indexes = ZEROS
+    """Each stream's records before this index are obsolete, once this record is confirmed."""
+    previous: bytes = b""
+    """The digest of the record before."""
+    digest: bytes = b""
+
+    @property
+    def position(self) -> Position:
+        return Position(self.era, self.term, self.index, self.digest)
+
+    @property
+    def next_lasts(self) -> Indexes:
+        return _raised(self.lasts, self.stream, self.index)
+
+    def followed_by(
+        self, term: int, stream: Stream, payload: bytes, release: int = 0, era: int = 0
+    ) -> "Record":
+        """The next record. `Record()` stands for the end of an empty log."""
+        index = self.index + 1
+        floors = _raised(self.floors, stream, min(release, index))
+        era = max(era, self.era)
+        record = Record(index, term, era, stream, payload, self.next_lasts, floors, self.digest)
+        return replace(record, digest=hashlib.sha256(_encode(record)).digest()[:DIGEST_BYTES])
+
+    def may_precede(self, record: "Record", floors: Indexes) -> bool:
+        """Whether only records that are released under `floors` lie between the two."""
+        if record.index == self.index + 1:
+            return record.previous == self.digest
+        streams = zip(self.next_lasts, record.lasts, floors, strict=True)
+        gaps_are_released = all(
+            ours == theirs or self.index < theirs < floor for ours, theirs, floor in streams
+        )
+        return record.index > self.index and gaps_are_released
+
+    def row(self) -> "Row":
+        return Row(self.index, self.stream, _encode(self))
+
+
+class Row(Struct, frozen=True, array_like=True):
+    """A record as it is stored and sent. On a node, `body` is encrypted."""
+
+    index: int
+    stream: Stream
+    body: bytes
+
+    def record(self) -> Record:
+        return _decode(self.body)
+
+
+class Outline:
+    """A log's own records and its length, from which the term of every record follows."""
+
+    def __init__(self, own: Iterable[Record] = (), last: int = 0) -> None:
+        self.own = [Record(), *own]
+        self.last = last
+
+    def add(self, record: Record) -> None:
+        self.last = record.index
+        if record.stream == "log":
+            self.own.append(record)
+
+    def at(self, index: int) -> Record:
+        """The last of the log's own records up to this index."""
+        return self.own[bisect_right(self.own, index, key=lambda record: record.index) - 1]
+
+    @property
+    def rank(self) -> tuple[int, int, int]:
+        """The later of two logs ranks higher."""
+        return self.own[-1].era, self.own[-1].term, self.last
+
+    def has(self, position: Position) -> bool:
+        """Whether that record is in this log, or was until it was released."""
+        return position.index <= self.last and self.at(position.index).term == position.term
+
+    def lacks(self, position: Position) -> bool:
+        """Whether a confirmed record is missing that no operator has declared lost."""
+        return position.era >= self.own[-1].era and not self.has(position)
+
+    def shared_with(self, other: "Outline") -> int:
+        """The last index up to which both logs are the same."""
+        ends = zip(self.own, other.own, self._ends(), other._ends(), strict=False)
+        return max(min(end, other_end) for ours, theirs, end, other_end in ends if ours == theirs)
+
+    def _ends(self) -> list[int]:
+        return [*(record.index - 1 for record in self.own[1:]), self.last]
+
+
+def _raised(indexes: Indexes, stream: Stream, index: int) -> Indexes:
+    at = STREAMS.index(stream)
+    return (*indexes[:at], max(indexes[at], index), *indexes[at + 1 :])
+
+
+_encode = msgspec.msgpack.Encoder().encode
+_decode = msgspec.msgpack.Decoder(Record).decode

@@ -1,0 +1,103 @@
+"""What a loader knows of its store, whichever kind that is."""
+
+from abc import ABC, abstractmethod
+from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import asynccontextmanager, closing
+from pathlib import Path
+from typing import NoReturn
+
+from ringserve.log.copy import Copy
+from ringserve.log.reader import Reader
+from ringserve.log.records import Record
+from ringserve.log.writer import Writer
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import Link
+from ringserve.protocol.operator import Problem
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import make_folder
+
+
+class Store(ABC):
+    """A loader keeps `run` going, and repeats `stand`, `start` and `resign`.
+
+    `stand` and `start` may raise `StoreError`, after which the loader calls `resign` as well.
+    Nodes are named by role and name, as in "agent h1".
+    """
+
+    def __init__(self, identity: Identity, copy_location: str | Path) -> None:
+        self.identity = identity
+        self.copy_location = copy_location
+        self.reader = Reader(Copy(copy_location, identity.cluster.id))
+
+    @abstractmethod
+    async def run(self) -> NoReturn:
+        """Keep the loader's own copy up to date. It raises only what trying again cannot mend."""
+
+    @abstractmethod
+    async def stand(self, explain: Callable[[str], None]) -> None:
+        """Return when it is this loader's turn. `explain` gets "is a standby, and NAME leads"."""
+
+    @abstractmethod
+    async def start(self) -> Writer:
+        """Begin a term. The own copy then has every confirmed record, and no other."""
+
+    @abstractmethod
+    async def resign(self) -> None:
+        """End the turn, and let a standby take over at once. It never raises."""
+
+    @abstractmethod
+    async def converse(self, link: Link) -> None:
+        """Serve a link whose purpose is `copy`. Accept those at any time, leading or not."""
+
+    @abstractmethod
+    def problems(self) -> list[Problem]: ...
+
+    @abstractmethod
+    def give_up(self) -> None:
+        """Let `start` go on in a new era from the latest log in reach, even an empty one."""
+
+    def awaited(self) -> tuple[str, ...]:
+        """Whom `start` is waiting for. `problems` then says what an operator can do."""
+        return ()
+
+    def holders(self) -> tuple[str, ...]:
+        return ()
+
+    def offer(self, *, is_offered: bool) -> None:
+        """While the lead is on offer, a standby may take it."""
+        return
+
+    def enrol(self, nodes: Collection[str]) -> None:
+        """From now on, only these nodes may become holders."""
+        return
+
+    def forget(self, node: str) -> None:
+        """An operator has declared this node's copy destroyed."""
+        return
+
+
+def open_store(identity: Identity, location: str | Path, state_dir: Path) -> Store:
+    """`location` is a URL, or the folder of the default store. It touches no disk yet."""
+    from ringserve.log.lone import LoneStore
+
+    return LoneStore(identity, location)
+
+
+def create(location: str | Path, cluster_id: str) -> None:
+    """Make a new cluster's log. A loader that finds none takes its disk for an emptied one."""
+    if isinstance(location, Path):
+        make_folder(location)
+    with closing(Copy(location, cluster_id)) as copy:
+        if copy.outline().last:
+            raise RingserveError(f"{copy.database.path or 'the database'} already holds a log")
+        copy.add_confirmed([Record().followed_by(0, "log", b"")])
+
+
+@asynccontextmanager
+async def leading(store: Store) -> AsyncIterator[Writer]:
+    """One whole turn, for a caller that does nothing while it waits."""
+    try:
+        await store.stand(lambda excuse: None)
+        yield await store.start()
+    finally:
+        await store.resign()
