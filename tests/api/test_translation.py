@@ -292,7 +292,7 @@ REFUSED = {
         ({"tools": [{"type": "web_search_20250305", "name": "s"}]}, "tools[0]", "web_search"),
         ({"tools": [TOOL, TOOL]}, "tools[1].name", "unique"),
         ({"tools": [TOOL | BY_CODE]}, "tools[0].allowed_callers", "direct"),
-        ({"output_config": {"task_budget": {"total": 9}}}, "output_config.task_budget", "null"),
+        ({"output_config": {"task_budget": {"total": 9}}}, "output_config.task_budget", "not supp"),
         ({"output_config": {"effort": "vast"}}, "output_config.effort", "vast"),
         ({"messages": [HARDER]}, "messages[0].output_config", "output_config"),
         ({"container": "c"}, "container", "stored state"),
@@ -317,7 +317,7 @@ def test_what_cannot_be_done_is_refused_by_its_own_api_s_name(api, body, param, 
 
 def test_a_count_is_refused_by_its_own_api_s_name():
     body = {"input": "Hi", "text": {"format": {"type": "json_object"}}}
-    job = JOBS[b"/v1/responses/input_tokens"](json.dumps(body).encode())
+    job = JOBS[b"/v1/responses/input_tokens"](json.dumps(body).encode(), frozenset())
     with pytest.raises(ApiError, match=r"`text\.format` is not supported"):
         job.answer(StandInTokenizer(), 99)
 

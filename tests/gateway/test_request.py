@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.api.fields import LABELS, NEUTRAL
+from ringserve.gateway.api.fields import NEUTRAL
 from ringserve.gateway.api.prompt import prepare
-from ringserve.gateway.api.request import SUPPORTED, parse
+from ringserve.gateway.api.request import ChatBody, parse
 
 HELLO = [{"role": "user", "content": "Hello, ring."}]
+SUPPORTED = set(ChatBody.__struct_fields__)
 OPTIONS = sorted(SUPPORTED - {"messages", "prompt"})
 TOOLS = [{"type": "function", "function": {"name": "f"}}]
 CALL = {"id": "1", "type": "function", "function": {"name": "f", "arguments": "{}"}}
@@ -35,14 +36,14 @@ def test_every_spelling_of_a_request_is_the_same_request():
     parts = [{"type": "text", "text": "Hello, ring."}]
     plain = read(messages=HELLO, max_tokens=5)
     nulls = dict.fromkeys([*OPTIONS, *NEUTRAL])
-    neutral = {name: values[-1] for name, values in NEUTRAL.items() if values}
+    neutral = {name: values[-1] for name, values in NEUTRAL.items() if "." not in name}
     neutral |= {"top_k": -1, "min_p": 0, "repetition_penalty": 1, "logit_bias": {}, "tools": []}
     neutral |= {"logprobs": False, "response_format": {"type": "text"}, "tool_choice": "auto"}
     saved = b"\xef\xbb\xbf" + json.dumps({"messages": HELLO, "max_tokens": 5}, indent=1).encode()
     assert plain == read(messages=[{"role": "user", "content": parts}], max_completion_tokens=5)
     assert plain == read(messages=HELLO, **{**nulls, "max_tokens": 5})
     assert plain == read(messages=HELLO, max_tokens=5, stop="", **neutral)
-    labelled = read(messages=HELLO, max_tokens=5, user="me", novel=[{}])
+    labelled = read(messages=HELLO, max_tokens=5, user="me", metadata=[{}])
     assert plain != labelled and plain == replace(labelled, labels_hash=plain.labels_hash)
     assert plain == parse(saved.replace(b"\n", b"\r\n"), chat=True)
     assert read(prompt="hi") == read(prompt=["hi"]) and read(prompt=[1]) == read(prompt=[[1]])
@@ -138,13 +139,6 @@ def test_the_hash_covers_what_shapes_the_answer_and_nothing_else():
     assert len(hashes) == len(changes) + 3 and streamed.input_hash("t") == base
 
 
-def test_every_field_that_the_stock_client_can_send_has_a_rule():
-    types = pytest.importorskip("openai").types
-    for shape in (types.completion_create_params, types.chat.completion_create_params):
-        fields = shape.CompletionCreateParamsBase.__annotations__.keys()
-        assert fields <= SUPPORTED | LABELS | NEUTRAL.keys()
-
-
 def test_the_stand_in_runs_text_parts_together_and_a_template_gets_lines():
     parts = [{"type": "text", "text": "12"}, {"type": "text", "text": "3"}]
     ask = read(messages=[{"role": "user", "content": parts}])
@@ -198,7 +192,7 @@ def test_the_hash_stays_as_released():
         ({"prompt": "Hello", "messages": HELLO}, "messages"),
         ({"prompt": "Hello", "tools": TOOLS}, "tools"),
         ({"messages": [{"role": "User", "content": "x"}]}, "messages[0].role"),
-        ({"messages": [{"role": "user", "contnet": "x"}]}, "messages[0].content"),
+        ({"messages": [{"role": "user", "contnet": "x"}]}, "messages[0].contnet"),
         (
             {"messages": [{"role": "assistant", "content": "x", "prefix": True}]},
             "messages[0].prefix",

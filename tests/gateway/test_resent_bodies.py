@@ -10,7 +10,10 @@ from ringserve.protocol.control import Bind, Bound
 from tests.gateway.rig import SERVING, Rig, load
 
 CHANGES = [
-    *(({field: "one"}, {field: "two"}) for field in ("cache_salt", "extra_key", "user", "other")),
+    *(
+        ({field: "one"}, {field: "two"})
+        for field in ("cache_salt", "extra_key", "user", "safety_identifier")
+    ),
     ({}, {"user": "one"}),
     ({"metadata": {"a": "1"}}, {"metadata": {"a": "2"}}),
     ({"model": "m"}, {"model": None}),

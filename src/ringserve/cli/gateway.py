@@ -10,6 +10,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from ringserve.cli import options
+from ringserve.gateway.api.fields import LABELS
 from ringserve.gateway.explain.access_log import FILE_NAME, AccessLog, Tracing
 from ringserve.gateway.origins import Origins
 from ringserve.gateway.shell import Settings, Shell
@@ -48,6 +49,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="serve /metrics with no API key, for routers that cannot send one",
     )
     parser.add_argument(
+        "--ignore-keys",
+        action="append",
+        default=[os.environ.get("RINGSERVE_IGNORE_KEYS", "")],
+        metavar="KEY,...",
+        help="ignore these unknown keys in requests, such as trace_id or messages.sent_at",
+    )
+    parser.add_argument(
         "--tls-cert",
         type=Path,
         metavar="FILE",
@@ -81,7 +89,8 @@ def run(args: argparse.Namespace) -> None:
     identity = Identity(Cluster(args.cluster), "gateway", args.name)
     identity.cluster.tls("gateway", server=False)  # A missing credential is an error now.
     keys = ApiKeys(args.api_keys) if args.api_keys else None
-    access = Access(keys, Origins(args.allow_origin, keys=keys is not None), args.public_metrics)
+    origins = Origins(args.allow_origin, keys=keys is not None)
+    access = Access(keys, origins, args.public_metrics, LABELS | _labels(args.ignore_keys))
     if args.tls_key and not args.tls_cert:
         raise OptionError("--tls-key needs --tls-cert")
     tls = https.server_context(args.tls_cert, args.tls_key) if args.tls_cert else None
@@ -102,6 +111,12 @@ def run(args: argparse.Namespace) -> None:
             await Shell(identity, settings).run(stop)
 
         run_node(identity, main)
+
+
+def _labels(lists: list[str]) -> set[str]:
+    """A path may be copied from a refusal. Only its last two names count."""
+    paths = re.findall(r"[^\s,]+", re.sub(r"\[\d*\]", "", " ".join(lists)))
+    return {".".join(path.split(".")[-2:]) for path in paths}
 
 
 def _tracing(url: str | None, gateway: str) -> Tracing | None:

@@ -28,10 +28,10 @@ from ringserve.gateway import metrics
 from ringserve.gateway.answers import INLINE_SIZE
 from ringserve.gateway.api.endpoints import APIS, api_at
 from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.fields import LABELS, STORED, Labels
 from ringserve.gateway.api.prompt import MAX_CHARACTERS_A_TOKEN, Prompt, prepare
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.tokenize import JOBS, Job
-from ringserve.gateway.api.translation import STORED
 from ringserve.gateway.arrivals import resuming
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.core import Gateway, stopping
@@ -92,11 +92,12 @@ log = logging.getLogger(__name__)
 
 @dataclass(frozen=True)
 class Access:
-    """Who may use the gateway."""
+    """Who may use the gateway, and which keys of their requests it ignores."""
 
     keys: ApiKeys | None
     origins: Origins
     public_metrics: bool
+    labels: Labels = LABELS
 
 
 class Site:
@@ -384,12 +385,14 @@ class Site:
         self._parsing[exchange] = connection, (began := clock.now())
         exchange.account.enter(began, "waiting")
         if exchange.target in JOBS:
-            read = partial(_read_job, exchange)
+            read = partial(_read_job, exchange, self._access.labels)
             self.parse_pool.add(
                 tenant, exchange, read, partial(self._convert, connection, exchange)
             )
             return
-        work = partial(_read, next(self._numbers), exchange, self._share(tenant))
+        work = partial(
+            _read, next(self._numbers), exchange, self._share(tenant), self._access.labels
+        )
         if len(exchange.body) > INLINE_BYTES or self._spent_s > TURN_S:
             self.parse_pool.add(tenant, exchange, work, partial(self._submit, connection, exchange))
             return
@@ -540,10 +543,10 @@ def _methods(path: bytes) -> tuple[bytes, ...]:
     raise ApiError("not_found", f"there is no such endpoint; the gateway serves {served}")
 
 
-def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
+def _read(client: int, exchange: Exchange, share: Share, labels: Labels) -> Arrival:
     body = exchange.body
     exchange.body = bytearray()
-    ask = api_at(exchange.target).parse(body)
+    ask = api_at(exchange.target).parse(body, labels)
     prompts = ask.prompt, *ask.extras.more_prompts
     ids = sum(len(each) for each in prompts if isinstance(each, tuple))
     exchange.decoded_bytes = VALUE_BYTES * (_values(body) - ids) + ID_BYTES * ids
@@ -566,8 +569,8 @@ def _read(client: int, exchange: Exchange, share: Share) -> Arrival:
     return resuming(arrival, event_id) if event_id else arrival
 
 
-def _read_job(exchange: Exchange) -> Job:
-    job = JOBS[exchange.target](exchange.body)
+def _read_job(exchange: Exchange, labels: Labels) -> Job:
+    job = JOBS[exchange.target](exchange.body, labels)
     exchange.decoded_bytes = VALUE_BYTES * _values(exchange.body)
     return job
 

@@ -158,7 +158,7 @@ class ChatTemplate:
         thinks = chat.add_generation_prompt and text.rstrip().endswith(think)
         for name, value in chat.variables.items():
             honoured = name in _THINKING_SWITCHES and (value is False or (value is True and thinks))
-            if name not in self._variables and not honoured:
+            if name not in self._variables and not (honoured or value is None):
                 known = ", ".join(sorted(self._variables)) or "none"
                 message = f"the model's chat template does not take `{name[:64]}`; it takes {known}"
                 raise PromptError(message, "chat_template_kwargs", unsupported=True)

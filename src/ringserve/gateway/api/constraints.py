@@ -22,8 +22,19 @@ class Function(Struct, frozen=True):
     strict: bool | None = None
 
 
+class Definition(Struct):
+    """A function as a request gives it. Only the chat template reads `description` and `return`."""
+
+    name: str
+    parameters: dict[str, Any] | None = None
+    strict: bool | None = None
+    description: Any = None
+    returns: Any = field(default=None, name="return")
+
+
 class Tool(Struct):
-    function: Function
+    function: Definition
+    type: str | None = None
 
 
 class AllowedTools(Struct):
@@ -33,18 +44,20 @@ class AllowedTools(Struct):
 
 class ToolChoice(Struct):
     type: Literal["function", "allowed_tools"] = "function"
-    function: Function | None = None
+    function: Definition | None = None
     allowed_tools: AllowedTools | None = None
 
 
 class _Schema(Struct):
-    body: dict[str, Any] | None = field(default=None, name="schema")
+    schema: dict[str, Any] | None = None
 
 
 class ResponseFormat(Struct):
     type: str
     json_schema: _Schema | None = None
-    body: dict[str, Any] | None = field(default=None, name="schema")
+    schema: dict[str, Any] | None = None
+    value: dict[str, Any] | None = None
+    """Hugging Face's client sends the schema under this key."""
 
 
 class Constraint(Struct, frozen=True, omit_defaults=True):
@@ -69,7 +82,7 @@ class Constraint(Struct, frozen=True, omit_defaults=True):
 
 
 def read_constraint(
-    tools: list[dict[str, Any]],
+    tools: list[Tool],
     choice: str | ToolChoice | None,
     parallel: bool,
     response_format: ResponseFormat | None,
@@ -103,21 +116,34 @@ def read_constraint(
     )
 
 
-def _functions(tools: list[dict[str, Any]]) -> dict[str, Function]:
+def read_tools(tools: list[dict[str, Any]]) -> list[Tool]:
+    read = []
+    for index, tool in enumerate(tools):
+        if tool.get("type", "function") != "function":
+            raise unsupported(f"tools[{index}].type", 'is not supported, except as "function"')
+        try:
+            read.append(convert(tool, Tool))
+        except ValidationError as error:
+            raise invalid(f"tools[{index}]", f"is no function tool: {error}") from None
+    return read
+
+
+def without_labels(tool: dict[str, Any]) -> dict[str, Any]:
+    """Templates print a whole tool, so the keys that remain keep the request's order."""
+    known = Definition.__struct_encode_fields__
+    function = {key: value for key, value in tool["function"].items() if key in known}
+    return {key: tool[key] for key in tool if key in Tool.__struct_fields__} | {
+        "function": function
+    }
+
+
+def _functions(tools: list[Tool]) -> dict[str, Function]:
     functions: dict[str, Function] = {}
     for index, tool in enumerate(tools):
-        param = f"tools[{index}]"
-        if tool.get("type", "function") != "function":
-            raise unsupported(f"{param}.type", 'is not supported, except as "function"')
-        try:
-            function = convert(tool, Tool).function
-        except ValidationError as error:
-            raise invalid(param, f"is no function tool: {error}") from None
-        if tool.get("defer_loading") or tool["function"].get("defer_loading"):
-            raise unsupported(f"{param}.defer_loading", "is not supported")
+        function = Function(tool.function.name, tool.function.parameters, tool.function.strict)
         if not NAME.fullmatch(function.name) or function.name in functions:
             problem = "must be unique, and be 1 to 128 letters, digits and any of _.:/-"
-            raise invalid(f"{param}.function.name", problem)
+            raise invalid(f"tools[{index}].function.name", problem)
         functions[function.name] = function
     return functions
 
@@ -126,7 +152,11 @@ def _schema(response_format: ResponseFormat) -> dict[str, Any] | None:
     kind = response_format.type
     if kind not in ("text", "json_object", "json_schema"):
         raise unsupported("response_format.type", "must be text, json_object or json_schema")
-    schema = (response_format.json_schema or response_format).body
+    nested = response_format.json_schema or _Schema()
+    places = nested.schema, response_format.schema, response_format.value
+    schema = next((each for each in places if each is not None), None)
+    if any(each not in (None, schema) for each in places):
+        raise invalid("response_format", "has two different schemas")
     if schema is None and kind == "json_schema":
         raise invalid("response_format", "has no `json_schema.schema`")
     if schema is not None and kind == "text":

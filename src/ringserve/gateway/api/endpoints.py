@@ -7,11 +7,13 @@ never know which API a request came by.
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import Protocol
 
 from ringserve.gateway.api import completions, request
 from ringserve.gateway.api.anthropic import answer as anthropic
 from ringserve.gateway.api.anthropic import request as anthropic_request
 from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.fields import Labels
 from ringserve.gateway.api.ids import Endpoint
 from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.response import Encoder
@@ -19,10 +21,14 @@ from ringserve.gateway.api.responses import answer as responses
 from ringserve.gateway.api.responses import request as responses_request
 
 
+class Parser(Protocol):
+    def __call__(self, data: bytes | bytearray, labels: Labels = ...) -> Ask: ...
+
+
 @dataclass(frozen=True)
 class Api:
     path: bytes
-    parse: Callable[[bytes | bytearray], Ask]
+    parse: Parser
     encoder: type[Encoder]
     error_body: Callable[[ApiError], bytes] = ApiError.body
     error_data: Callable[[ApiError], bytes] = ApiError.body

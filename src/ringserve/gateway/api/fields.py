@@ -1,54 +1,67 @@
-"""What becomes of each field of a request that ringserve does not act on.
+"""The rule for the keys of a request that ringserve does not read, in every API and at any depth.
 
-A field of another server's API that would change the answer is refused by name unless its value
-asks for nothing, and so is a misspelling of a field that is supported. Ignoring either would be a
-silent wrong answer. Labels, and fields that no known server takes, are accepted.
+Such a key gets a 400 that names its path, because ignoring it could change the answer in silence.
+It passes only if it is a label, or its value asks for nothing. The structs that a body is decoded
+into say which keys are read. An object that is decoded as a `dict` is free-form.
+
+In `LABELS` and `NEUTRAL`, `name` stands for that key in any object, and `holder.name` for that key
+only in the object, or the list of objects, under the key `holder`.
 """
 
 import difflib
-import functools
-from collections.abc import Mapping
-from typing import Any
+from collections.abc import Collection, Mapping
+from typing import Any, ClassVar
 
 import msgspec
-from msgspec import Raw
+from msgspec import Raw, Struct
 
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.ids import digest
 
-MAX_UNKNOWN_FIELDS = 32
+Labels = frozenset[str]
 
-LABELS = frozenset(
-    """
-    user safety_identifier metadata store service_tier prediction prompt_cache_key
-    prompt_cache_options prompt_cache_retention request_id rid session_id custom_labels
-    stream_interval
+_OF_REQUESTS = """
+    user user_profile_id workspace_id safety_identifier metadata client_metadata litellm_metadata
+    request_id rid session_id chat_id custom_labels access_programs anthropic_beta anthropic_version
+    betas billing_policy diagnostics
+"""
+_HINTS = """
+    store service_tier speed prediction storage_routing stream_interval cache_prompt id_slot
+    keep_alive timings_per_token max_tool_calls fallbacks fallback_credit_token
 
-    cache_prompt id_slot keep_alive timings_per_token
+    cache_control prompt_cache_breakpoint prompt_cache_key promptCacheKey prompt_cache_options
+    prompt_cache_retention prompt_cache_options.mode prompt_cache_options.ttl
+    prompt_cache_options.comparison_response_id
 
+    stream_options.include_obfuscation stream_options.include_usage
+    stream_options.reasoning_summary_delivery reasoning.summary reasoning.generate_summary
+    reasoningSummary thinking.block_binding edits.keep tools.eager_input_streaming
+    tools.output_schema
+"""
+_OF_SCHEMAS = """
+    json_schema.name json_schema.description json_schema.strict format.name format.description
+    format.strict response_format.name response_format.strict
+"""
+_OF_PAST_ANSWERS = """
+    id index status timestamp phase annotations citations caller parsed parsed_arguments
+    parsed_output provider_data provider_specific_fields extra_content signature encrypted_content
+    reasoning_details thinking_blocks internal_chat_message_metadata_passthrough
+
+    content.logprobs content.partial_json input.name input.namespace input.end_turn messages.name
+    messages.type messages.model messages.seed messages.system_fingerprint messages.usage
+    messages.stop_reason messages.stop_sequence
+"""
+_OF_IDLE_SAMPLERS = """
     dry_allowed_length dry_base dry_penalty_last_n dry_sequence_breakers dynatemp_exponent
     dynatemp_high dynatemp_low min_keep mirostat_eta mirostat_tau smoothing_curve xtc_threshold
-    """.split()  # noqa: SIM905
-)
-"""Labels, hints, and settings of samplers that are refused unless they are off. With any of these
-the answer is the same."""
-
-_ONLY_NULL = """
-    audio moderation web_search_options
-
-    chat_template ec_transfer_params guided_decoding_backend guided_json guided_whitespace_pattern
-    kv_transfer_params prompt_embeds prompt_logprobs repetition_detection structural_tag
-    truncate_prompt_tokens truncation_side
-
-    bootstrap_host bootstrap_port bootstrap_room custom_logit_processor data_parallel_rank
-    disagg_prefill_dp_rank ebnf images_config input_ids json_schema lora_path max_dynamic_patch
-    min_dynamic_patch reasoning regex routed_dp_rank sampling_logprobs_mode session_params
-    task video_config watermark
-
-    adapter_id enable_thinking max_new_tokens max_output_tokens think thinking
 """
+LABELS = frozenset(
+    (_OF_REQUESTS + _HINTS + _OF_SCHEMAS + _OF_PAST_ANSWERS + _OF_IDLE_SAMPLERS).split()
+)
+"""Keys that are ignored whatever their value. An operator can add to them."""
+
 _ONLY_FALSE = """
-    echo
+    echo logprobs background async defer_loading prefix safe_prompt
 
     continue_final_message include_stop_str_in_output return_prompt_text return_token_ids
     return_token_offsets return_tokens_as_token_ids use_beam_search watermarking
@@ -61,6 +74,8 @@ _ONLY_FALSE = """
     ban_eos_token dynamic_temperature post_sampling_probs return_tokens token_healing
 """
 _ONLY_EMPTY = """
+    extra_body context_management mcp_servers images tool_calls
+
     media_io_kwargs mm_processor_kwargs structured_outputs vllm_xargs custom_params
     bad_words documents functions logits_processors
     allowed_token_ids guided_choice guided_grammar guided_regex logprob_token_ids stop_regex
@@ -69,7 +84,7 @@ _ONLY_EMPTY = """
     response_fields stop_sequence stop_sequences stopping_strings system
 """
 _ONLY_ZERO = """
-    priority routed_experts_prompt_start routed_experts_start_len
+    top_logprobs priority routed_experts_prompt_start routed_experts_start_len
 
     dry_multiplier dynatemp_range epsilon_cutoff eta_cutoff min_length mirostat mirostat_mode
     n_indent n_probs no_repeat_ngram_size nsigma penalty_alpha rep_pen_range
@@ -90,7 +105,6 @@ _EITHER_WAY = """
     stream_reasoning
 """
 NEUTRAL: dict[str, tuple[Any, ...]] = {
-    **dict.fromkeys(_ONLY_NULL.split(), ()),
     **dict.fromkeys(_ONLY_FALSE.split(), (False,)),
     **dict.fromkeys(_ONLY_EMPTY.split(), ({}, [], "")),
     **dict.fromkeys(_ONLY_ZERO.split(), (0,)),
@@ -98,6 +112,11 @@ NEUTRAL: dict[str, tuple[Any, ...]] = {
     **dict.fromkeys(_NO_LIMIT.split(), (-1,)),
     **dict.fromkeys(_EITHER_WAY.split(), (False, True)),
     "function_call": ("none", "auto"),
+    "messages.function_call": ([], False),
+    "messages.audio": ([], False),
+    "messages.tools": ([], False),
+    "truncation": ("disabled",),
+    "inference_geo": ("global",),
     "modalities": (["text"],),
     "verbosity": ("medium",),
     "suffix": ("",),
@@ -105,29 +124,97 @@ NEUTRAL: dict[str, tuple[Any, ...]] = {
     "t_max_predict_ms": (-1, 0),
     "top_n_sigma": (-1, 0),
 }
-"""The unsupported fields, each with the values besides null that ask for nothing."""
+"""Other servers' keys that clients fill in by default, with the values that ask for nothing."""
+STORED = "needs stored state, and ringserve keeps none; send the whole conversation in each request"
+
+_decode_object = msgspec.json.Decoder(dict[str, Raw]).decode
+_decode_list = msgspec.json.Decoder(list[Raw]).decode
 
 
-def check_other_fields(fields: Mapping[str, Raw], supported: frozenset[str]) -> None:
-    """The values stay undecoded, so that a large one costs no memory."""
-    unknown = 0
-    for name, value in fields.items():
-        if name in supported or name in LABELS:
-            continue
-        if name in NEUTRAL:
-            check_neutral(name, value, NEUTRAL[name])
-            continue
-        unknown += 1
-        if unknown > MAX_UNKNOWN_FIELDS:
-            message = f"the body has over {MAX_UNKNOWN_FIELDS} unknown fields"
-            raise ApiError("unsupported_parameter", message, param=name[:64])
-        if bytes(value) != b"null" and (meant := _meant(name[:64], supported)):
-            raise unsupported(name[:64], f"is not a field; did you mean `{meant}`?")
+class Unread(Struct):
+    """An object of which nothing is read or checked."""
 
 
-def labels_hash(fields: Mapping[str, Raw], supported: frozenset[str]) -> bytes:
-    """Of the fields that change no answer. Like JSON, it ignores spacing and the order of keys."""
-    names = fields.keys() - supported - NEUTRAL.keys() - {"stream_interval"}
+class Variant(Struct):
+    """An object whose type decides which keys it may have. Its reader refuses any other type."""
+
+    KEYS: ClassVar[Mapping[str, str]]
+    """By type, the keys besides `type`, with spaces between them."""
+
+    type: str | None = None
+
+    @property
+    def kind(self) -> str:
+        return self.type or ""
+
+
+def check_keys(
+    body: Struct, text: bytes | bytearray, labels: Labels, stored: Collection[str] = ()
+) -> dict[str, Raw]:
+    """Apply the rule to `text`, which `body` was decoded from, and return its top-level keys.
+
+    The keys in `stored` refer to stored state. Values that are not read stay undecoded, so a large
+    one costs no memory.
+    """
+    given = _decode_object(text)
+    for name in stored:
+        if name in given and bytes(given[name]) not in (b"null", b"false"):
+            raise unsupported(name, STORED)
+    _check_object(body, given, "", "", labels.union(stored))
+    return given
+
+
+def _check_object(
+    value: Struct, given: dict[str, Raw], path: str, holder: str, labels: Labels
+) -> None:
+    fields = read = value.__struct_encode_fields__
+    if isinstance(value, Variant):
+        if value.kind not in value.KEYS:
+            return
+        read = ("type", *value.KEYS[value.kind].split())
+    for name, raw in given.items():
+        inner = getattr(value, name, None) if name in fields else None
+        if name in read:
+            if isinstance(inner, Struct | list):
+                _check_within(inner, raw, path + name, name, labels)
+        elif name in fields and not inner:
+            continue  # Some clients fill in the keys of every type, with empty values.
+        elif name not in labels and f"{holder}.{name}" not in labels:
+            neutral = NEUTRAL.get(f"{holder}.{name}", NEUTRAL.get(name, ()))
+            if not _is_one_of(raw, (None, *neutral)):
+                raise _refusal(path, name[:64], neutral, read)
+
+
+def _check_within(value: object, raw: Raw, path: str, holder: str, labels: Labels) -> None:
+    if isinstance(value, list):
+        if value and isinstance(value[0], Struct):
+            for index, (item, own) in enumerate(zip(value, _decode_list(raw), strict=True)):
+                _check_within(item, own, f"{path}[{index}]", holder, labels)
+    elif isinstance(value, Struct) and not isinstance(value, Unread):
+        _check_object(value, _decode_object(raw), f"{path}.", holder, labels)
+
+
+def _is_one_of(raw: Raw, values: tuple[Any, ...]) -> bool:
+    try:
+        return len(raw) <= 128 and msgspec.json.decode(raw) in values
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return False
+
+
+def _refusal(path: str, name: str, neutral: tuple[Any, ...], read: tuple[str, ...]) -> ApiError:
+    if neutral:
+        allowed = " or ".join(msgspec.json.encode(value).decode() for value in (*neutral, None))
+        return unsupported(path + name, f"is not supported, except as {allowed}")
+    meant = difflib.get_close_matches(name.lower(), read, 1, 0.84)
+    advice = "remove it, or ask the gateway's operator to add it to --ignore-keys"
+    return unsupported(
+        path + name, "is not supported; " + (f"did you mean `{meant[0]}`?" if meant else advice)
+    )
+
+
+def labels_hash(fields: Mapping[str, Raw]) -> bytes:
+    """Of a body's top-level labels. Like JSON, it ignores spacing and the order of keys."""
+    names = (fields.keys() & LABELS) - {"stream_interval"}
     given = {name: _plainly(fields[name]) for name in names if bytes(fields[name]) != b"null"}
     return digest(msgspec.msgpack.encode(given, order="sorted"))
 
@@ -145,24 +232,9 @@ def _plainly(raw: Raw) -> bytes:
         return digest(bytes(raw))
 
 
-def check_neutral(name: str, raw: Raw, neutral: tuple[Any, ...]) -> None:
-    try:
-        if len(raw) <= 128 and msgspec.json.decode(raw) in (None, *neutral):
-            return
-    except (msgspec.DecodeError, UnicodeDecodeError):
-        pass
-    allowed = " or ".join(msgspec.json.encode(value).decode() for value in (*neutral, None))
-    raise unsupported(name, f"is not supported, except as {allowed}")
-
-
 def unsupported(param: str, problem: str) -> ApiError:
     return ApiError("unsupported_parameter", f"`{param}` {problem}", param=param)
 
 
 def invalid(param: str, problem: str) -> ApiError:
     return ApiError("invalid_value", f"`{param}` {problem}", param=param)
-
-
-@functools.lru_cache(256)
-def _meant(name: str, supported: frozenset[str]) -> str | None:
-    return next(iter(difflib.get_close_matches(name.lower(), supported, 1, 0.84)), None)

@@ -8,9 +8,9 @@ empty, or was cut off in its thinking or in a call.
 from itertools import dropwhile
 from typing import Annotated, Any, Literal
 
-from msgspec import Meta, Raw, Struct
+from msgspec import Meta, Struct
 
-from ringserve.gateway.api.fields import check_neutral, invalid, unsupported
+from ringserve.gateway.api.fields import Unread, Variant, invalid, unsupported
 from ringserve.gateway.api.tool_calls import read_arguments
 
 ROLES = ("system", "developer", "user", "assistant", "tool", "function")
@@ -18,12 +18,15 @@ ROLES = ("system", "developer", "user", "assistant", "tool", "function")
 _THOUGHTS = ("reasoning", "thinking")
 """The types of the parts in which some clients keep an answer's thinking."""
 _MAY_BE_EMPTY = ("assistant", "tool", "function")
-_ABSENT = Raw(b"null")
 Name = Annotated[str, Meta(max_length=256)]
 
 
-class Part(Struct):
-    type: str
+class Part(Variant):
+    KEYS = {  # noqa: RUF012
+        "text": "text",
+        "refusal": "refusal",
+        **dict.fromkeys(_THOUGHTS, "text reasoning thinking"),
+    }
     text: str | None = None
     refusal: str | None = None
     reasoning: str | None = None
@@ -41,10 +44,6 @@ class PastCall(Struct):
     type: Literal["function"] | None = None
 
 
-class _Unread(Struct):
-    pass
-
-
 class Message(Struct):
     role: Name
     content: str | list[Part] | None = None
@@ -53,22 +52,15 @@ class Message(Struct):
     tool_calls: list[PastCall] | None = None
     tool_call_id: Name | None = None
     reasoning_content: str | None = None
-    thinking: str | bool | _Unread | list[_Unread] | None = None
+    thinking: str | bool | Unread | list[Unread] | None = None
     """Only text is reasoning. Some clients send their settings or signed blocks under this name."""
     reasoning: str | None = None
-    function_call: Raw = _ABSENT
-    audio: Raw = _ABSENT
-    tools: Raw = _ABSENT
-    prefix: Raw = _ABSENT
 
 
 def read_message(message: Message, field: str) -> tuple[str, dict[str, Any]]:
     """Return the message's text with its parts run together, and the message for a template."""
     if message.role not in ROLES:
         raise invalid(f"{field}.role", f"is {message.role!r}, not one of {', '.join(ROLES)}")
-    for name in ("function_call", "audio", "tools", "prefix"):
-        if (value := getattr(message, name)) is not _ABSENT:
-            check_neutral(f"{field}.{name}", value, ([], False))
     texts = _texts(message, f"{field}.content")
     read: dict[str, Any] = {"role": message.role, "content": "\n".join(texts)}
     if message.name:
@@ -118,7 +110,7 @@ def _thoughts(message: Message) -> str:
 
 def _part_text(part: Part, field: str) -> str:
     if part.type not in ("text", "refusal"):
-        raise unsupported(field, f"has the type {part.type[:64]!r}, but only text is supported")
+        raise unsupported(field, f"has the type {part.kind[:64]!r}, but only text is supported")
     text = part.text if part.type == "text" else part.refusal
     if text is None:
         raise invalid(field, f"has no `{part.type}`")

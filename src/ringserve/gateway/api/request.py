@@ -1,7 +1,7 @@
 """Reads the body of a chat or completion request.
 
 Null means "not given" for every option. Every other value takes effect or is refused by name, here
-or in `prompt`, which knows the model. `fields` has the rule for the fields that are not read here.
+or in `prompt`, which knows the model. `fields` has the rule for the keys that are not read here.
 """
 
 import re
@@ -12,6 +12,7 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta, Raw, Struct
+from msgspec.structs import replace
 
 from ringserve.backends.features import RESULT_TAGS, THINK, THOUGHT, UNASKED, Chat, Sampling
 from ringserve.gateway.api.constraints import (
@@ -20,10 +21,14 @@ from ringserve.gateway.api.constraints import (
     ResponseFormat,
     ToolChoice,
     read_constraint,
+    read_tools,
+    without_labels,
 )
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.fields import (
-    check_other_fields,
+    LABELS,
+    Labels,
+    check_keys,
     invalid,
     label_hash,
     labels_hash,
@@ -240,20 +245,20 @@ class ChatBody(Settings):
     top_logprobs: _Logprobs | None = None
 
 
-SUPPORTED = frozenset(ChatBody.__struct_fields__)
 _decode = msgspec.json.Decoder(ChatBody).decode
-_decode_fields = msgspec.json.Decoder(dict[str, Raw]).decode
 
 
-def parse(data: bytes | bytearray, *, chat: bool | None) -> Ask:
+def parse(data: bytes | bytearray, labels: Labels = LABELS, *, chat: bool | None) -> Ask:
     """Return what the body asks for, or raise `ApiError`. With `chat=None` the body decides."""
     with reading(data) as text:
         body = _decode(text)
-        fields = _decode_fields(text)
-        check_other_fields(fields, SUPPORTED)
-        is_chat = body.prompt is None if chat is None else chat
-        ask = ask_of(body, is_chat, labels_hash(fields, SUPPORTED))
-        return msgspec.structs.replace(ask, session=label_hash(fields, "session_id"))
+        fields = check_chat_keys(body, text, labels)
+        return ask_of(body, body.prompt is None if chat is None else chat, fields)
+
+
+def check_chat_keys(body: ChatBody, text: bytes | bytearray, labels: Labels) -> dict[str, Raw]:
+    """`tools` is decoded as plain dictionaries for the template, but is not free-form."""
+    return check_keys(replace(body, tools=read_tools(body.tools or [])), text, labels)
 
 
 @contextmanager
@@ -273,11 +278,12 @@ def reading(data: bytes | bytearray) -> Iterator[bytes | bytearray]:
         raise ApiError("invalid_json", "the body is nested too deeply") from None
 
 
-def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
+def ask_of(body: ChatBody, is_chat: bool, fields: dict[str, Raw]) -> Ask:
+    """`fields` has the top-level keys of the request as it was sent."""
     messages, chat = _chat(body) if is_chat else ((), None)
     prompts = ("",) if is_chat else _prompts(body)
     constraint = read_constraint(
-        body.tools or [],
+        read_tools(body.tools or []),
         body.tool_choice,
         body.parallel_tool_calls is not False,
         body.response_format,
@@ -321,7 +327,8 @@ def ask_of(body: ChatBody, is_chat: bool, labels: bytes) -> Ask:
         extras=PLAIN if plain else extras,
         extras_hash=_hash_of(extras, spells_tokens),
         chat_size=len(msgspec.json.encode(chat)) if chat else 0,
-        labels_hash=labels,
+        labels_hash=labels_hash(fields),
+        session=label_hash(fields, "session_id"),
     )
 
 
@@ -383,7 +390,7 @@ def _chat(body: ChatBody) -> tuple[tuple[tuple[str, str], ...], Chat | None]:
     continues = bool(body.continue_final_message)
     chat = Chat(
         messages,
-        tools=body.tools or None,
+        tools=list(map(without_labels, body.tools or ())) or None,
         variables=body.chat_template_kwargs or {},
         add_generation_prompt=body.add_generation_prompt is not False and not continues,
         continue_final_message=continues,

@@ -5,7 +5,7 @@ A prompt gets the ids that it runs as.
 
 from collections.abc import Callable
 from functools import partial
-from typing import Annotated, Any
+from typing import Annotated
 
 from msgspec import Meta, Struct
 from msgspec.json import decode, encode
@@ -15,15 +15,12 @@ from ringserve.backends.interface import Tokenizer
 from ringserve.gateway.api import request
 from ringserve.gateway.api.anthropic import request as anthropic
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.api.fields import unsupported
+from ringserve.gateway.api.fields import LABELS, Labels, check_keys, unsupported
 from ringserve.gateway.api.prompt import blaming, check_count, tokenize
 from ringserve.gateway.api.responses import request as responses
 
 
-class _Wishes(Struct):
-    prompt: Any = None
-    messages: Any = None
-    model: Annotated[str, Meta(max_length=256)] | None = None
+class _Prompt(request.ChatBody):
     return_token_strs: bool | None = None
 
 
@@ -67,28 +64,30 @@ class Job(Struct, frozen=True):
         )
 
 
-def parse(data: bytes | bytearray, *, detokenize: bool) -> Job:
+def parse(data: bytes | bytearray, labels: Labels = LABELS, *, detokenize: bool) -> Job:
     with request.reading(data) as text:
         if detokenize:
-            body = decode(text, type=_Tokens)
-            return Job(body.model or None, body.tokens)
-        wishes = decode(text, type=_Wishes)
-    empty = wishes.prompt == "" and not wishes.messages
-    ask = request.Ask() if empty else request.parse(data, chat=None)
-    return Job(wishes.model or None, ask, bool(wishes.return_token_strs))
+            tokens = decode(text, type=_Tokens)
+            check_keys(tokens, text, labels)
+            return Job(tokens.model or None, tokens.tokens)
+        body = decode(text, type=_Prompt)
+        fields = request.check_chat_keys(body, text, labels)
+        is_empty = body.prompt == "" and not body.messages
+        ask = request.Ask() if is_empty else request.ask_of(body, body.prompt is None, fields)
+    return Job(body.model or None, ask, bool(body.return_token_strs))
 
 
-def _count_response(data: bytes | bytearray) -> Job:
-    ask = responses.parse(data)
+def _count_response(data: bytes | bytearray, labels: Labels) -> Job:
+    ask = responses.parse(data, labels)
     return Job(ask.model, ask, count_as=b'{"object":"response.input_tokens","input_tokens":%d}')
 
 
-def _count_message(data: bytes | bytearray) -> Job:
-    ask = anthropic.parse(data, to_count=True)
+def _count_message(data: bytes | bytearray, labels: Labels) -> Job:
+    ask = anthropic.parse(data, labels, to_count=True)
     return Job(ask.model, ask, count_as=b'{"input_tokens":%d}')
 
 
-JOBS: dict[bytes, Callable[[bytes | bytearray], Job]] = {
+JOBS: dict[bytes, Callable[[bytes | bytearray, Labels], Job]] = {
     b"/tokenize": partial(parse, detokenize=False),
     b"/detokenize": partial(parse, detokenize=True),
     b"/v1/responses/input_tokens": _count_response,

@@ -4,28 +4,17 @@ One conversation then has one prompt, one cache and one answer, whichever API it
 A nested option that a chat cannot honour has a type that admits only its neutral values.
 """
 
-from collections.abc import Iterable, Mapping
 from typing import Any
 
 from msgspec import Raw
-from msgspec.json import Decoder
 from msgspec.structs import astuple, replace
 
 from ringserve.gateway.api.constraints import MAX_TOOLS
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.api.fields import (
-    NEUTRAL,
-    check_neutral,
-    check_other_fields,
-    invalid,
-    label_hash,
-    labels_hash,
-    unsupported,
-)
+from ringserve.gateway.api.fields import invalid, unsupported
 from ringserve.gateway.api.messages import Invocation, Message, Part, PastCall
 from ringserve.gateway.api.request import (
     MAX_MESSAGES,
-    SUPPORTED,
     Ask,
     ChatBody,
     Settings,
@@ -33,37 +22,7 @@ from ringserve.gateway.api.request import (
     ask_of,
 )
 
-STORED = "needs stored state, and ringserve keeps none; send the whole conversation in each request"
-
 _SETTINGS = len(Settings.__struct_fields__)
-_CHAT_ONLY = dict.fromkeys(SUPPORTED - NEUTRAL.keys(), ()) | {
-    "logprobs": (False,),
-    "top_logprobs": (0,),
-}
-_decode_fields = Decoder(dict[str, Raw]).decode
-
-
-class Fields:
-    """What becomes of each field of one API's body. `fields` has the rule for all others."""
-
-    def __init__(
-        self, read: Iterable[str], stored: Iterable[str], neutral: Mapping[str, tuple[Any, ...]]
-    ) -> None:
-        """`stored` name stored state. `neutral` are refused, except with these values or null."""
-        self._read = frozenset(read)
-        self._stored = frozenset(stored)
-        self._neutral = {**_CHAT_ONLY, **neutral}
-
-    def check(self, text: bytes | bytearray) -> dict[str, Raw]:
-        """Return the fields that are not read, all of which change no answer."""
-        others = {name: raw for name, raw in _decode_fields(text).items() if name not in self._read}
-        for name, raw in others.items():
-            if name in self._stored and bytes(raw) not in (b"null", b"false"):
-                raise unsupported(name, STORED)
-            if name in self._neutral:
-                check_neutral(name, raw, self._neutral[name])
-        check_other_fields(others, self._read)
-        return others
 
 
 class Turns:
@@ -113,10 +72,8 @@ def function_tool(
     return {"type": "function", "function": function}
 
 
-def check_direct(param: str, defer_loading: bool | None, callers: list[str] | None) -> None:
-    """The model sees every tool from the start, and may call it itself."""
-    if defer_loading:
-        raise unsupported(f"{param}.defer_loading", "is not supported")
+def check_direct(param: str, callers: list[str] | None) -> None:
+    """The model may call every tool itself."""
     if callers is not None and "direct" not in callers:
         raise unsupported(f"{param}.allowed_callers", 'is not supported, except with "direct"')
 
@@ -127,21 +84,18 @@ def chat_of(body: Settings, turns: Turns, tools: list[dict[str, Any]]) -> ChatBo
     return chat
 
 
-def translated(chat: ChatBody, labels: dict[str, Raw], translation: Translation) -> Ask:
+def translated(chat: ChatBody, fields: dict[str, Raw], translation: Translation) -> Ask:
     try:
         if len(chat.tools or ()) > MAX_TOOLS:
             raise invalid("tools", f"has over {MAX_TOOLS} functions")
         if len(chat.messages or ()) > MAX_MESSAGES:
             raise invalid("messages", f"has over {MAX_MESSAGES} messages and results")
-        ask = ask_of(chat, True, labels_hash(labels, frozenset()))
+        ask = ask_of(chat, True, fields)
     except ApiError as error:
         raise translation.renamed(error) from None
-    return replace(
-        ask,
-        session=label_hash(labels, "session_id"),
-        translation=translation,
-        extras_hash=ask.extras_hash + translation.endpoint.encode(),
-    )
+    # The hash keeps a resend to the API that it first came by.
+    extras_hash = ask.extras_hash + translation.endpoint.encode()
+    return replace(ask, translation=translation, extras_hash=extras_hash)
 
 
 def only_text(param: str, kind: str) -> ApiError:

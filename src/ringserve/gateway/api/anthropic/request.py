@@ -7,9 +7,17 @@ from msgspec import Meta, Struct
 from msgspec.json import Decoder, encode
 
 from ringserve.backends.features import UNASKED
-from ringserve.gateway.api.constraints import Function, ResponseFormat, ToolChoice
+from ringserve.gateway.api.constraints import Definition, ResponseFormat, ToolChoice
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.api.fields import invalid, unsupported
+from ringserve.gateway.api.fields import (
+    LABELS,
+    Labels,
+    Unread,
+    Variant,
+    check_keys,
+    invalid,
+    unsupported,
+)
 from ringserve.gateway.api.messages import Name
 from ringserve.gateway.api.request import (
     MAX_STOPS,
@@ -21,7 +29,6 @@ from ringserve.gateway.api.request import (
     reading,
 )
 from ringserve.gateway.api.translation import (
-    Fields,
     Turns,
     chat_of,
     check_direct,
@@ -36,21 +43,25 @@ _ATTRIBUTION = re.compile(r"x-anthropic-billing-header:.*")
 prompt it would keep all that follows out of the cache."""
 
 
-class _Unread(Struct):
-    pass
-
-
-class _Block(Struct):
-    """A block of any type, so that one which is not supported can be refused by its name."""
-
-    type: str
+class _Text(Variant):
+    KEYS = {"text": "text"}  # noqa: RUF012
     text: str | None = None
+
+
+class _Block(_Text):
+    KEYS = {  # noqa: RUF012
+        "text": "text",
+        "thinking": "thinking",
+        "redacted_thinking": "data",
+        "tool_use": "id name input",
+        "tool_result": "tool_use_id content is_error status",
+    }
     thinking: str | None = None
     id: Name | None = None
     name: Name | None = None
     input: str | dict[str, Any] | None = None
     tool_use_id: Name | None = None
-    content: "str | list[_Block] | _Unread | None" = None
+    content: str | list[_Text] | Unread | None = None
     is_error: bool | None = None
     status: Literal["completed", "failed"] | None = None
 
@@ -62,14 +73,15 @@ class _Message(Struct):
     output_config: Annotated[dict[str, Any], Meta(max_length=0)] | None = None
 
 
-class _Tool(Struct):
-    type: str | None = None
+class _Tool(Variant):
+    KEYS = dict.fromkeys(
+        ("", "custom"), "name description input_schema input_examples strict allowed_callers"
+    )
     name: Name | None = None
     description: str | None = None
     input_schema: dict[str, Any] | None = None
     input_examples: list[dict[str, Any]] | None = None
     strict: bool | None = None
-    defer_loading: bool | None = None
     allowed_callers: list[str] | None = None
 
 
@@ -88,11 +100,14 @@ class _Thinking(Struct):
 class _Output(Struct):
     effort: Literal["low", "medium", "high", "xhigh", "max"] | None = None
     format: ResponseFormat | None = None
-    task_budget: None = None
 
 
-class _Edit(Struct):
-    type: str
+class _Edit(Variant):
+    KEYS = {"clear_thinking": ""}  # noqa: RUF012
+
+    @property
+    def kind(self) -> str:
+        return re.sub(r"_[0-9]{8}$", "", self.type or "")
 
 
 class _Edits(Struct):
@@ -101,7 +116,7 @@ class _Edits(Struct):
 
 class _Body(Settings):
     messages: list[_Message] | None = None
-    system: str | list[_Block] | None = None
+    system: str | list[_Text] | None = None
     max_tokens: Limit | None = None
     stop_sequences: Annotated[list[str], Meta(max_length=MAX_STOPS)] | None = None
     tools: list[_Tool] | None = None
@@ -110,8 +125,6 @@ class _Body(Settings):
     output_config: _Output | None = None
     output_format: ResponseFormat | None = None
     context_management: _Edits | None = None
-    speed: Name | None = None
-    """A hint, which must not be taken for a misspelled `seed`."""
 
 
 _NAMES = {
@@ -123,19 +136,15 @@ _NAMES = {
     r"response_format.*": "output_config.format",
     r"(tools\[\d+\])\.function(\.name)?.*": r"\1\2",
 }
-_FIELDS = Fields(
-    read=_Body.__struct_fields__,
-    stored=("container", "thread", "resumption"),
-    neutral={"mcp_servers": ([],), "compaction": ()},
-)
+_STORED = ("container", "thread", "resumption")
 _TRANSLATION = Translation("messages", _NAMES)
 _decode = Decoder(_Body).decode
 
 
-def parse(data: bytes | bytearray, *, to_count: bool = False) -> Ask:
+def parse(data: bytes | bytearray, labels: Labels = LABELS, *, to_count: bool = False) -> Ask:
     with reading(data) as text:
-        labels = _FIELDS.check(text)
         body = _decode(text)
+        fields = check_keys(body, text, labels, _STORED)
         if body.max_tokens is None and not to_count:
             raise invalid("max_tokens", "is missing")
         if body.context_management:
@@ -147,6 +156,8 @@ def parse(data: bytes | bytearray, *, to_count: bool = False) -> Ask:
         chat.stop = body.stop_sequences
         chat.response_format = body.output_format
         if body.output_config and body.output_config.format:
+            if body.output_format not in (None, body.output_config.format):
+                raise invalid("output_format", "differs from `output_config.format`")
             chat.response_format = body.output_config.format
         if body.tool_choice:
             _choose(chat, body.tool_choice)
@@ -155,14 +166,14 @@ def parse(data: bytes | bytearray, *, to_count: bool = False) -> Ask:
             last.role == "assistant" and last.content and not last.tool_calls
             for last in turns.messages[-1:]
         )
-        return translated(chat, labels, _TRANSLATION)
+        return translated(chat, fields, _TRANSLATION)
 
 
 def _check_edits(edits: _Edits) -> None:
     """Past thinking is the template's to keep or drop, and nothing else is ever dropped."""
     for edit in edits.edits or ():
-        if not edit.type.startswith("clear_thinking"):
-            raise unsupported("context_management", f"cannot have the edit {edit.type[:64]!r}")
+        if edit.kind not in edit.KEYS:
+            raise unsupported("context_management", f"cannot have the edit {edit.kind[:64]!r}")
 
 
 def _turns(body: _Body) -> Turns:
@@ -215,7 +226,7 @@ def _add_blocks(turns: Turns, role: str, blocks: list[_Block], index: int) -> No
         turns.say(role, texts)
 
 
-def _texts(content: str | list[_Block] | _Unread, param: str) -> list[str]:
+def _texts(content: str | list[_Text] | Unread, param: str) -> list[str]:
     if isinstance(content, str):
         return [content]
     if not isinstance(content, list):
@@ -228,8 +239,8 @@ def _texts(content: str | list[_Block] | _Unread, param: str) -> list[str]:
     return texts
 
 
-def _no_text(block: _Block, param: str) -> ApiError:
-    return invalid(param, "has no `text`") if block.type == "text" else only_text(param, block.type)
+def _no_text(block: _Text, param: str) -> ApiError:
+    return invalid(param, "has no `text`") if block.type == "text" else only_text(param, block.kind)
 
 
 def _function(tool: _Tool, index: int) -> dict[str, Any]:
@@ -237,7 +248,7 @@ def _function(tool: _Tool, index: int) -> dict[str, Any]:
         raise only_functions(f"tools[{index}]", tool.type)
     if not tool.name:
         raise invalid(f"tools[{index}]", "needs a `name`")
-    check_direct(f"tools[{index}]", tool.defer_loading, tool.allowed_callers)
+    check_direct(f"tools[{index}]", tool.allowed_callers)
     description = tool.description
     if tool.input_examples:
         description = f"{description or ''}\n\nExamples: {encode(tool.input_examples).decode()}"
@@ -247,7 +258,9 @@ def _function(tool: _Tool, index: int) -> dict[str, Any]:
 def _choose(chat: ChatBody, choice: _Choice) -> None:
     chat.parallel_tool_calls = not choice.disable_parallel_tool_use
     if choice.type == "tool":
-        chat.tool_choice = ToolChoice(function=Function(choice.name or ""))
+        chat.tool_choice = ToolChoice(function=Definition(choice.name or ""))
+    elif choice.name:
+        raise invalid("tool_choice.name", 'needs the type "tool"')
     else:
         chat.tool_choice = "required" if choice.type == "any" else choice.type
 

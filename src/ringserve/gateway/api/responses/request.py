@@ -7,17 +7,24 @@ from msgspec.json import Decoder, encode
 
 from ringserve.gateway.api.constraints import (
     AllowedTools,
-    Function,
+    Definition,
     ResponseFormat,
     Tool,
     ToolChoice,
 )
-from ringserve.gateway.api.fields import invalid, unsupported
+from ringserve.gateway.api.fields import (
+    LABELS,
+    STORED,
+    Labels,
+    Unread,
+    Variant,
+    check_keys,
+    invalid,
+    unsupported,
+)
 from ringserve.gateway.api.messages import Name
 from ringserve.gateway.api.request import MAX_STOPS, Ask, Limit, Settings, Translation, reading
 from ringserve.gateway.api.translation import (
-    STORED,
-    Fields,
     Turns,
     chat_of,
     check_direct,
@@ -27,21 +34,24 @@ from ringserve.gateway.api.translation import (
     translated,
 )
 
-_TEXTS = frozenset(
-    ("input_text", "output_text", "text", "refusal", "reasoning_text", "summary_text")
-)
 
-
-class _Part(Struct):
-    type: str
+class _Part(Variant):
+    KEYS = {  # noqa: RUF012
+        **dict.fromkeys(("text", "input_text", "output_text"), "text"),
+        **dict.fromkeys(("reasoning_text", "summary_text"), "text"),
+        "refusal": "refusal",
+    }
     text: str | None = None
     refusal: str | None = None
 
 
-class _Item(Struct):
-    """An item of any type, so that one which is not supported can be refused by its name."""
-
-    type: str | None = None
+class _Item(Variant):
+    KEYS = {  # noqa: RUF012
+        "message": "role content",
+        "reasoning": "content summary",
+        "function_call": "call_id name namespace arguments",
+        "function_call_output": "call_id output",
+    }
     role: Literal["user", "assistant", "system", "developer"] | None = None
     content: str | list[_Part] | None = None
     summary: list[_Part] | None = None
@@ -49,26 +59,37 @@ class _Item(Struct):
     name: Name | None = None
     namespace: Name | None = None
     arguments: str | dict[str, Any] | None = None
-    output: str | list[_Part] | _Part | None = None
+    output: str | list[_Part] | Unread | None = None
+
+    @property
+    def kind(self) -> str:
+        return self.type or ("message" if self.role or self.content else "item_reference")
 
 
-class _Tool(Struct, omit_defaults=True):
-    type: str
+class _Function(Variant, omit_defaults=True):
+    KEYS = {"function": "name description parameters strict allowed_callers"}  # noqa: RUF012
     name: Name | None = None
     description: str | None = None
     parameters: dict[str, Any] | None = None
     strict: bool | None = None
-    defer_loading: bool | None = None
     allowed_callers: list[str] | None = None
-    tools: "list[_Tool] | None" = None
 
 
-class _Choice(Struct, omit_defaults=True):
-    type: str
+class _Tool(_Function):
+    KEYS = _Function.KEYS | {"namespace": "name description tools"}
+    tools: list[_Function] | None = None
+
+
+class _Named(Variant, omit_defaults=True):
+    KEYS = {"function": "name namespace"}  # noqa: RUF012
     name: Name | None = None
     namespace: Name | None = None
+
+
+class _Choice(_Named):
+    KEYS = _Named.KEYS | {"allowed_tools": "mode tools"}
     mode: Literal["auto", "required"] | None = None
-    tools: "list[_Choice] | None" = None
+    tools: list[_Named] | None = None
 
 
 class _Format(Struct, omit_defaults=True):
@@ -87,7 +108,6 @@ class _Reasoning(Struct, omit_defaults=True):
     effort: Name | None = None
     mode: Literal["standard"] | None = None
     context: Literal["auto"] | None = None
-    experimental: None = None
 
 
 class _StreamOptions(Struct):
@@ -121,18 +141,14 @@ _NAMES = {
     r"response_format.*": "text.format",
     r"tools\[\d+\]\.function.*": "tools",
 }
-_FIELDS = Fields(
-    read=set(_Body.__struct_fields__) - {"metadata", "prompt_cache_options"},
-    stored=("previous_response_id", "conversation", "prompt", "background"),
-    neutral={"truncation": ("disabled",), "context_management": ([],)},
-)
+_STORED = ("previous_response_id", "conversation", "prompt", "background")
 _decode = Decoder(_Body).decode
 
 
-def parse(data: bytes | bytearray) -> Ask:
+def parse(data: bytes | bytearray, labels: Labels = LABELS) -> Ask:
     with reading(data) as text:
-        labels = _FIELDS.check(text)
         body = _decode(text)
+        fields = check_keys(body, text, labels, _STORED)
         _check_options(body)
         namespaces: dict[str, str] = {}
         chat = chat_of(body, _turns(body), _functions(body.tools or [], namespaces))
@@ -144,9 +160,9 @@ def parse(data: bytes | bytearray) -> Ask:
         if body.reasoning:
             chat.reasoning_effort = body.reasoning.effort
         if body.text and (form := body.text.format):
-            chat.response_format = ResponseFormat(form.type, body=form.schema)
+            chat.response_format = ResponseFormat(form.type, schema=form.schema)
         return translated(
-            chat, labels, Translation("responses", _NAMES, _repeated(body), namespaces)
+            chat, fields, Translation("responses", _NAMES, _repeated(body), namespaces)
         )
 
 
@@ -171,7 +187,7 @@ def _turns(body: _Body) -> Turns:
     if body.input is None:
         raise invalid("input", "is missing")
     for index, item in enumerate(body.input):
-        match item.type or ("message" if item.role or item.content else "item_reference"):
+        match item.kind:
             case "message":
                 if not item.role:
                     raise invalid(f"input[{index}]", "needs a `role`")
@@ -194,7 +210,7 @@ def _turns(body: _Body) -> Turns:
     return turns
 
 
-def _texts(content: str | list[_Part] | _Part | None, index: int, name: str) -> list[str]:
+def _texts(content: str | list[_Part] | Unread | None, index: int, name: str) -> list[str]:
     if isinstance(content, str):
         return [content]
     if not isinstance(content, list):
@@ -202,10 +218,10 @@ def _texts(content: str | list[_Part] | _Part | None, index: int, name: str) -> 
     texts: list[str] = []
     for part in content:
         text = part.refusal if part.type == "refusal" else part.text
-        if text is None or part.type not in _TEXTS:
+        if text is None or part.kind not in part.KEYS:
             param = f"input[{index}].{name}[{len(texts)}]"
-            is_text = part.type in _TEXTS
-            raise invalid(param, "has no text") if is_text else only_text(param, part.type)
+            is_text = part.kind in part.KEYS
+            raise invalid(param, "has no text") if is_text else only_text(param, part.kind)
         texts.append(text)
     return texts
 
@@ -225,13 +241,13 @@ def _functions(tools: list[_Tool], namespaces: dict[str, str]) -> list[dict[str,
 
 
 def _function(
-    tool: _Tool, param: str, namespace: str | None = None, preface: str | None = None
+    tool: _Function, param: str, namespace: str | None = None, preface: str | None = None
 ) -> dict[str, Any]:
     if tool.type != "function":
-        raise only_functions(param, tool.type)
+        raise only_functions(param, tool.kind)
     if not tool.name:
         raise invalid(param, "needs a `name`")
-    check_direct(param, tool.defer_loading, tool.allowed_callers)
+    check_direct(param, tool.allowed_callers)
     description = f"{preface}\n\n{tool.description or ''}" if preface else tool.description
     return function_tool(
         _full_name(namespace, tool.name), description, tool.parameters, tool.strict
@@ -249,10 +265,10 @@ def _tool_choice(choice: _Choice) -> ToolChoice:
     return ToolChoice("allowed_tools", allowed_tools=AllowedTools(choice.mode or "auto", tools))
 
 
-def _chosen(choice: _Choice) -> Function:
+def _chosen(choice: _Named) -> Definition:
     if choice.type != "function":
-        raise only_functions("tool_choice", choice.type)
-    return Function(_full_name(choice.namespace, choice.name or ""))
+        raise only_functions("tool_choice", choice.kind)
+    return Definition(_full_name(choice.namespace, choice.name or ""))
 
 
 def _repeated(body: _Body) -> bytes:
