@@ -19,20 +19,17 @@ from types import SimpleNamespace
 import pytest
 
 from ringserve.backends.folder import CONFIG, INDEX, WEIGHTS
-from ringserve.backends.freshness import Look
 from ringserve.backends.pieces import MANIFEST, lacks
 from ringserve.backends.registry import backend_for
 from ringserve.backends.stand_in import write_model
-from ringserve.cli.client import Client, RefusedError
 from ringserve.loader.shell import LoaderNode
-from ringserve.proof.local import RINGSERVE, wait_for
+from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
-from ringserve.protocol.operator import CheckManifest, Compared
-from ringserve.protocol.plan.file import make_manifest, read_plan
+from ringserve.protocol.plan.file import make_manifest
 from ringserve.protocol.weights import Route, Share, Shares
 from ringserve.weights.arrival import Arrival
 from ringserve.weights.choices import Choices, Search, Stored, Supplier, to_prune
@@ -265,50 +262,6 @@ def test_a_standby_that_cannot_store_the_model_fails_no_reload(cluster, tmp_path
         wait_for(lambda: "standby_unfit" in cluster.problems(), "the standby to be named")
 
 
-def test_a_stale_manifest_of_a_folder_that_only_a_host_has_is_refused(cluster, tmp_path):
-    apart(cluster, tmp_path)
-    write_model(tmp_path / "v2", 12, 2)
-    plan = cluster.plan(EAST, model=tmp_path / "v2", stand_in=BRISK)
-    (manifest := tmp_path / "v2.json").write_text(make_manifest(plan.path).encode())
-    folder = plan.model.rename(tmp_path / "h5" / "v2")
-    cluster.run("load", plan.path, "--manifest", manifest)
-    write_model(folder, 12, 3)
-    assert cluster.run("load", plan.path, "--manifest", manifest, check=False).returncode == 1
-    said = cluster.run("check", plan.path, "--manifest", manifest, "--hosts", check=False).stderr
-    assert "as host h5 sees the model, tensor embed of model.safetensors has changed" in said
-    cluster.kill("h5")
-    hasty = cluster.plan(EAST, model=tmp_path / "v2", stand_in=BRISK, reload={"place_s": 1})
-    done = cluster.run("load", hasty.path, "--manifest", manifest, check=False)
-    assert done.returncode == 1 and "h5 did not compare it" in done.stderr
-
-
-def test_a_stale_manifest_is_refused_while_another_host_has_its_weights(cluster, tmp_path):
-    apart(cluster, tmp_path)
-    write_model(tmp_path / "v2", 12, 2)
-    plan = cluster.plan(EAST, model=tmp_path / "v2", stand_in=BRISK)
-    (manifest := tmp_path / "v2.json").write_text(make_manifest(plan.path).encode())
-    plan.model.rename(tmp_path / "h1" / "v2")
-    write_model(tmp_path / "h5" / "v2", 12, 3)
-    done = cluster.run("load", plan.path, "--manifest", manifest, check=False)
-    assert done.returncode == 1 and "as host h5 sees the model" in done.stderr
-    shutil.rmtree(tmp_path / "h5" / "v2")
-    cluster.kill("h5")
-    done = cluster.run("load", plan.path, "--manifest", manifest)
-    assert "was not compared with any copy on host h5" in done.stderr
-
-
-def test_the_loader_s_hung_disk_ends_a_manifest_s_load_with_its_cause(cluster, tmp_path):
-    cluster.up(cluster.plan(EAST, stand_in=BRISK))
-    write_model(folder := tmp_path / "v2", 12, 2)
-    plan = cluster.plan(EAST, model=folder, stand_in=BRISK, reload={"place_s": 1})
-    written, pin = read_plan(plan.path)
-    (folder / WEIGHTS).unlink()
-    os.mkfifo(folder / WEIGHTS)  # Whoever opens it hangs.
-    request = CheckManifest(written, pin.bare, Look(str(folder), pin.inventory, {}, 1))
-    with pytest.raises(RefusedError, match="the loader's disk does not answer"):
-        Client(cluster.folder, patient=True).call(request, Compared)
-
-
 def test_a_half_upload_over_the_running_release_is_refused_whatever_its_times(
     cluster, tmp_path, web
 ):
@@ -367,22 +320,3 @@ def test_a_half_upload_over_a_release_that_no_longer_runs_is_refused(cluster, tm
         cluster.run(*command)
         done = cluster.run("load", plan.path, check=False)
         assert done.returncode == 1 and "only partly uploaded" in done.stderr
-
-
-def test_nodes_compare_a_manifest_with_a_url_that_the_command_cannot_read(cluster, tmp_path):
-    cluster.up(cluster.plan(EAST, stand_in=BRISK))
-    write_model(model := tmp_path / "v2", 12, 2)
-    made = make_manifest(cluster.plan(EAST, model=model, stand_in=BRISK).path)
-    (manifest := tmp_path / "v2.json").write_text(made.encode())
-    (netrc := tmp_path / "other-netrc").write_text("default login stranger password unknown")
-    with Web(tmp_path) as web:
-        plan = cluster.plan(EAST, model=f"{web.url}/v2", stand_in=BRISK)
-        argv = [*RINGSERVE, "load", plan.path, "--manifest", manifest, "--cluster", cluster.folder]
-        environment = os.environ | {"NETRC": str(netrc)}
-        load = partial(subprocess.run, argv, env=environment, capture_output=True, text=True)
-        web.admits = lambda asked: not asked.headers["Authorization"]
-        assert load().returncode == 0
-        write_model(model, 12, 3)
-        assert (done := load()).returncode == 1 and "has changed since" in done.stderr
-        web.admits = lambda asked: False
-        assert (done := load()).returncode == 1 and "no node can compare" in done.stderr

@@ -18,7 +18,7 @@ from safetensors.numpy import load_file, save_file
 
 from ringserve.backends import download, remote
 from ringserve.backends.folder import WEIGHTS
-from ringserve.backends.freshness import Look, View, view
+from ringserve.backends.freshness import Look, view
 from ringserve.backends.llama import checkpoint
 from ringserve.backends.pieces import MANIFEST
 from ringserve.backends.registry import backend_for
@@ -369,7 +369,7 @@ def test_offline_a_manifest_is_compared_with_the_last_fetch(tmp_path, hub, plan,
         hub.folder = release(tmp_path / f"v{seed}", seed)
         (tmp_path / f"{seed}.json").write_text(make_manifest(path).encode())
     monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
-    read_plan(path, tmp_path / "2.json", lambda *_: pytest.fail("the nodes were asked"))
+    read_plan(path, tmp_path / "2.json")
     with pytest.raises(PlanError, match="team/tuned has changed since"):
         read_plan(path, tmp_path / "1.json")
 
@@ -405,10 +405,7 @@ def test_a_relative_link_is_followed_where_its_manifest_was_made(tmp_path, plan)
 
     def read(model, **more):
         (job / "m.json").write_text(replace(made[model], **more).encode())
-        return read_plan(plan(model).rename(job / "p.toml"), job / "m.json", on_nodes)
-
-    def on_nodes(plan, pin, look):
-        return View(changed={look.model: look.model})
+        return read_plan(plan(model).rename(job / "p.toml"), job / "m.json")
 
     made = {model: make_manifest(plan(model)) for model in ("current", "./v1")}
     assert read("current")[1] == read("./v1", link="")[1]
@@ -418,10 +415,6 @@ def test_a_relative_link_is_followed_where_its_manifest_was_made(tmp_path, plan)
         read("current")
     with pytest.raises(PlanError, match="does not say where the link current is"):
         read("current", link="")
-    link.unlink()
-    shutil.rmtree(tmp_path / "v1")
-    with pytest.raises(PlanError, match=f"{link} has changed since"):
-        read("current")
 
 
 @pytest.mark.parametrize("where", ["url", "folder"])
@@ -481,17 +474,6 @@ def test_a_manifest_is_stale_once_one_tensor_changes(tmp_path, web, plan, where,
     tune(folder, made.pin, whole=whole, at=at)
     with pytest.raises(PlanError, match=r"q_proj\.weight of .* has changed since"):
         read_plan(path, given)
-
-
-@pytest.mark.parametrize("where", ["url", "folder"])
-def test_a_manifest_is_stale_once_a_template_is_deleted(tmp_path, web, plan, where):
-    folder = web.folder = release(tmp_path / "v1")
-    (folder / "chat_template.jinja").write_text("{{ messages }}")
-    (given := tmp_path / "m.json").write_text(make_manifest(plan(folder)).encode())
-    (folder / "chat_template.jinja").unlink()
-    path = plan(folder if where == "folder" else web.url)
-    with pytest.raises(PlanError, match=r"chat_template\.jinja has changed since"):
-        read_plan(path, given, lambda *_: View(unread="no node has it"))
 
 
 @pytest.mark.parametrize("more", [{}, {"traits": {}}], ids=["new", "of 0.8.0"])

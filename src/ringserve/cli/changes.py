@@ -5,15 +5,12 @@ import secrets
 from pathlib import Path
 from typing import Literal, TypedDict
 
-from ringserve.backends.freshness import Look, View
 from ringserve.backends.interface import Pin
 from ringserve.backends.uploads import Release
 from ringserve.cli import options
 from ringserve.cli.client import Client, RefusedError, whoami
 from ringserve.cli.terminal import listed, say, show_result
 from ringserve.protocol.operator import (
-    CheckManifest,
-    Compared,
     Fetched,
     GetHistory,
     GetLoad,
@@ -95,11 +92,6 @@ def given_plan(
 ) -> tuple[Plan, Pin]:
     """`asks_nodes`: they help to judge whether the model's files are one fresh release."""
 
-    def on_nodes(plan: Plan, pin: Pin, look: Look) -> View:
-        client = Client(args.cluster, patient=patient)
-        placed = on_given_hosts(args, plan, patient=patient)
-        return client.call(CheckManifest(placed, pin.bare, look), Compared).view
-
     def loaded_before(plan: Plan) -> Release | None:
         client = Client(args.cluster, patient=patient)
         load = client.call(GetLoad("read", plan.model), Fetched).load
@@ -108,7 +100,7 @@ def given_plan(
         return Release(load.pin.inventory, load.saved_at)
 
     if asks_nodes:
-        plan, pin = read_plan(args.plan, args.manifest, on_nodes, loaded_before)
+        plan, pin = read_plan(args.plan, args.manifest, loaded_before)
     else:
         plan, pin = read_plan(args.plan, args.manifest)
     return on_given_hosts(args, plan, patient=patient, amends=amends), pin

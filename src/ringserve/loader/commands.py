@@ -4,7 +4,6 @@ from ringserve.loader import (
     amendments,
     loads,
     maintenance,
-    manifests,
     placements,
     recovery,
     summary,
@@ -51,8 +50,6 @@ def handle(
             return maintenance.slow(review, request, begun)
         case operator.CheckHosts():
             return maintenance.check_hosts(review, request, link)
-        case operator.CheckManifest():
-            return manifests.check(review, request, link)
         case operator.GetOffer():
             return recovery.offer(review, request)
         case operator.GetHistory():

@@ -86,13 +86,7 @@ _UNDOABLE = (
     | operator.Undrain
 )
 """Requests that a later one may undo, and that would undo it in turn if they were made again."""
-_READS = (
-    operator.GetStatus
-    | operator.GetHistory
-    | operator.GetLoad
-    | operator.CheckHosts
-    | operator.CheckManifest
-)
+_READS = operator.GetStatus | operator.GetHistory | operator.GetLoad | operator.CheckHosts
 _OF_RECOVERY = operator.GetOffer | operator.Prefetch | operator.Recover
 _NOT_OF_LOADS = (
     "unsigned_news",

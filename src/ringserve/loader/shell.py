@@ -13,7 +13,6 @@ from typing import Any, NoReturn
 
 import msgspec
 
-from ringserve.backends.freshness import View, view
 from ringserve.loader import records
 from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
 from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
@@ -24,7 +23,6 @@ from ringserve.loader.store import DeposedError, Store
 from ringserve.loader.waiting_room import WaitingRoom
 from ringserve.protocol import credentials
 from ringserve.protocol.control import (
-    STATUS_S,
     AgentToLoader,
     Assignment,
     Bind,
@@ -37,16 +35,14 @@ from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.marks import Mark
-from ringserve.protocol.operator import CheckManifest, OperatorToLoader, Progress, Status
+from ringserve.protocol.operator import OperatorToLoader, Status
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import LOSES_COMMITS, FileGoneError, StoreError
 from ringserve.system.sql_worker import Worker
-from ringserve.weights.courier import Courier, localized
+from ringserve.weights.courier import Courier
 
 LOAD_ENDED = "the load ended"
-STALLED_LOOK_S = 10.0
-"""A look at a model is given up once it has read nothing for `place_s`, and at least this long."""
 RESIGN_S = 1.0
 REPLAY_S = 600.0
 REREAD_S = 0.5
@@ -92,8 +88,6 @@ class Leadership:
             if peer.purpose == "operator":
                 while True:
                     request = await link.receive(FROM_OPERATOR)
-                    if isinstance(request, CheckManifest):
-                        request = await _with_own_view(request, link)
                     core.operator_asked(clock.now(), number, request)
             elif peer.purpose == "control":
                 core.node_connected(clock.now(), number, peer, _source(link))
@@ -335,27 +329,6 @@ async def _until_one_ends(*jobs: Coroutine[Any, Any, object]) -> None:
         await asyncio.wait(tasks)
     for task in done:
         task.result()
-
-
-async def _with_own_view(request: CheckManifest, link: Link) -> CheckManifest:
-    idle_s = 0.0
-
-    def note_read() -> None:
-        nonlocal idle_s
-        idle_s = 0
-
-    with closing(Worker(lambda: None)) as worker:
-        look = partial(localized, request.look, request.plan, None)
-        looking = asyncio.ensure_future(worker.call(lambda: view(look(), note_read), within_s=None))
-        try:
-            while not (await asyncio.wait([looking], timeout=STATUS_S))[0]:
-                if (idle_s := idle_s + STATUS_S) > max(request.look.patience_s, STALLED_LOOK_S):
-                    stalled = View(unread="it could read no further", stalled=True)
-                    return msgspec.structs.replace(request, own=stalled)
-                link.send(Progress("the loader is comparing the manifest with the model"))
-        finally:
-            looking.cancel()
-    return msgspec.structs.replace(request, own=looking.result())
 
 
 def _source(link: Link) -> str:

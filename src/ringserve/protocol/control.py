@@ -11,7 +11,6 @@ from typing import Annotated, Literal
 from msgspec import Meta, Struct
 
 from ringserve.backends.footprint import Footprint
-from ringserve.backends.freshness import Look, View
 from ringserve.backends.interface import Pin
 from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.fence import Notice, RingId, Tombstones
@@ -328,8 +327,6 @@ class Verify(Struct, frozen=True, tag=True):
     """Hosts and their addresses. The node dials each once, and hangs up after the handshake."""
     time: tuple[str, ...] = ()
     """For an agent: the hosts in `dial` to which it also times a link for rows."""
-    look: Look | None = None
-    """For an agent: only compare this manifest with the model, as its host sees that."""
 
 
 class LinkSpeed(Struct, frozen=True):
@@ -353,7 +350,6 @@ class Verified(Struct, frozen=True, tag=True):
     """All the memory that the host, or its container, may use."""
     lacks_files: bool = False
     """The error is only that the node lacks pinned bytes, which a load would have it fetch."""
-    view: View | None = None
 
 
 class Bind(Struct, frozen=True, tag=True):

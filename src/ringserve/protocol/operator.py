@@ -13,7 +13,6 @@ from typing import Literal
 from msgspec import Struct
 
 from ringserve.backends.footprint import Footprint
-from ringserve.backends.freshness import Look, View
 from ringserve.backends.interface import Pin
 from ringserve.protocol.control import DeviceStatus, LinkSpeed, Load, Verified
 from ringserve.protocol.plan.schema import Plan
@@ -211,20 +210,6 @@ class CheckHosts(Struct, frozen=True, tag=True):
     replaces: bool = False
     may_fetch: bool = True
     """If not, a node that lacks its files is at fault."""
-
-
-class CheckManifest(Struct, frozen=True, tag=True):
-    """Have the nodes compare a manifest with a model that the command cannot reach: `Compared`."""
-
-    plan: Plan
-    pin: Pin
-    look: Look
-    own: View = View()
-    """What the loader's machine sees. Its shell fills this in."""
-
-
-class Compared(Struct, frozen=True, tag=True):
-    view: View
 
 
 class HostMemory(Struct, frozen=True):
@@ -523,10 +508,10 @@ class Failure(Struct, frozen=True, tag=True):
 OperatorToLoader = (
     Save | Rollback | Amend | Wait | Share | Promote | Abort | Unload
     | Drain | Undrain | Forget | Slow | Replace | AcceptGap
-    | CheckHosts | CheckManifest | GetLoad | GetStatus | GetHistory | GetOffer | Prefetch | Recover
+    | CheckHosts | GetLoad | GetStatus | GetHistory | GetOffer | Prefetch | Recover
 )  # fmt: skip
 Answer = (
     Offer | Saved | Settled | Unloaded | Done | HostsChecked | Fetched | Status | History
-    | Compared | Failure
+    | Failure
 )  # fmt: skip
 LoaderToOperator = Answer | Progress

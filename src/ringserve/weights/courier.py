@@ -16,11 +16,8 @@ from pathlib import Path
 from typing import NoReturn
 
 from msgspec.msgpack import Decoder
-from msgspec.structs import replace
 
-from ringserve.backends.freshness import Look
 from ringserve.backends.interface import Pin
-from ringserve.backends.remote import is_url
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import Link
 from ringserve.protocol.plan.schema import Plan, model_folder
@@ -52,15 +49,6 @@ async def start_program(descriptors: list[int]) -> Callable[[], None]:
     )
     threading.Thread(target=helper.wait, daemon=True).start()
     return helper.kill
-
-
-def localized(look: Look, plan: Plan, root: Path | None) -> Look:
-    """Name the folder as this node has it. This may block on a disk."""
-    if is_url(look.model) or look.inventory.hub:
-        return look
-    # The first is the path as it was written, which may be a link that has been switched since.
-    written, pinned = (model_folder(each, root) for each in (look.model, plan.model))
-    return replace(look, model=str(written if os.path.isdir(written) else pinned))
 
 
 class Courier:
@@ -117,9 +105,6 @@ class Courier:
 
     def own_folder(self, plan: Plan) -> Path:
         return model_folder(plan.model, self._root)
-
-    async def localized(self, look: Look, plan: Plan) -> Look:
-        return await asyncio.to_thread(localized, look, plan, self._root)
 
     async def folder(self, plan: Plan, pin: Pin, layers: Collection[int]) -> Path:
         while (found := self.folder_now(plan, pin, layers)) is None:

@@ -5,7 +5,6 @@ The weights are read in a process of their own, so that a bad file cannot stop t
 
 import asyncio
 
-from ringserve.backends.freshness import Look
 from ringserve.host.agent.children import Children
 from ringserve.host.stage.messages import Failed, Inspect, Ready, StageMessage
 from ringserve.protocol.control import Verified, Verify
@@ -19,11 +18,6 @@ async def verify(
     question: Verify, identity: Identity, children: Children, courier: Courier
 ) -> Verified:
     plan = question.plan
-    if question.look:
-        seen = await _inspect(await courier.localized(question.look, plan), children)
-        if isinstance(seen, Ready):
-            return Verified(question.question, view=seen.view)
-        return Verified(question.question, "the process that compared the manifest failed")
     slices = [
         (stage.first_layer, stage.last_layer, stage.device)
         for ring in plan.rings
@@ -54,8 +48,8 @@ async def verify(
     )
 
 
-async def _inspect(job: Inspect | Look, children: Children) -> StageMessage:
-    if isinstance(job, Inspect) and not job.slices:
+async def _inspect(job: Inspect, children: Children) -> StageMessage:
+    if not job.slices:
         return Ready()  # The question is only about links, and each standby brings one.
     said: list[StageMessage] = [Failed("the process that checked the weights died")]
     exited = asyncio.Event()

@@ -14,7 +14,6 @@ from typing import Any
 from msgspec import Struct
 
 from ringserve.backends.footprint import Footprint
-from ringserve.backends.freshness import Look, View
 from ringserve.backends.interface import Layout, Pin, Token
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.tier import Direction
@@ -90,7 +89,7 @@ class SendBlocks(Struct, frozen=True, tag=True):
     """The index, number of blocks and layout of each."""
 
 
-Job = Launch | ReadAhead | Inspect | Look | MoveWeights | SendRows | SendBlocks
+Job = Launch | ReadAhead | Inspect | MoveWeights | SendRows | SendBlocks
 
 
 class Run(Struct, frozen=True, tag=0, array_like=True):
@@ -168,8 +167,6 @@ class Ready(Struct, frozen=True, tag=True, array_like=True):
     lacks: int = 0
     """How many blocks have no memory. If any, only probes may run before the first `Resize`."""
     tier: tuple[TierSize, Moved] = TierSize(), Moved()
-    view: View | None = None
-    """In the answer to `Look`."""
 
 
 class NotStarted(Struct, frozen=True, tag=True, array_like=True):

@@ -21,7 +21,6 @@ from pathlib import Path
 import msgspec
 from setproctitle import setproctitle
 
-from ringserve.backends.freshness import Look, view
 from ringserve.backends.interface import ModelError
 from ringserve.backends.pieces import lacks
 from ringserve.backends.registry import backend_named, footprint
@@ -108,7 +107,7 @@ def _last_word(channel: socket.socket) -> Iterator[None]:
 
 
 def _do_errand(
-    job: ReadAhead | Inspect | Look | MoveWeights | SendRows | SendBlocks,
+    job: ReadAhead | Inspect | MoveWeights | SendRows | SendBlocks,
     channel: socket.socket,
     shared: list[int],
 ) -> None:
@@ -118,9 +117,6 @@ def _do_errand(
     elif isinstance(job, Inspect):
         setproctitle("ringserve verify")
         channel.sendall(frame(_inspect(job)))
-    elif isinstance(job, Look):
-        setproctitle("ringserve verify")
-        channel.sendall(frame(Ready(view=view(job))))
     elif isinstance(job, MoveWeights):
         weights_helper.main(*shared)
     elif isinstance(job, SendBlocks):

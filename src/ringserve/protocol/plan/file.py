@@ -5,7 +5,6 @@ import os
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from datetime import UTC, datetime
-from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
@@ -40,8 +39,6 @@ from ringserve.system.errors import RingserveError
 MAX_FILE_CHARACTERS = 4_000_000
 log = logging.getLogger(__name__)
 
-Elsewhere = Callable[[Plan, Pin, Look], View]
-"""Has other machines compare a manifest with a model that this one cannot reach."""
 Earlier = Callable[[Plan], Release | None]
 """Gives what the cluster last loaded from this plan's source."""
 
@@ -174,7 +171,6 @@ def _check_fresh(
     given: Manifest,
     written: Plan,
     base: Path,
-    ask_others: Callable[[Look], View] | None,
 ) -> None:
     if not (inventory := given.pin.inventory):
         return
@@ -199,13 +195,6 @@ def _check_fresh(
         here = replace(look, model=folder)
         where = f"in {here.model} on this machine, "
     _refuse_stale(path, seen := view(here), where)
-    if seen.unread and ask_others:
-        deleted = View(changed={name: name for name in seen.missing})
-        _refuse_stale(path, seen := ask_others(look), of_a_copy=bool(where))
-        if seen.unheard:
-            log.warning("%s was not compared with any copy on %s", path, seen.unheard)
-        if seen.unread:
-            _refuse_stale(path, deleted, where)
     if seen.unread:
         log.warning("%s was not compared with the model: %s", path, seen.unread)
 
@@ -244,7 +233,6 @@ def private_url(path: Path) -> str:
 def read_plan(
     path: Path,
     manifest_path: Path | None = None,
-    elsewhere: Elsewhere | None = None,
     earlier: Earlier = lambda _: None,
 ) -> tuple[Plan, Pin]:
     """The model's digests come from the manifest if there is one, and else from its folder."""
@@ -260,8 +248,7 @@ def read_plan(
             return plan, model.pin
         model = _read_manifest(manifest_path, written)
         plan = _completed(document, written, model)
-        ask_others = partial(elsewhere, plan, model.pin) if elsewhere else None
-        _check_fresh(manifest_path, model, written, path.absolute().parent, ask_others)
+        _check_fresh(manifest_path, model, written, path.absolute().parent)
         return plan, model.pin
 
 
