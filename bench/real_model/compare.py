@@ -25,7 +25,7 @@ from systems import SYSTEMS
 
 from ringserve.backends.answer import Options
 from ringserve.backends.reference import Reference
-from ringserve.backends.registry import resolve_model
+from ringserve.weights.pinning import resolve_model
 
 DEFAULT_SYSTEMS = (
     "ringserve:3 ringserve:1 ringserve:3:torch llama.cpp:source:f32 llama.cpp:source:bf16 "

@@ -15,7 +15,7 @@ from ringserve.backends.llama.engine import Cache, cache_planes
 from ringserve.backends.llama.native_engine import NativeEngine, Operation
 from ringserve.backends.llama.torch_engine import TILE_ROWS
 from ringserve.backends.memory import empty_cache
-from ringserve.backends.registry import resolve_model
+from ringserve.weights.pinning import resolve_model
 
 PRODUCTS = [Operation.PRODUCT, Operation.ADD_PRODUCT, Operation.GATED_PRODUCT]
 

@@ -18,9 +18,9 @@ from pathlib import Path
 
 import httpx
 
-from ringserve.backends.registry import resolve_model
 from ringserve.proof.local import LocalCluster
 from ringserve.proof.plans import ring
+from ringserve.weights.pinning import resolve_model
 
 ROUNDS = 7
 TOKENS = 40

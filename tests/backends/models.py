@@ -14,8 +14,9 @@ from ringserve.backends.answer import Options
 from ringserve.backends.folder import INDEX, read_config
 from ringserve.backends.interface import ModelError
 from ringserve.backends.reference import sequence_table
-from ringserve.backends.registry import backend_for, resolve_model
+from ringserve.backends.registry import backend_for
 from ringserve.rows import blocks_for
+from ringserve.weights.pinning import resolve_model
 
 REAL_MODEL = "HuggingFaceTB/SmolLM2-135M-Instruct"
 TEMPLATE = (

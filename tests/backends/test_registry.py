@@ -11,11 +11,11 @@ from ringserve.backends.conformance import Conformance, ConformanceError
 from ringserve.backends.features import RULES
 from ringserve.backends.folder import WEIGHTS, open_tensors
 from ringserve.backends.interface import Backend, Layout, Pin
-from ringserve.backends.registry import resolve_model
 from ringserve.backends.stand_in import backend, layers, write_model
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.request import Ask
 from ringserve.host.stage import weights
+from ringserve.weights.pinning import resolve_model
 from tests.backends.plug_ins import OWN_MEMORY, install
 
 PLUG_IN = """

@@ -15,8 +15,7 @@ from huggingface_hub import constants
 from ringserve.backends.folder import INDEX, WEIGHTS, open_tensors
 from ringserve.backends.interface import ModelError
 from ringserve.backends.llama.backend import Llama
-from ringserve.backends.registry import resolve_model
-from ringserve.protocol.plan.file import outline_plan
+from ringserve.weights.pinning import outline_plan, resolve_model
 from tests.backends import mock_hub
 from tests.backends.models import tiny_model
 

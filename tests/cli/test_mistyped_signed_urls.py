@@ -2,7 +2,7 @@
 
 import pytest
 
-from ringserve.backends.remote import is_url
+from ringserve.protocol.plan.url import is_url
 
 RINGS = '[[rings]]\nname = "east"\nstages = [{ host = "h1", layers = "0-11" }]\n'
 

@@ -4,8 +4,8 @@ from ringserve.cli.status import render
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol.operator import LoadRow, NodeRow, Problem, RingRow, StageRow, Status
-from ringserve.protocol.plan.file import read_plan
 from ringserve.protocol.traffic import RecentTraffic
+from ringserve.weights.pinning import read_plan
 from tests.weights.sources import error_of_load, rot
 
 

@@ -10,7 +10,7 @@ from ringserve.backends.stand_in.weights import read_tensors
 from ringserve.proof.history import LoadCommand, now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
-from ringserve.protocol.plan.file import read_plan
+from ringserve.weights.pinning import read_plan
 from tests.faults.scenario import (
     BRISK,
     EAST,

@@ -5,7 +5,7 @@ from types import SimpleNamespace
 
 from ringserve.proof import drill
 from ringserve.proof.plans import ring, write_plan
-from ringserve.protocol.plan.file import read_plan
+from ringserve.weights.pinning import read_plan
 from tests.known.marks import given, known
 from tests.weights.conftest import no_cloud  # noqa: F401
 from tests.weights.sources import Web

@@ -7,8 +7,8 @@ from huggingface_hub import constants, hf_hub_download, model_info
 
 from ringserve.backends.pieces import MANIFEST
 from ringserve.proof.plans import ring, write_plan
-from ringserve.protocol.plan.file import make_manifest, read_plan
 from ringserve.protocol.plan.values import PlanError
+from ringserve.weights.pinning import make_manifest, read_plan
 from tests.backends import mock_hub
 from tests.backends.models import tiny_model
 from tests.known.marks import given, known

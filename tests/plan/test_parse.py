@@ -9,11 +9,12 @@ from hypothesis import strategies as st
 
 from ringserve.backends.stand_in import write_model
 from ringserve.protocol.plan.expand import ring_toml
-from ringserve.protocol.plan.file import MAX_FILE_CHARACTERS, read_plan
+from ringserve.protocol.plan.file import MAX_FILE_CHARACTERS
 from ringserve.protocol.plan.parse import check_depth, parse_plan, parse_toml
 from ringserve.protocol.plan.schema import Limits, Plan, Reload, Ring, Stage
 from ringserve.protocol.plan.values import NAME, PlanError
 from ringserve.rows import MAX_SESSIONS
+from ringserve.weights.pinning import read_plan
 
 CLEAN = """\
 name = "m"

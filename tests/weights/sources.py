@@ -17,11 +17,11 @@ from urllib.parse import unquote, urlsplit
 
 import pytest
 
-from ringserve.backends.remote import Source
 from ringserve.cli.changes import new_save
 from ringserve.cli.client import Client, RefusedError
 from ringserve.proof.local import wait_for
 from ringserve.protocol.operator import Saved, Settled, Wait
+from ringserve.weights.remote import Source
 from tests.faults.scenario import http_status
 
 ACCESS_KEY, SECRET_KEY = "test-access-key", "test-secret-0123456789"

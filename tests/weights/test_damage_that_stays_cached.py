@@ -6,8 +6,8 @@ import pytest
 
 from ringserve.backends.folder import CONFIG, INDEX
 from ringserve.proof.plans import ring, write_plan
-from ringserve.protocol.plan.file import read_plan
 from ringserve.protocol.plan.values import PlanError
+from ringserve.weights.pinning import read_plan
 from tests.backends.models import tiny_model
 from tests.weights.sources import ACCESS_KEY, SECRET_KEY, Web, by_content
 

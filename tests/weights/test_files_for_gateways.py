@@ -8,7 +8,7 @@ import pytest
 from ringserve.backends.pieces import MANIFEST
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
-from ringserve.protocol.plan.file import make_manifest
+from ringserve.weights.pinning import make_manifest
 from tests.backends.models import CALLING_TEMPLATES, tiny_model
 from tests.weights.sources import Web
 

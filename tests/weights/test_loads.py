@@ -9,7 +9,7 @@ from ringserve.backends.stand_in import write_model
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import send_signal, title
-from ringserve.protocol.plan.file import make_manifest
+from ringserve.weights.pinning import make_manifest
 from tests.faults.scenario import BRISK, KEYLESS, in_background
 from tests.weights.sources import Web, by_content, rot_unnoticed
 

@@ -29,12 +29,12 @@ from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
-from ringserve.protocol.plan.file import make_manifest
 from ringserve.protocol.weights import Route, Share, Shares
 from ringserve.weights.arrival import Arrival
 from ringserve.weights.choices import Choices, Search, Stored, Supplier, to_prune
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.messages import Setup
+from ringserve.weights.pinning import make_manifest
 from tests.backends.models import tiny_model
 from tests.faults.scenario import BRISK, in_background
 from tests.weights import couriers

@@ -16,18 +16,17 @@ from msgspec.structs import replace
 from obstore.store import S3Store
 from safetensors.numpy import load_file, save_file
 
-from ringserve.backends import download, remote
 from ringserve.backends.folder import WEIGHTS
-from ringserve.backends.freshness import Look, view
 from ringserve.backends.llama import checkpoint
 from ringserve.backends.pieces import MANIFEST
 from ringserve.backends.registry import backend_for
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.local import RINGSERVE
 from ringserve.proof.plans import ring, write_plan
-from ringserve.protocol.plan import manifest
-from ringserve.protocol.plan.file import make_manifest, read_plan
 from ringserve.protocol.plan.values import PlanError
+from ringserve.weights import download, manifest, remote
+from ringserve.weights.freshness import Look, view
+from ringserve.weights.pinning import make_manifest, read_plan
 from tests.backends import mock_hub
 from tests.backends.models import tiny_model
 from tests.weights.sources import ACCESS_KEY, SECRET_KEY, Web, by_content, rot, s3_server, streamed
@@ -615,7 +614,7 @@ def test_no_other_command_can_rewrite_a_download_before_it_is_pinned(
         return backend_for(folder)
 
     web.folder, tried = release(tmp_path / "v1"), []
-    monkeypatch.setattr("ringserve.protocol.plan.file.backend_for", try_meanwhile)
+    monkeypatch.setattr("ringserve.weights.pinning.backend_for", try_meanwhile)
     assert [read_plan(plan(web.url))[1].inventory.copy] == list(map(str, tried))
 
 

@@ -11,11 +11,11 @@ from obstore.store import S3Store
 
 from ringserve.backends.interface import ModelError
 from ringserve.backends.pieces import MANIFEST
-from ringserve.backends.remote import Source
 from ringserve.backends.stand_in import write_model
 from ringserve.proof.plans import ring, write_plan
-from ringserve.protocol.plan.file import make_manifest, private_url, read_plan
 from ringserve.protocol.plan.values import PlanError
+from ringserve.weights.pinning import make_manifest, private_url, read_plan
+from ringserve.weights.remote import Source
 from tests.certificates import certificate
 from tests.faults.scenario import completion
 from tests.weights.sources import SECRET_KEY, Web, by_content, s3_server, streamed

@@ -3,22 +3,19 @@
 import functools
 import importlib
 from collections.abc import Iterable, Mapping
-from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
 from msgspec import UNSET
 from msgspec.structs import replace
 
-from ringserve.backends import hub
-from ringserve.backends.download import download
 from ringserve.backends.features import RULES, Features
 from ringserve.backends.folder import CONFIG, check_rules, read_config
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import Array, Backend, Layout, ModelError, Pin, Slice, Tokenizer
 from ringserve.backends.llama import families
-from ringserve.backends.remote import Source, is_url
 
+NEEDS_EXTRA = 'install the llama or the torch extra: pip install ".[llama]"'
 ENTRY_POINTS = "ringserve.backends"
 """Other packages register a `Backend` class here, under each `model_type` that it serves."""
 
@@ -43,9 +40,13 @@ def backend_named(name: str) -> Backend:
         found = getattr(importlib.import_module(module), attribute)
         backend: Backend = found() if name in _BUILT_IN else adapted(found)
     except ImportError as error:
-        advice = f"; {hub.NEEDS_EXTRA}" if name in _BUILT_IN else ""
+        advice = f"; {NEEDS_EXTRA}" if name in _BUILT_IN else ""
         raise ModelError(f"the back end for {name!r} is missing: {error}{advice}") from error
     return backend
+
+
+def is_built_in(name: object) -> bool:
+    return str(name) in _BUILT_IN
 
 
 def backend_for(folder: Path) -> Backend:
@@ -76,26 +77,6 @@ def renewed(pin: Pin) -> Pin:
 
         return pins.renewed(pin)
     return replace(pin, rules=max(pin.rules, RULES))
-
-
-def resolve_model(
-    text: str, base: Path, patience_s: float = 0, held: ExitStack | None = None
-) -> Path:
-    """Return the absolute folder that a plan's `model` value means. It need not exist here.
-
-    A Hugging Face name or a URL is downloaded first. A URL's copy stays as it is while `held` is
-    open.
-    """
-    if is_url(text):
-        with ExitStack() as own:
-            return download(Source(text, patience_s), _needs_plug_in, held or own)
-    if hub.is_name(text, base):
-        return hub.download(text, base)
-    return (base / Path(text).expanduser()).resolve()
-
-
-def _needs_plug_in(folder: Path) -> bool:
-    return str(read_config(folder).get("model_type")) not in _BUILT_IN
 
 
 class _OwnMemory:

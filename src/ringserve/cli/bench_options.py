@@ -23,9 +23,10 @@ from ringserve.proof.bench.shape import SPARE, Shape, even_split, fleet_splits, 
 from ringserve.proof.bench.target import Setup
 from ringserve.proof.bench.trace import TraceTraffic
 from ringserve.proof.bench.weights import FAST, Shipment
-from ringserve.protocol.plan.file import read_file, read_plan
+from ringserve.protocol.plan.file import read_file
 from ringserve.protocol.plan.parse import parse_toml
 from ringserve.system.errors import RingserveError
+from ringserve.weights.pinning import read_plan
 
 TOKENS_PER_PROCESS = 5000
 """Tokens a second. One process can take several times as many, so this leaves it mostly idle."""

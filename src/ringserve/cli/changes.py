@@ -6,7 +6,6 @@ from pathlib import Path
 from typing import Literal, TypedDict
 
 from ringserve.backends.interface import Pin
-from ringserve.backends.uploads import Release
 from ringserve.cli import options
 from ringserve.cli.client import Client, RefusedError, whoami
 from ringserve.cli.terminal import listed, say, show_result
@@ -22,10 +21,11 @@ from ringserve.protocol.operator import (
     Wait,
 )
 from ringserve.protocol.plan.diff import on_running_hosts
-from ringserve.protocol.plan.file import read_plan
 from ringserve.protocol.plan.parse import DAY_S
 from ringserve.protocol.plan.schema import Plan
 from ringserve.system.errors import RingserveError
+from ringserve.weights.pinning import read_plan
+from ringserve.weights.uploads import Release
 
 MAX_REASON_CHARACTERS = 500
 

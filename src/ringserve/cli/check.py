@@ -16,11 +16,11 @@ from ringserve.protocol.cluster import SETTINGS_FILE
 from ringserve.protocol.control import Load
 from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostsChecked
 from ringserve.protocol.plan import diff
-from ringserve.protocol.plan.file import outline_plan
 from ringserve.protocol.plan.fit import Placed, check_fit
 from ringserve.protocol.plan.schema import Plan, Stage
 from ringserve.protocol.plan.values import PlanError
 from ringserve.system.errors import RingserveError
+from ringserve.weights.pinning import outline_plan
 
 MAX_ROWS = 24
 OVERLAP_FITS = 'Every host has the memory for strategy = "overlap", which has no outage.'

@@ -28,10 +28,10 @@ from ringserve.proof.processes import stages_on_this_machine
 from ringserve.proof.schedule import KINDS, Strike
 from ringserve.proof.traffic import Traffic
 from ringserve.proof.watch import Watch
-from ringserve.protocol.plan.file import read_plan
 from ringserve.system import store_url
 from ringserve.system.errors import OptionError, RingserveError
 from ringserve.usage.expiry import MIN_RETENTION_S, RETENTION_S
+from ringserve.weights.pinning import read_plan
 
 MERGED_SKEW_S = 0.25
 DRILL_S = 120

@@ -7,8 +7,8 @@ from msgspec.structs import replace
 from ringserve.cli import changes
 from ringserve.cli.client import Client
 from ringserve.protocol.operator import Amend, Saved
-from ringserve.protocol.plan.file import private_url
 from ringserve.system.errors import OptionError
+from ringserve.weights.pinning import private_url
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -4,9 +4,10 @@ import argparse
 from pathlib import Path
 
 from ringserve.protocol.plan.expand import expand, read_hosts, read_split, ring_toml
-from ringserve.protocol.plan.file import make_manifest, naming, read_file
+from ringserve.protocol.plan.file import naming, read_file
 from ringserve.protocol.plan.parse import parse_plan, parse_toml
 from ringserve.protocol.plan.values import PlanError
+from ringserve.weights.pinning import make_manifest
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

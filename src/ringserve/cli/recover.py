@@ -34,11 +34,11 @@ from ringserve.protocol.operator import (
     Status,
     Wait,
 )
-from ringserve.protocol.plan.file import private_url, read_plan
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.redial import dial_loader
 from ringserve.system.errors import OptionError, RingserveError
 from ringserve.system.sql import StoreError
+from ringserve.weights.pinning import private_url, read_plan
 
 NODES_S = 10.0
 """How long absent nodes are waited for, in case they are only starting."""

@@ -9,7 +9,6 @@ from pathlib import Path
 
 from ringserve.backends.interface import ModelError
 from ringserve.backends.reference import Reference
-from ringserve.backends.registry import resolve_model
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError, failed_answer
 from ringserve.gateway.api.ids import ID_BYTES, CompletionId, Endpoint
@@ -20,6 +19,7 @@ from ringserve.gateway.tenants import ANYONE
 from ringserve.gateway.writers import writer_for
 from ringserve.protocol.plan.schema import Limits
 from ringserve.system.errors import RingserveError
+from ringserve.weights.pinning import resolve_model
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

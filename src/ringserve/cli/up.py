@@ -26,11 +26,11 @@ from ringserve.loader.monitor import tokens
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.node import raise_file_limit
 from ringserve.protocol.operator import Status
-from ringserve.protocol.plan.file import read_plan
 from ringserve.protocol.plan.schema import Plan
 from ringserve.system import store_url
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import write_durably
+from ringserve.weights.pinning import read_plan
 
 STARTING_S = 5.0
 """For this long, a loader that does not answer yet is no news."""

@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.backends.remote import is_url
 from ringserve.head.schedule.costs import Cost
 from ringserve.loader import drains, loads, models, preflight, records, trials
 from ringserve.loader.assignments import slot_host
@@ -17,6 +16,7 @@ from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Done, HostMemory, HostsChecked, Progress
 from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.plan.url import is_url
 from ringserve.system.errors import RingserveError
 
 MAX_SLOWDOWN = 1000

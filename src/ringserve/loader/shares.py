@@ -13,7 +13,6 @@ from msgspec import UNSET
 from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory
-from ringserve.backends.remote import has_credentials
 from ringserve.loader import fetching, loads, staging
 from ringserve.loader.fleet import Node
 from ringserve.loader.intent import Target
@@ -23,6 +22,7 @@ from ringserve.loader.review import NAMES_SHOWN, Review, placement_s
 from ringserve.loader.state import State
 from ringserve.protocol.control import Load, RingState
 from ringserve.protocol.operator import Done, Prefetch, Progress
+from ringserve.protocol.plan.url import has_credentials
 from ringserve.protocol.signing import Signer
 from ringserve.protocol.weights import Route, Share, Shares
 from ringserve.system.errors import RingserveError

@@ -17,7 +17,7 @@ from enum import Enum, auto
 from typing import Literal, NamedTuple
 
 from ringserve.backends.inventory import Piece
-from ringserve.backends.remote import is_url
+from ringserve.protocol.plan.url import is_url
 from ringserve.protocol.weights import Route, Share
 
 FINAL_S = 3.0

@@ -15,9 +15,9 @@ from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Piece
 from ringserve.backends.pieces import HASHING_THREADS, has_more, read_range, stamps_in
 from ringserve.backends.registry import backend_named
-from ringserve.backends.remote import MissingError, Source, has_credentials
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import cause_of
+from ringserve.protocol.plan.url import has_credentials
 from ringserve.protocol.weights import Again, Chunk, Lack, Share, Supply, Want, Whole, chunk_bytes
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
@@ -26,6 +26,7 @@ from ringserve.weights.choices import Choices, Miss, Search, Supplier, in_order
 from ringserve.weights.depot import Depot, Place
 from ringserve.weights.peers import Peers
 from ringserve.weights.pipe import SILENT_S
+from ringserve.weights.remote import MissingError, Source
 from ringserve.weights.stock import Report
 from ringserve.weights.window import DownloadWindow
 

@@ -15,7 +15,6 @@ import msgspec
 from ringserve.backends.folder import has_arithmetic
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import renewed
-from ringserve.backends.remote import is_url
 from ringserve.cli.changes import new_save
 from ringserve.cli.client import Client, whoami
 from ringserve.cli.init import create_cluster
@@ -39,6 +38,7 @@ from ringserve.protocol.operator import (
 )
 from ringserve.protocol.plan.diff import same_model
 from ringserve.protocol.plan.schema import Limits, Plan
+from ringserve.protocol.plan.url import is_url
 from ringserve.system import store_url
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import StoreError

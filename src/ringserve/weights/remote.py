@@ -16,12 +16,13 @@ from contextlib import contextmanager, suppress
 from datetime import timedelta
 from functools import cache, partial
 from typing import Any, TypeVar
-from urllib.parse import SplitResult, unquote, urlsplit
+from urllib.parse import SplitResult, unquote
 
 from msgspec import Struct
 
 from ringserve.backends.folder import ChangedError
 from ringserve.backends.interface import ModelError
+from ringserve.protocol.plan.url import public, split_url
 from ringserve.system import clock
 
 MACHINE_ROLE = "RINGSERVE_MACHINE_ROLE"
@@ -84,44 +85,12 @@ class Version(Struct, frozen=True):
         return self.size == other.size and (self.etag == other.etag or not self.may_be_hash)
 
 
-def is_url(text: str) -> bool:
-    """One with a password or a query counts however mistyped, or an error would quote it."""
-    scheme = r"[A-Za-z][A-Za-z0-9+.-]*://"
-    password = r"(\w+(:/|//))?[^/:]+:[^/]*@"
-    query = r"(?![.~]*/[^/])[^?]*\?[^/=]+="  # Unless it starts as only a path does.
-    return bool(re.match(rf"\s*({scheme}|{password}|{query})", text))
-
-
-def public(model: str) -> str:
-    """A plan's `model` with no credentials."""
-    if not is_url(model):
-        return model
-    url = _split(model)
-    return f"{url.scheme}://{url.netloc.rpartition('@')[2]}{url.path.rstrip('/')}"
-
-
-def has_credentials(url: str) -> bool:
-    return bool(re.search(r"@|\?.", url))
-
-
-def _split(text: str) -> SplitResult:
-    with suppress(ValueError):
-        url = urlsplit(text)
-        # A bare / or ? in a password would put the rest of it where nothing hides it.
-        if url.hostname and url.port != 0 and "@" not in url.path + url.query + url.fragment:
-            return url
-    raise ModelError(
-        "the model's URL is malformed; start it with https://, s3:// or gs://, "
-        "and write /, ?, # and @ within a part as %XX"
-    )
-
-
 class Source:
     """The files under one URL. All but `stream` wait out an outage of up to `patience_s`."""
 
     def __init__(self, text: str, patience_s: float = 0, *, probing: bool = False) -> None:
         self.url = public(text)
-        url = _split(text)
+        url = split_url(text)
         self.is_bucket = url.scheme in _KEYS
         # A probe outlasts a brief outage, but does not repeat a request that has timed out.
         self._patience_s = 0.75 * PROBE_S if probing else patience_s

@@ -20,9 +20,9 @@ from pathlib import Path
 from ringserve.backends.folder import CONFIG, INDEX, WEIGHTS, lack_of_weights, read_index
 from ringserve.backends.interface import ModelError
 from ringserve.backends.pieces import HASHING_THREADS
-from ringserve.backends.remote import PROBE_S
+from ringserve.backends.registry import NEEDS_EXTRA
+from ringserve.weights.remote import PROBE_S
 
-NEEDS_EXTRA = 'install the llama or the torch extra: pip install ".[llama]"'
 _NAME = re.compile(r"(\w[\w.-]*)/\w[\w.-]*(@\S+)?", re.ASCII)
 _SMALL_FILES = ["*.json", "chat_template.jinja", "additional_chat_templates/*"]
 _NESTED = ["*/*.json"]

@@ -16,8 +16,6 @@ from typing import TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from ringserve.backends import hub
-from ringserve.backends.download import likely_etags, receipt_of
 from ringserve.backends.folder import (
     CONFIG,
     USUAL_FILES,
@@ -29,9 +27,12 @@ from ringserve.backends.folder import (
 from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Inventory
 from ringserve.backends.pieces import HASHING_THREADS, read_range
-from ringserve.backends.remote import MissingError, RefusedError, Source, Version, is_url
-from ringserve.backends.uploads import Written
+from ringserve.protocol.plan.url import is_url
 from ringserve.system.files import stamp
+from ringserve.weights import hub
+from ringserve.weights.download import likely_etags, receipt_of
+from ringserve.weights.remote import MissingError, RefusedError, Source, Version
+from ringserve.weights.uploads import Written
 
 K = TypeVar("K")
 T = TypeVar("T")

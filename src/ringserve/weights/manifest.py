@@ -7,9 +7,9 @@ from typing import Any, Literal
 
 import msgspec
 
-from ringserve.backends.freshness import Traits
 from ringserve.backends.interface import Pin
 from ringserve.protocol.plan.values import PlanError
+from ringserve.weights.freshness import Traits
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):

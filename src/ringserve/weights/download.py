@@ -22,7 +22,7 @@ from ringserve.backends.folder import CONFIG, INDEX, USUAL_FILES, WEIGHTS, Chang
 from ringserve.backends.interface import ModelError
 from ringserve.backends.inventory import Inventory
 from ringserve.backends.pieces import read_range
-from ringserve.backends.remote import MissingError, RefusedError, Source, Version
+from ringserve.weights.remote import MissingError, RefusedError, Source, Version
 
 UPLOAD_PART_BYTES = 8 << 20
 """The AWS tools upload in such parts, and S3 makes an ETag from the parts' hashes."""
