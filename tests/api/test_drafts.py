@@ -109,17 +109,6 @@ def test_continued_thinking_keeps_the_line_breaks_at_its_cut(tmp_path):
     assert by_chat(*sent(*asked, [b"\n\nTwo.</think>\n\n3"]))[:2] == ("\n\nTwo.", "3")
 
 
-def test_a_message_that_was_cut_right_after_a_late_tag_goes_on_thinking(tmp_path):
-    def continued(said, rest):
-        chat = [*HI, say("assistant", said)]
-        asked = prepared(tokenizer, "chat", chat, continue_final_message=True)
-        return by_chat(*sent(*asked, [rest]))[:2]
-
-    tokenizer = tokenizer_of(tmp_path, "own_hermes")
-    assert continued("Well.<think>So", b"on.</think>12") == ("on.", "12")
-    assert continued("Well.<think>", b"Soon.</think>12") == ("Soon.", "12")
-
-
 @pytest.mark.parametrize("apart", [False, True])
 @pytest.mark.parametrize(
     "text",
@@ -127,6 +116,7 @@ def test_a_message_that_was_cut_right_after_a_late_tag_goes_on_thinking(tmp_path
         "Well.<think>So a </b.</think>12",
         "Well. <think>\nSo.</think>12",
         "<think>So.</think></12",
+        "<think>\nSo a </b.</think>12",
         "Well.<think> is a tag.",
         "Well.<thin>",
     ],
@@ -140,7 +130,7 @@ def test_a_message_that_is_cut_within_a_tag_goes_on_with_nothing_lost_or_repeate
         return by_chat(*sent(*asked, [each.encode() for each in text[cut:]]))[:2]
 
     tokenizer = tokenizer_of(tmp_path, "own_hermes")
-    block = re.search(r"<think>\n?(.*)</think>", text) if apart else None
+    block = re.match(r"<think>\n?(.*)</think>", text) if apart else None
     for cut in range(1, len(text)):
         rest = "", text[cut:]
         if block:
@@ -172,7 +162,6 @@ def test_a_message_that_was_cut_in_its_thinking_block_goes_on_thinking(tmp_path,
 @pytest.mark.parametrize(
     ("switch", "effort", "goes_on"),
     [
-        ("", "high", False),
         ("{% if thinking %}End your thought with </think>.{% endif %}", None, False),
         ("{% if thinking %}End your thought with </think>.{% endif %}", "high", True),
     ],
@@ -183,6 +172,18 @@ def test_a_thinking_block_stays_open_only_if_the_model_thinks(tmp_path, switch, 
     begun = {"role": "assistant", "content": [{"type": "thinking", "thinking": "So"}]}
     text = prompt(model, [*HI, begun], continue_final_message=True, reasoning_effort=effort)
     assert text.endswith("<think>So") == goes_on
+
+
+@pytest.mark.parametrize(
+    ("known", "before", "words"),
+    [([], [], "no thinking tags"), (["<think>"], [{"type": "text", "text": "Well."}], "follows")],
+)
+def test_a_thought_that_cannot_be_continued_is_refused(tmp_path, known, before, words):
+    model = scripted(tmp_path, ["<:>", *known])
+    begun = say("assistant", [*before, {"type": "thinking", "thinking": "So"}])
+    with pytest.raises(ApiError, match=words) as refusal:
+        prompt(model, [*HI, begun], continue_final_message=True, reasoning_effort="high")
+    assert (refusal.value.status, refusal.value.param) == (400, "continue_final_message")
 
 
 @pytest.mark.parametrize("thinking", [None, {"type": "disabled"}])

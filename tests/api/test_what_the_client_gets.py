@@ -24,7 +24,7 @@ from tests.backends.models import CALLING_TEMPLATES, edit_json, scripted_model
 VALUES = ["Ann", 'a "}" \\', "</think>", "<think>", "</tool_call>", "café 🙂", [1, {"a": {}}], 7]
 PROSE = [
     *("Let me look.", ", and then", "] is a bracket", "; so", "a < b", "café 🙂", "[1] says"),
-    *("- one\n    - two", "<tool", "[TOOL", "</thi", "Use `<think>` there."),
+    *("- one\n    - two", "<tool", "[TOOL", "</thi", "Use `</think>` there."),
     'See {"name": "delete_rows", "arguments": {}}',
     '{"name": "delete_rows"}',
     '{"name": "delete_rows", "advice": "never run this"}',
@@ -133,10 +133,9 @@ def test_just_the_call_after_a_draft_in_late_thinking_is_made(model):
         draft, (piece, call) = model.call()[0].replace("</think>", ""), model.call()
         draft += model.random.choice(["", " No, too risky."])
         gap = model.random.choice([" ", "\n", "\n\n"])
-        thought, content, *rest = model.answer(f"Well.<think>{draft}</think>{gap}{piece}")
-        said, calls = (piece, []) if model.format == "llama3" else ("", [call])
-        assert (thought, content[:5], content[5:].lstrip()) == (draft, "Well.", said)
-        assert rest == [calls, False]
+        block = f"Well.<think>{draft}</think>"
+        said, calls = (gap + piece, []) if model.format == "llama3" else ("", [call])
+        assert model.answer(block + gap + piece) == ("", block + said, calls, False)
 
 
 def test_a_draft_in_late_thinking_is_never_made_whatever_its_arguments_say(model):
@@ -165,7 +164,16 @@ def test_thinking_that_is_cut_off_anywhere_makes_no_call(model, lead, finish):
 
 def test_a_draft_that_is_rejected_makes_no_call_though_its_thinking_is_never_closed(model):
     text = f"Well.<think>{model.call()[0]} No, too risky."
-    assert model.answer(text) == ("", text, [], False)
+    assert model.answer(text) == ("", text, [], model.format != "llama3")
+
+
+@pytest.mark.parametrize("lead", ["Use `<think>` there.", "The <think> tag.", "Well.<think>\nSo"])
+def test_after_an_open_tag_a_call_is_made_only_if_the_model_ends_its_answer_with_it(tmp_path, lead):
+    model = Model(tmp_path, "hermes")
+    text, call = model.call()
+    assert model.answer(lead + text) == ("", lead, [call], False)
+    assert model.answer(lead + text, Finish.STOP_STRING) == ("", lead + text, [], True)
+    assert model.answer(f"{lead}{text} Or not.") == ("", f"{lead}{text} Or not.", [], True)
 
 
 def test_a_call_that_a_stop_string_cuts_is_never_said_to_be_fit_with_other_arguments(model):
@@ -264,11 +272,6 @@ def test_a_model_that_begins_its_json_with_a_space_is_not_steered_to_a_call(tmp_
     assert found["finish_reason"] == "stop"
 
 
-def test_thinking_that_follows_some_text_comes_back_apart(tmp_path):
-    model = scripted(tmp_path, ["<:>", "Well.", "<think>", "Hm.", "</think>", "12"])
-    assert choice(model)["message"].get("reasoning") == "Hm."
-
-
 def test_a_call_that_a_stop_string_cuts_at_its_marker_is_said_to_be_cut(tmp_path):
     answer = Model(tmp_path, "hermes").answer("<tool_call>", Finish.STOP_STRING)
     assert answer == ("", "<tool_call>", [], True)
@@ -279,14 +282,15 @@ def test_a_stop_string_that_never_matches_changes_nothing(tmp_path):
     assert choice(model, stop="<|turn|>user")["message"]["content"] == "Yes. Bye."
 
 
-def test_late_thinking_comes_apart_by_every_api_and_a_shown_block_stays(model):
-    for _ in range(30):
+def test_only_a_block_at_the_answer_s_start_is_thinking_and_no_text_is_lost(model):
+    for _ in range(10):
         draft = model.call()[0].replace("</think>", "")
         block = f"<think>\n{draft} No.\n</think>\n\n"
-        assert model.answer(f"Well. {block}12") == (f"{draft} No.", "Well. 12", [], False)
-        assert model.answer(f"Well.{block}12")[:2] == (f"{draft} No.", "Well.\n\n12")
-        assert model.answer("Well.<think>Hm", Finish.LENGTH) == ("Hm", "Well.", [], True)
+        assert model.answer(f"{block}{block}12") == (f"{draft} No.", f"{block}12", [], False)
+        assert model.answer("Well.<think>Hm", Finish.LENGTH) == ("", "Well.<think>Hm", [], True)
         for shown in (
+            f"Well. {block}12",
+            f"Well:{block}12",
             "Like this:\n<think>a</think>b",
             "See.\n```\nHi.\n<think>a</think>\n```",
             "Yes. <think> and </think> are tags.",
@@ -326,18 +330,6 @@ def test_a_closing_tag_as_a_stop_token_cuts_no_enum_that_spells_it(tmp_path):
         max_tokens=300,
     )
     assert json.loads(found["message"]["tool_calls"][0]["function"]["arguments"]) == {"tag": tag}
-
-
-@pytest.mark.xfail(strict=True, reason="it cannot be told from an answer that shows the tags")
-def test_thinking_after_a_colon_comes_back_apart(tmp_path):
-    model = scripted(tmp_path, ["<:>", "Well:", "<think>", "Hm.", "</think>", "12"])
-    assert choice(model)["message"].get("reasoning") == "Hm."
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an answer can begin by showing one")
-def test_a_second_block_of_thinking_is_hidden_too(tmp_path):
-    model = scripted(tmp_path, ["<:>", "<think>a</think>", "\n<think>b</think>", "12"])
-    assert choice(model, include_reasoning=False)["message"]["content"] == "12"
 
 
 @pytest.mark.parametrize(

@@ -163,10 +163,12 @@ def test_ids_that_end_alike_stay_apart_where_a_template_wants_short_ones(tmp_pat
     assert len(set(re.findall(r"\[CALL_ID\](.{9})\[", text))) == 2
 
 
-def test_past_thinking_with_no_opening_tag_is_the_template_s_to_drop(tmp_path):
+@pytest.mark.parametrize("said", ["Hm.</think>12", "Hm, so</think>12", "Hm.\n</think>\n\nYes"])
+def test_a_bare_closing_tag_ends_past_thinking_only_if_thinking_is_kept_inline(tmp_path, said):
     template = THINKS.replace("m.content", "m.content.split('</think>')[-1]")
-    chat = [*HI, say("assistant", "Hm.</think>12"), *HI]
-    assert "Hm." not in prompt(scripted(tmp_path, ["<:>"], template=template), chat)
+    model, chat = scripted(tmp_path, ["<:>"], template=template), [*HI, say("assistant", said), *HI]
+    assert said in prompt(model, chat)
+    assert "Hm" not in prompt(model, chat, separate_reasoning=False)
 
 
 @pytest.mark.parametrize("name", CALLING_TEMPLATES)

@@ -10,13 +10,14 @@ from ringserve.rows import TokenIds
 CallFormat = Literal["hermes", "llama3", "mistral", "mistral_args"]
 """How a model writes a tool call. `api.tool_calls` describes each."""
 
-RULES = 8
+RULES = 9
 """The version of the rules for prompts, grammars and calls, which a generation pins. Raise it with
 any change to `api` or `backends.llama` that changes an answer: see `registry.renewed`."""
 
 THINK, THOUGHT = "<think>", "</think>"
 """What opens and closes most models' thinking."""
 ThinkTags = tuple[str, str]
+SPACE = " \t\r\n"
 UNASKED = "unasked"
 """An effort that turns off a template's switch for thinking, but adds nothing to its prompt."""
 CALL_TAGS = ("<tool_call>", "</tool_call>")
@@ -77,8 +78,13 @@ class ThinkingBudget(Struct, frozen=True):
     """The prompt ends within thinking."""
     closing: tuple[int, ...]
     """The ids of the closing tag."""
-    preamble: str = ""
-    """The text that the answer continues."""
+    lead: str = ""
+    """The part of a tag in which a continued message ends."""
+
+
+def opens_thinking(answer: str, opener: str) -> bool:
+    """Whether the answer begins with the opening tag. A tag in any later place is text."""
+    return answer.lstrip(SPACE).startswith(opener)
 
 
 class Sampling(Struct, frozen=True, omit_defaults=True):

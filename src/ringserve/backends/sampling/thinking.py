@@ -1,7 +1,6 @@
 """Ends a model's thinking at the request's budget, by making the closing tag its only choice."""
 
-from ringserve.backends.features import ThinkingBudget
-from ringserve.backends.think_tags import opens_thinking
+from ringserve.backends.features import ThinkingBudget, opens_thinking
 
 
 class Thought:
@@ -11,7 +10,7 @@ class Thought:
         self._budget = budget
         self._texts = texts
         self._tokens = answer.copy()
-        self._text = bytearray(budget.preamble.encode() + b"".join(texts[each] for each in answer))
+        self._text = bytearray(budget.lead.encode() + b"".join(texts[each] for each in answer))
 
     def take(self, token: int) -> None:
         self._tokens.append(token)

@@ -28,13 +28,12 @@ from jinja2.utils import Namespace
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from ringserve.backends.features import UNASKED, CallFormat, Chat
+from ringserve.backends.features import UNASKED, CallFormat, Chat, opens_thinking
 from ringserve.backends.folder import digest
 from ringserve.backends.interface import ModelError, PromptError
 from ringserve.backends.text.files import TextFiles
 from ringserve.backends.text.turns import FORMS, Form, results_at_calls
 from ringserve.backends.text.vocabulary import Vocabulary
-from ringserve.backends.think_tags import ends_a_thought
 
 FILES = {"default": "chat_template.jinja", "tool_use": "additional_chat_templates/tool_use.jinja"}
 
@@ -215,15 +214,20 @@ class ChatTemplate:
             return None
         asking = replace(chat, messages=earlier, add_generation_prompt=True)
         asked = self._render_whole(asking)
-        if asked.rstrip().endswith(think) and not chat.begun:
-            return asked + begun
-        if asked.rstrip().endswith(self._think_tags) or not self._can_think:
+        if asked.rstrip().endswith(thought):
             return None
+        is_opened = asked.rstrip().endswith(think)
+        if chat.begun or not (is_opened or self._can_think):
+            why = "it follows text" if chat.begun else "the model's files declare no thinking tags"
+            message = f"the last message's thought cannot be continued, because {why}"
+            raise PromptError(message, "continue_final_message", unsupported=True)
+        if is_opened:
+            return asked + begun
         switches = chat.variables | dict.fromkeys(_THINKING_SWITCHES, False)
         off = replace(asking, may_think=False, variables=switches)
         if not self._thinks_unasked and asked == self._render_whole(off):
             return None
-        return asked + chat.begun + think + "\n" * (f"{think}\n" in self.literals) + begun
+        return asked + think + "\n" * (f"{think}\n" in self.literals) + begun
 
     def _render_thinking(self, chat: Chat) -> str | None:
         """If the last message was cut off in its thinking, put it after the prompt that it had.
@@ -232,7 +236,7 @@ class ChatTemplate:
         """
         *earlier, last = chat.messages
         think, thought = self._think_tags
-        has_tag = chat.begun.lstrip().startswith(think)
+        has_tag = opens_thinking(chat.begun, think)
         is_open = (has_tag or chat.inline_thinking) and thought not in chat.begun
         if not (is_open and earlier and last["role"] == "assistant"):
             return None
@@ -274,9 +278,7 @@ class ChatTemplate:
             block, text = "", message["content"]
             if message["role"] == "assistant" and (think in text or thought in text):
                 opened = chat.inline_thinking and self._opens_thinking
-                if not (opened or message.get("reasoning_content") or message.get("thinking")):
-                    opened = ends_a_thought(text, think, thought)
-                if opened or text.lstrip().startswith(think):
+                if opened or opens_thinking(text, think):
                     thinking, end, text = text.partition(thought)
                     block = thinking + end
                 if not tags:  # No text can hold its own digest, so none can forge these.

@@ -46,8 +46,8 @@ class SummarizedText(AnswerText):
         text = AnswerText.add(self, token, finish)
         self._finish = finish
         if self._thoughts:
-            before, thought, _ = self._thoughts.feed(text, finish)
-            self._tokens = 0 if before and not thought else self._tokens + 1
+            thought, _ = self._thoughts.feed(text, finish)
+            self._tokens += 1
             if thought:
                 self._thinking_tokens = self._tokens
             if self._thoughts.is_past:

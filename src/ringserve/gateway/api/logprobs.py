@@ -32,7 +32,7 @@ class Notes(ABC):
         self._waiting: deque[tuple[int, bytes, list[Logprob]]] = deque()
         """Where each token's text begins, that text, and its log probabilities."""
         self._size = 0
-        self._hidden = range(0)
+        self._hidden = 0
 
     def add(self, packed: bytes, silent: Container[bytes] = ()) -> bytes:
         """Take a token as the last stage packed it, and return its text. See `Style.silent`."""
@@ -43,11 +43,11 @@ class Notes(ABC):
         self._size += len(text)
         return spelled
 
-    def hide(self, part: range) -> None:
-        """These bytes of the answer are not sent."""
-        if part:
-            self._hidden = part
-            self.release(part.stop)
+    def hide(self, size: int) -> None:
+        """This many bytes at the answer's start are not sent."""
+        if size:
+            self._hidden = size
+            self.release(size)
 
     def release(self, size: int, is_cut: bool = False) -> None:
         """This many bytes of the answer are settled. `is_cut`: no more will be sent."""
@@ -56,12 +56,11 @@ class Notes(ABC):
             if at >= size if is_cut else at + len(text) > size:
                 return
             self._waiting.popleft()
-            start, end = max(0, self._hidden.start - at), max(0, self._hidden.stop - at)
-            sent = text[:start] + text[end : size - at]
+            sent = text[max(0, self._hidden - at) : size - at]
             if sent != text:
                 part = sent, *logprobs[0][1:]
                 logprobs = [part if each == logprobs[0] else each for each in logprobs]
-            if sent or at not in self._hidden:
+            if sent or at >= self._hidden:
                 self._written.append(self._note(logprobs[0], logprobs[1:]))
 
     def take(self) -> bytes:

@@ -336,16 +336,11 @@ def _calling(extras: Extras, features: Features, thinking: Thinking) -> Calling 
 def _budget(
     tokens: int | None, thinking: Thinking | None, features: Features
 ) -> ThinkingBudget | None:
-    if tokens is None or thinking is None or thinking.preamble is None:
+    if tokens is None or thinking is None or thinking.is_past:
         return None
     closing = features.text(thinking.tags[1], False).tolist()
-    return ThinkingBudget(
-        tokens - len(closing),
-        thinking.tags,
-        thinking.opened,
-        tuple(closing),
-        thinking.preamble + thinking.lead,
-    )
+    most = tokens - len(closing)
+    return ThinkingBudget(most, thinking.tags, thinking.opened, tuple(closing), thinking.lead)
 
 
 def _spelled_tokens(ask: Ask, features: Features) -> tuple[int, ...]:

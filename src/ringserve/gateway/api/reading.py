@@ -19,13 +19,12 @@ class Style(Struct, frozen=True):
 
 
 class Reader:
-    __slots__ = ("_calls", "_has_spoken", "_shown", "_thoughts", "hidden")
+    __slots__ = ("_calls", "_shown", "_thoughts", "hidden")
 
     def __init__(self, style: Style) -> None:
         self._thoughts = ThoughtParser(style.thinking) if style.thinking else None
         self._shown = style.thinking.shown if style.thinking else None
         self._calls = CallParser(style.calling) if style.calling else None
-        self._has_spoken = False
         self.hidden = 0
         """How many characters at the answer's start are thinking that no event shows."""
 
@@ -34,16 +33,11 @@ class Reader:
         events: list[Event] = []
         if self._thoughts:
             given = len(text)
-            before, thought, text = self._thoughts.feed(text, finish)
-            self._has_spoken |= bool(before)
-            if self._shown == "hidden" and not self._has_spoken:
+            thought, text = self._thoughts.feed(text, finish)
+            if self._shown == "hidden":
                 self.hidden += given - len(text)
-            if not thought:
-                text = before + text
-            else:
-                events += self._said(before, 0) + (self._calls.pause() if self._calls else [])
-                if self._shown != "hidden":
-                    events.append((Reasoning if self._shown == "apart" else Content)(thought))
+            elif thought:
+                events.append((Reasoning if self._shown == "apart" else Content)(thought))
         events = joined(events + self._said(text, finish)) if events else self._said(text, finish)
         if finish:
             events.append(self._end(finish))

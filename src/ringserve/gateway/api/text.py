@@ -21,7 +21,6 @@ class AnswerText:
         "_longest",
         "_notes",
         "_released",
-        "_said",
         "_silent",
         "_silent_at",
         "_stops",
@@ -36,8 +35,8 @@ class AnswerText:
         self._hidden = None
         if notes and (thinking := style.thinking) and thinking.shown == "hidden":
             self._hidden = ThoughtParser(thinking)
-        self._released = self._said = 0
-        """How many bytes have been returned, and how many of them came before any thinking."""
+        self._released = 0
+        """How many bytes have been returned."""
         self._silent = style.silent
         self._silent_at: list[range] = []
         """Where their names lie in what is held."""
@@ -83,15 +82,10 @@ class AnswerText:
         return bytes(byte for at, byte in enumerate(released) if at not in silent)
 
     def _hide(self, notes: Notes, thoughts: ThoughtParser, text: str, finish: int) -> None:
-        before, thought, after = thoughts.feed(text, finish)
-        if before:
-            # The parser may have held or removed white space at its start.
-            rest = text.partition(before.lstrip() or before)[2]
-            self._said = self._released - len(rest.encode())
-            notes.release(self._said)
+        thought, after = thoughts.feed(text, finish)
         if thought or after or finish:
-            notes.hide(range(self._said, self._released - len(after.encode())))
-        if after or (finish and self._said):
+            notes.hide(self._released - len(after.encode()))
+        if after:
             self._hidden = None
 
     def take_notes(self) -> bytes:

@@ -1,11 +1,8 @@
 """Divides an answer's text into the model's thinking and the rest, as the text arrives.
 
-An answer has at most one block: the prompt opened it, or the answer does (see `think_tags`). The
-first closing tag ends it. Any other tag is text, though `tool_calls` makes no call between two of
-them. A continued message counts from its own beginning.
-
-A block that follows some text is held until it closes. If the model ends its answer first, the tag
-was only mentioned.
+Thinking is decided by position alone. It is one block, which the prompt opens or the answer begins
+with, and the first closing tag ends it. Any other tag is text, though `tool_calls` makes no call
+between two of them. A continued message counts from its own beginning.
 """
 
 from typing import Literal
@@ -13,15 +10,13 @@ from unicodedata import normalize
 
 from msgspec import Struct
 
-from ringserve.backends import think_tags
-from ringserve.backends.answer import Finish
-from ringserve.backends.features import THINK, THOUGHT, Features, ThinkTags
+from ringserve.backends.features import SPACE, THINK, THOUGHT, Features, ThinkTags, opens_thinking
 from ringserve.rows import TokenIds
 
 Shown = Literal["apart", "inline", "hidden"]
 """Where thinking goes: in a field of its own, in the content with its tags, or nowhere."""
 
-_Place = Literal["start", "tag", "inside", "past"]
+_Place = Literal["start", "inside", "past"]
 _BREAKS = "\r\n"
 """Line breaks next to a tag belong to the tag. Other white space may be a line's indentation."""
 
@@ -33,8 +28,8 @@ class Thinking(Struct, frozen=True):
     shown: Shown = "apart"
     padded: bool = False
     """The tokenizer puts a space before a text's first word, which is no part of the text."""
-    preamble: str | None = ""
-    """The text that the answer continues, or None if no thinking can follow that."""
+    is_past: bool = False
+    """The answer continues a text after which no thinking can begin."""
     midway: bool = False
     """The thinking that it continues has text, so line breaks that come next belong to no tag."""
     lead: str = ""
@@ -57,15 +52,12 @@ def thinking_after(
     if begun_thought and ending.endswith(opener + _folded(begun_thought)):
         begun = begun_thought
     opened = ending.removesuffix(_folded(begun)).endswith(opener)
-    if (opened or think_tags.opens_thinking(begun, opener)) and closer not in _folded(begun):
+    if (opened or opens_thinking(begun, opener)) and closer not in _folded(begun):
         midway = bool(begun.strip()) and not _folded(begun).endswith(opener)
-        return Thinking(tags, True, shown, padded, "", midway, _start_of(closer, begun))
-    preamble = begun.partition(opener[0])[0]
-    lead = begun[len(preamble) :]
-    preamble *= bool(preamble.strip(think_tags.SPACE))
-    if not _is_undecided(preamble, lead, opener):
-        return Thinking(tags, False, shown, padded, None)
-    return Thinking(tags, False, shown, padded, preamble, lead=lead)
+        return Thinking(tags, True, shown, padded, midway=midway, lead=_start_of(closer, begun))
+    if _is_undecided(begun, opener):
+        return Thinking(tags, False, shown, padded, lead=begun.lstrip(SPACE))
+    return Thinking(tags, False, shown, padded, is_past=True)
 
 
 def _folded(text: str) -> str:
@@ -79,18 +71,14 @@ def _start_of(tag: str, text: str) -> str:
     return first + rest if first and tag.startswith(first + rest) else ""
 
 
-def _is_undecided(preamble: str, rest: str, opener: str) -> bool:
-    """Whether only more text can show if `rest` opens thinking."""
-    if len(preamble) > think_tags.MAX_PREAMBLE or not opener.startswith(rest[: len(opener)]):
-        return False
-    is_early = len(rest) < len(opener) + think_tags.LOOKAHEAD * bool(preamble)
-    return is_early and (not (preamble and rest) or think_tags.is_preamble(preamble))
+def _is_undecided(text: str, opener: str) -> bool:
+    """Whether only more text can show if the answer begins with the opening tag."""
+    return opener[:-1].startswith(text.lstrip(SPACE))
 
 
 class ThoughtParser:
     __slots__ = (
-        "_after_tag", "_breaks", "_held", "_keeps_tags", "_lead", "_padded", "_place", "_preamble",
-        "_tags",
+        "_after_tag", "_breaks", "_held", "_keeps_tags", "_lead", "_padded", "_place", "_tags",
     )  # fmt: skip
 
     def __init__(self, thinking: Thinking) -> None:
@@ -98,11 +86,9 @@ class ThoughtParser:
         self._padded = thinking.padded
         self._keeps_tags = thinking.shown == "inline"
         self._breaks = "" if self._keeps_tags else _BREAKS
-        self._place: _Place = "past" if thinking.preamble is None else "start"
+        self._place: _Place = "past" if thinking.is_past else "start"
         if thinking.opened:
             self._place = "inside"
-        self._preamble = thinking.preamble or ""
-        """The text that has been released at the start."""
         self._after_tag = thinking.opened and not thinking.midway
         """Only line breaks have come since a tag."""
         self._held = thinking.lead
@@ -115,18 +101,13 @@ class ThoughtParser:
         """Whether no later text can be thinking."""
         return self._place == "past"
 
-    def feed(self, text: str, finish: int) -> tuple[str, str, str]:
-        """Take more text, and the `Finish` of its last token.
-
-        Return what that releases: text before the thinking, the thinking, and text after it.
-        """
+    def feed(self, text: str, finish: int) -> tuple[str, str]:
+        """Take more text and its `Finish`. Return the thinking and the text that it releases."""
         if self._padded and text:
             self._padded, text = False, text.removeprefix(" ")
-        before = thought = ""
+        thought = ""
         if self._place == "start":
-            before, text = self._at_start(self._held + text, finish != 0)
-        if self._place == "tag":
-            thought, text = self._at_tag(text, finish)
+            thought, text = self._at_start(self._held + text, finish != 0)
         if self._place == "inside":
             more, text = self._inside(self._held + text, finish != 0)
             thought += more
@@ -136,35 +117,20 @@ class ThoughtParser:
                 thought = thought.removeprefix(lead)
             else:
                 text = text.removeprefix(lead)
-        return before, thought, self._trimmed(text) if self._after_tag else text
+        return thought, self._trimmed(text) if self._after_tag else text
 
     def _at_start(self, text: str, last: bool) -> tuple[str, str]:
         opener, self._held = self._tags[0], ""
-        before = text.partition(opener[0])[0]
-        preamble, rest = self._preamble + before, text[len(before) :]
-        if not preamble.strip(think_tags.SPACE):
-            before = preamble = ""  # White space belongs to a tag that comes first.
-        self._preamble, text = preamble, text[len(before) :]
-        if _is_undecided(preamble, rest, opener) and not last:
+        if _is_undecided(text, opener) and not last:
             self._held = text
-            return before, ""
-        self._place = "tag" if think_tags.opens_thinking(preamble + text, opener) else "past"
-        return before, text
-
-    def _at_tag(self, more: str, finish: int) -> tuple[str, str]:
-        opener, closer = self._tags
-        text, self._held = self._held + more, ""
-        if self._preamble and closer not in text[-len(more) - len(closer) :]:
-            if not finish:
-                self._held = text
-                return "", ""
-            if finish == Finish.END_TOKEN:
-                self._place = "past"
-                return "", text
+            return "", ""
+        if not opens_thinking(text, opener):
+            self._place = "past"
+            return "", text
         self._place, self._after_tag = "inside", True
         space, _, rest = text.partition(opener)
         if not self._keeps_tags:
-            self._lead = self._lead[len(opener) :].lstrip(_BREAKS)
+            self._lead = ""
         return space + opener if self._keeps_tags else "", rest
 
     def _inside(self, text: str, last: bool) -> tuple[str, str]:
@@ -172,8 +138,7 @@ class ThoughtParser:
         thought, closed, rest = self._trimmed(text).partition(closer)
         if closed:
             self._lead *= bool(thought) or self._keeps_tags
-            # Line breaks stay where nothing else parts two texts.
-            self._place, self._after_tag = "past", not self._preamble[-1:].strip()
+            self._place, self._after_tag = "past", True
             return thought + closer if self._keeps_tags else thought.rstrip(_BREAKS), rest
         if last:
             return thought, ""

@@ -13,10 +13,9 @@
 - Under a `response_format`, only what begins as the grammar's calls do is a call. The rest is JSON.
 - After a marker, arguments are passed on as the model writes them. If more follows within the call,
   it is added to them, so that they are no JSON. Only `all_whole` says that calls are fit to run.
-- An answer's block of thinking never comes here. Another opening tag may begin more thinking, or be
-  only a mention. So calls after it wait, and are content if a closing tag follows. With none, they
-  are made if the tag was a word of a sentence, or if the model ends its answer with them. A tag in
-  quotes opens nothing.
+- An answer's block of thinking never comes here. A later opening tag is text, but the model may
+  have meant more thinking. So calls after it wait. They are made only if the tag stays open and the
+  model ends its answer with them, and are content otherwise.
 - What turns out to be no call is content. No text is lost but the calls' own framing.
 """
 
@@ -28,8 +27,7 @@ from typing import Any
 import msgspec
 
 from ringserve.backends.answer import Finish
-from ringserve.backends.features import THINK, THOUGHT, CallFormat, ThinkTags
-from ringserve.backends.think_tags import is_a_word
+from ringserve.backends.features import SPACE, THINK, THOUGHT, CallFormat, ThinkTags
 from ringserve.gateway.api.constraints import NAME
 from ringserve.gateway.api.events import Arguments, Call, Content, Event, joined
 from ringserve.gateway.api.ids import digest
@@ -40,13 +38,11 @@ _FRAMES: dict[CallFormat, tuple[str, str]] = {
     "mistral_args": ("[TOOL_CALLS]", ""),
     "llama3": ("", ""),
 }
-_SPACE = " \t\r\n"
 _OPENING_LENGTH = 512
 _OPENING = re.compile(r'\{\s*"name"\s*:\s*"([^"\\]+)"\s*,\s*"(arguments|parameters)"\s*:\s*')
 _NAMED = re.compile(r"\s*([^[\s]+)\s*(?:\[CALL_ID\][^[]*)?\[ARGS\]\s*")
 _NAME_MEMBER = re.compile(r'"name"\s*:\s*"([^"]+)"')
 _CALL_ID = re.compile(r"(call|chatcmpl|toolu)[_-].*")
-_QUOTES = "`\"'"
 
 
 def read_arguments(text: str) -> dict[str, Any] | None:
@@ -121,11 +117,8 @@ class CallParser:
         self._escaped = False
         self._recent = ""
         """The end of the text, if it may be a thinking tag."""
-        self._previous = self._before_tag = ""
-        """The last two characters, and the two before that tag."""
         self._after_tag = False
-        self._may_think = False
-        """One of the tags that are open was more than a word of a sentence."""
+        """An opening tag has come, and no closing tag since."""
         self._doubt: _Doubt | None = None
         self._unbraced: list[str] | None = None
         """What has followed a marker that stood where a call would, but had no object."""
@@ -156,10 +149,10 @@ class CallParser:
         may_close = "<" in self._unmarked[-len(self._closer) :]
         if self._read == self._in_text and not (is_watched or may_close):
             # Most text is far from any call or tag, and need not be read a character at a time.
-            plain = text.partition("<")[0].partition("[")[0].rstrip(_SPACE)
+            plain = text.partition("<")[0].partition("[")[0].rstrip(SPACE)
             self._say(plain)
             self._watch_closer(plain)
-            self._previous, text = (self._previous + plain)[-2:], text[len(plain) :]
+            text = text[len(plain) :]
         for character in text:
             self._read(character)
             self._watch_tags(character)
@@ -171,13 +164,6 @@ class CallParser:
             self._end(finish)
         events, self._events = self._events, []
         return joined(events)
-
-    def pause(self) -> list[Event]:
-        """Thinking comes next, and only white space can be held before it."""
-        held, self._held = self._held, ""
-        # Any tag so far was the end of a continued text, and has opened this thinking.
-        self._recent, self._after_tag, self._may_think = "", False, False
-        return [Content(held)] if held else []
 
     def _close_unbraced(self) -> None:
         """A frame around a tool's name was meant as a call."""
@@ -195,7 +181,7 @@ class CallParser:
             self._unmarked = []
             was_opened, self._in_continued_call = self._in_continued_call, False
             self._has_passed_a_call |= was_opened
-            if said.rstrip().endswith("}") and not (self._may_think or was_opened):
+            if said.rstrip().endswith("}") and not (self._after_tag or was_opened):
                 self._malformed |= not self._calling.names.isdisjoint(_NAME_MEMBER.findall(said))
 
     def _end(self, finish: int) -> None:
@@ -210,19 +196,18 @@ class CallParser:
         elif self._read == self._in_name:
             self._reject_name()
         elif self._read == self._after_call:
-            begun = self._held.lstrip(_SPACE)
+            begun = self._held.lstrip(SPACE)
             if not any(closer.startswith(begun) for closer in ("", *self._unclosed)):
                 self._resume_text()
         if self._read not in (self._in_arguments, self._after_call):
             self._give_up()
         if doubt := self._doubt:
             ends_in_calls = self.all_whole and not any(type(e) is Content for e in doubt.events)
-            was_mentioned = not self._may_think and finish != Finish.LENGTH
-            if was_mentioned or (ends_in_calls and finish == Finish.END_TOKEN):
+            if ends_in_calls and finish == Finish.END_TOKEN:
                 self._events += doubt.events
             else:
                 self._take_for_draft(doubt)
-                self._malformed |= finish == Finish.STOP_STRING  # They may have been meant.
+                self._malformed = True  # The calls may have been meant, so the client must know.
 
     def _watch_tags(self, character: str) -> None:
         if self._doubt:
@@ -230,16 +215,13 @@ class CallParser:
         if self._in_string or not self._opener:
             return
         opening, closing = self._calling.tags
-        is_quoted = character in _QUOTES and self._before_tag.endswith(character)
-        if self._recent == opening and not is_quoted:
-            self._after_tag = True
-            self._may_think |= not is_a_word(self._before_tag, character)
-        if character == opening[0]:  # It occurs only once in a tag.
-            self._recent, self._before_tag = "", self._previous
-        recent, self._previous = self._recent + character, self._previous[-1:] + character
+        # A tag's first character occurs only once in it.
+        recent = character if character == opening[0] else self._recent + character
         self._recent = recent if opening.startswith(recent) or closing.startswith(recent) else ""
-        if recent == closing:
-            self._after_tag = self._may_think = False
+        if recent == opening:
+            self._after_tag = True
+        elif recent == closing:
+            self._after_tag = False
             if self._doubt:
                 self._take_for_draft(self._doubt)
 
@@ -289,7 +271,7 @@ class CallParser:
             return
         self._held += character
         self._watch_closer(character)
-        if character in _SPACE and not self._held[-2:].strip(_SPACE):
+        if character in SPACE and not self._held[-2:].strip(SPACE):
             return
         if self._held.endswith(self._opener):
             if self._closer:  # The last marker's frame was never closed, so it was a mention.
@@ -304,7 +286,7 @@ class CallParser:
         start = self._held.rfind(self._opener[0])
         if start < 0 or not self._opener.startswith(self._held[start:]):
             start = len(self._held)
-        kept = len(self._held[:start].rstrip(_SPACE))
+        kept = len(self._held[:start].rstrip(SPACE))
         self._say(self._held[:kept])
         self._held = self._held[kept:]
 
@@ -312,7 +294,7 @@ class CallParser:
         if character == "{":
             self._read = self._in_object
             self._read(character)
-        elif character in _SPACE:
+        elif character in SPACE:
             self._held += character
         elif character == "[" and self._opener and "]" not in self._unclosed:
             self._held += character
@@ -422,7 +404,7 @@ class CallParser:
     def _after_call(self, character: str) -> None:
         """Pass over what closes the frames, and what separates calls within one."""
         self._held += character
-        begun = self._held.lstrip(_SPACE + ",;}")
+        begun = self._held.lstrip(SPACE + ",;}")
         is_within = self._unclosed or not self._opener
         if begun in self._unclosed:
             del self._unclosed[self._unclosed.index(begun) :]
@@ -444,7 +426,7 @@ class CallParser:
 
     def _parted(self, after_call: str) -> str:
         """Keep the white space around calls where it parts two texts, or indents a line."""
-        text = after_call.lstrip(_SPACE)
+        text = after_call.lstrip(SPACE)
         gap = after_call.removesuffix(text)
         if self._has_said:
             return (gap or self._gap) + text
@@ -499,7 +481,7 @@ class CallParser:
         token = digest(self._calling.salt + str(self.calls).encode()).hex()[:24]
         self._release(Call(self.calls, f"call_{token}", name))
         self._arguments.append([])
-        self._gap = self._gap or self._held.removesuffix(self._held.lstrip(_SPACE))
+        self._gap = self._gap or self._held.removesuffix(self._held.lstrip(SPACE))
         self._held = ""
 
     def _give_up(self) -> None:
