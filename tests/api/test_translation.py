@@ -11,102 +11,14 @@ from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import tokenize
 from ringserve.gateway.api.tokenize import JOBS
 from ringserve.gateway.conversation import answer_key, recognise
+from tests.api.bodies import BODIES, CHAT, ONLY_F, TOOL, said, text
 from tests.api.turns import scripted
 from tests.backends.models import CALLING_TEMPLATES
 
-SCHEMA = {"type": "object", "properties": {"city": {"type": "string"}}}
-FUNCTION = {"name": "f", "description": "Weather", "parameters": SCHEMA, "strict": True}
-TOOL = {"name": "f", "description": "Weather", "input_schema": SCHEMA, "strict": True}
-OSLO = '{"city": "Oslo"}'
 SETTINGS = {"model": "m", "temperature": 0.5, "top_p": 0.9, "top_k": 3, "seed": 7, "stream": True}
 SMALLEST = {
     "responses": {"input": "Hi"},
     "messages": {"messages": [{"role": "user", "content": "Hi"}], "max_tokens": 9},
-}
-
-
-def text(words, kind="text"):
-    return {"type": kind, "text": words}
-
-
-def said(role, *content):
-    return {"role": role, "content": list(content)}
-
-
-CHAT = {
-    "messages": [
-        said("system", text("Be brief.")),
-        said("user", text("Weather?"), text("In Oslo.")),
-        said("assistant", text("Let me see."))
-        | {
-            "reasoning_content": "Hm.",
-            "tool_calls": [{"id": n, "function": {"name": "f", "arguments": OSLO}} for n in "ab"],
-        },
-        {"role": "tool", "tool_call_id": "a", "content": "Rain"},
-        {"role": "tool", "tool_call_id": "b", "content": "Snow"},
-        said("user", text("Which?")),
-    ],
-    "tools": [{"type": "function", "function": FUNCTION}],
-    "tool_choice": "auto",
-    "parallel_tool_calls": False,
-    "response_format": {"type": "json_schema", "json_schema": {"schema": SCHEMA}},
-    "reasoning_effort": "high",
-    "max_tokens": 9,
-    "stop": ["END"],
-}
-BODIES = {
-    "responses": {
-        "instructions": "Be brief.",
-        "input": [
-            said("user", text("Weather?", "input_text"), text("In Oslo.", "input_text")),
-            {"type": "reasoning", "summary": [], "content": [text("Hm.", "reasoning_text")]},
-            said("assistant", text("Let me see.", "output_text")) | {"type": "message", "id": "1"},
-            *(
-                {"type": "function_call", "call_id": n, "name": "f", "arguments": OSLO}
-                for n in "ab"
-            ),
-            {"type": "function_call_output", "call_id": "a", "output": "Rain"},
-            {
-                "type": "function_call_output",
-                "call_id": "b",
-                "output": [text("Snow", "input_text")],
-            },
-            {"role": "user", "content": "Which?"},
-        ],
-        "tools": [{"type": "function", **FUNCTION}],
-        "parallel_tool_calls": False,
-        "text": {"format": {"type": "json_schema", "name": "place", "schema": SCHEMA}},
-        "reasoning": {"effort": "high", "summary": "auto"},
-        "max_output_tokens": 9,
-        "stop": ["END"],
-    },
-    "messages": {
-        "system": "Be brief.",
-        "messages": [
-            said("user", text("Weather?"), text("In Oslo.")),
-            said(
-                "assistant",
-                {"type": "thinking", "thinking": "Hm.", "signature": "any"},
-                text("Let me see."),
-                *(
-                    {"type": "tool_use", "id": n, "name": "f", "input": {"city": "Oslo"}}
-                    for n in "ab"
-                ),
-            ),
-            said(
-                "user",
-                {"type": "tool_result", "tool_use_id": "a", "content": "Rain"},
-                {"type": "tool_result", "tool_use_id": "b", "content": [text("Snow")]},
-                text("Which?"),
-            ),
-        ],
-        "tools": [TOOL],
-        "tool_choice": {"type": "auto", "disable_parallel_tool_use": True},
-        "output_config": {"effort": "high", "format": {"type": "json_schema", "schema": SCHEMA}},
-        "thinking": {"type": "adaptive"},
-        "max_tokens": 9,
-        "stop_sequences": ["END"],
-    },
 }
 
 
@@ -129,9 +41,6 @@ def test_a_resend_cannot_change_its_api_or_its_labels(api):
     assert asks[0].input_hash("t") != asks[1].input_hash("t")
     assert len({ask.body_hash(ask.input_hash("t")) for ask in asks}) == 3
     assert read(api, session_id="s").session == read("chat", **CHAT, session_id="s").session
-
-
-ONLY_F = {"type": "function", "name": "f"}
 
 
 @pytest.mark.parametrize(

@@ -13,7 +13,7 @@ from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.fields import LABELS
 from ringserve.gateway.api.tokenize import JOBS
-from tests.api.test_translation import BODIES, CHAT, ONLY_F, SCHEMA, said, text
+from tests.api.bodies import BODIES, CHAT, ONLY_F, SCHEMA, said, text
 
 NAMED = {"type": "function", "function": {"name": "f"}}
 FULL_CHAT = CHAT | {
