@@ -98,6 +98,11 @@ def test_an_agent_and_the_stages_that_it_forks_hold_no_http_or_sql():
     assert within(loaded, (*banned, "ringserve.gateway", "ringserve.system.sql")) == []
 
 
+def test_what_a_gateway_needs_of_a_real_model_leaves_out_the_import_that_stops_its_streams():
+    program = "import sys; sys.modules['ml_dtypes'] = None; import ringserve.backends.llama.backend"
+    subprocess.run([sys.executable, "-c", program], check=True)
+
+
 def test_every_command_loads_with_no_extra_installed():
     extras = "psycopg patroni etcd huggingface_hub jinja2 ml_dtypes tokenizers opentelemetry torch"
     absent = dict.fromkeys([*extras.split(), "httpx", "openai", "pytest", "transformers"])

@@ -7,6 +7,7 @@ import json
 import sys
 from pathlib import Path
 
+import ml_dtypes  # noqa: F401  It teaches NumPy the name "bfloat16".
 import numpy as np
 import safetensors.numpy
 from huggingface_hub import hf_hub_download

@@ -6,6 +6,7 @@ import json
 from contextlib import contextmanager
 from pathlib import Path
 
+import ml_dtypes  # noqa: F401  It teaches NumPy the name "bfloat16".
 import numpy as np
 import pytest
 import safetensors.numpy

@@ -13,14 +13,13 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import Any, NamedTuple
 
-import ml_dtypes
 import numpy as np
 
 from ringserve.backends import folder as files
 from ringserve.backends.folder import INDEX, WEIGHTS, is_present
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.llama.config import GENERATION_SETTINGS, check_settings, parse_config
-from ringserve.backends.llama.fp8 import ACTIVATION_SCALES, E4M3, SCALE, SCALE_LIMIT
+from ringserve.backends.llama.fp8 import ACTIVATION_SCALES, E4M3, SCALE, SCALE_LIMIT, float_type
 from ringserve.backends.llama.tensors import (
     EMBEDDING,
     OUTPUT,
@@ -35,7 +34,7 @@ from ringserve.backends.text.files import GENERATION_CONFIG, TOKENIZER
 
 ADAPTER = "adapter_config.json"
 
-_FLOATS = {"BF16": ml_dtypes.bfloat16, "F16": np.float16, "F32": np.float32}
+_FLOATS = {"BF16": "bfloat16", "F16": "float16", "F32": "float32"}
 _SCALED = {"F8_E4M3": E4M3}
 _UNREAD = "inv_freq", *ACTIVATION_SCALES
 
@@ -248,7 +247,7 @@ def _pinned_name(tensor: str) -> str:
 
 def _read(place: _Place, name: str, shapes: Shapes) -> Tensor:
     shape = shapes[name]
-    kinds: Mapping[str, Any] = _SCALED if name + SCALE in shapes else _FLOATS
+    kinds = _SCALED if name + SCALE in shapes else _FLOATS
     # Publishers store one scale with the shape (), (1,) or (1, 1).
     padded = (*place.shape, *[1] * (len(shape) - len(place.shape)))
     if place.kind not in kinds or padded != shape:
@@ -256,7 +255,7 @@ def _read(place: _Place, name: str, shapes: Shapes) -> Tensor:
             f"tensor {place.name} in {place.path} is {place.kind} of shape {place.shape}, "
             f"but {files.CONFIG} calls for {' or '.join(kinds)} of shape {shape}"
         )
-    tensor: Tensor = place.read().view(kinds[place.kind])
+    tensor: Tensor = place.read().view(float_type(kinds[place.kind]))
     return tensor.reshape(shape)
 
 

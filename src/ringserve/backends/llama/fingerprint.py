@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from ringserve.backends.folder import digest
 from ringserve.backends.llama.config import Config, Experts, rotary_table
 from ringserve.backends.llama.engine import Cache, Head, cache_planes, engine_class
-from ringserve.backends.llama.fp8 import E4M3, SCALE, Fp8
+from ringserve.backends.llama.fp8 import E4M3, SCALE, Fp8, float_type
 from ringserve.backends.llama.tensors import Tensor, join_layer, layer_shapes
 from ringserve.backends.memory import empty_cache
 from ringserve.backends.sampling.draw import pick
@@ -33,7 +33,8 @@ def arithmetic(config: Config) -> str:
         name: _noise(name.removeprefix("model.layers.0."), shape)
         for name, shape in layer_shapes(tiny, 0).items()
     }
-    narrowed = {name: each.astype(E4M3) for name, each in stored.items() if name + SCALE in stored}
+    e4m3 = float_type(E4M3)
+    narrowed = {name: each.astype(e4m3) for name, each in stored.items() if name + SCALE in stored}
     layer = join_layer(tiny, 0, stored | narrowed)
     head = Head(_noise("norm", (256,)), _noise("output", (512, 256)))
     cache = Cache(tiny, empty_cache(cache_planes(tiny, 1), _ROWS // BLOCK_ROWS))

@@ -10,7 +10,6 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any, Literal
 
-import ml_dtypes
 import numpy as np
 import regex
 from msgspec import Meta, Struct
@@ -18,7 +17,7 @@ from msgspec import Meta, Struct
 from ringserve.backends.folder import convert
 from ringserve.backends.interface import Array, Floats, ModelError
 
-E4M3 = ml_dtypes.float8_e4m3fn
+E4M3 = "float8_e4m3fn"
 SCALE = "_scale"
 """Follows a matrix's name in the name of its scales."""
 ACTIVATION_SCALES = ".input_scale", ".input_scale_ub", ".activation_scale"
@@ -29,6 +28,13 @@ MATCH_LIMIT_S = 1
 
 _Block = tuple[Annotated[int, Meta(ge=1)], Annotated[int, Meta(ge=2, multiple_of=2)]]
 _WHOLE = 0
+
+
+def float_type(name: str) -> np.dtype[Any]:
+    """Importing `ml_dtypes` stops every thread for most of a second, so gateways must not."""
+    import ml_dtypes  # noqa: F401  It teaches NumPy the names of the narrow types.
+
+    return np.dtype(name)
 
 
 class Fp8(Struct, frozen=True):
@@ -177,5 +183,7 @@ def widened(tensor: Array) -> Floats:
     """Return a tensor in float32, whether or not it comes from `with_scales`."""
     if not tensor.dtype.names:
         return tensor.astype(np.float32)
-    weights: Floats = tensor["values"].view(E4M3).astype(np.float32) * tensor["scale"][..., None]
+    weights: Floats = (
+        tensor["values"].view(float_type(E4M3)).astype(np.float32) * tensor["scale"][..., None]
+    )
     return weights.reshape(*tensor.shape[:-1], -1)
