@@ -21,6 +21,22 @@ store refuses it, which would add rows to the first request. So the request id i
 A `Bind` with no reply may or may not have been stored. So a request that starts over asks again under
 a new number and ignores the old reply, and the store's word always wins over what has been made.
 
+## One state for a request
+
+A design review found that `Answers._place` worked a request's state out from its fields at each of 12 calls, and that a
+head's refusal was routed by comparing its English text. Now `states.py` has nine states and their transitions. `Placer`
+returns the next state from a straight list of obstacles, and a refusal's `reason` is a code.
+
+| Option | Verdict |
+|---|---|
+| Make "on a broken ring" a state | It combines with every wait, since the session is kept until another ring takes the request. That doubles the table |
+| Make decoding a state | Tokens still arrive from a ring that is judged broken, so a request can decode while it waits |
+| **The state says what the request waits for, and its session, draft and key are data** | Chosen |
+
+One flag stayed that looks like a state. A request can go back to its own ring while a tokenizer still works for it, so
+`has_tokenizer_job` outlives `TOKENIZING`. Splitting the file in three added about 75 lines, mostly imports and the table.
+To check that nothing else changed, the simulator ran 600 seeds before and after, and every client's record was identical.
+
 ## A broken ring
 
 Cancelling a broken ring's sessions at once is simplest, but with one ring it would turn a short pause

@@ -12,7 +12,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.answer import Ending
-from ringserve.gateway import answers
+from ringserve.gateway import placing
 from ringserve.gateway.api.endpoints import APIS
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import prepare
@@ -45,7 +45,7 @@ def calls_are_read(monkeypatch):
         prompt = prepare(replace(ask, extras=PLAIN), *work)
         return replace(prompt, style=replace(prompt.style, calling=Calling("hermes", frozenset())))
 
-    monkeypatch.setattr(answers, "prepare", calling)
+    monkeypatch.setattr(placing, "prepare", calling)
 
 
 class Exchange(Rig):

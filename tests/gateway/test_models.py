@@ -7,7 +7,6 @@ from prometheus_client.parser import text_string_to_metric_families
 from ringserve.backends.answer import Finish, Options
 from ringserve.gateway import metrics
 from ringserve.gateway.tally import MAX_GENERATIONS
-from ringserve.head.closing import ROLLED_BACK
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.sessions import Ended, Open
 from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
@@ -182,7 +181,7 @@ def test_two_models_on_one_host_take_turns_on_a_device_and_a_rollback_bars_only_
     assert (len(slot.stages), slot.slowdown) == (2, 3.0)
     for ring in (RING, second):
         leader.call("from_gateway", GATEWAY, Open(ring, 1, bytes(16), "t", bytes(8), Options(2)))
-    assert [(each.ring, each.why) for each in leader.take(Ended)] == [(second, ROLLED_BACK)]
+    assert [(each.ring, each.reason) for each in leader.take(Ended)] == [(second, "rolled_back")]
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,6 @@ from ringserve.gateway.instructions import Dial, Tokenize
 from ringserve.gateway.pacing import WINDOW_BYTES
 from ringserve.gateway.rings import RECOVERY_GAP_S
 from ringserve.gateway.routing import HOLD_S
-from ringserve.head.closing import ROLLED_BACK
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Assignment, Bind, Bound, Current, Unreachable
 from ringserve.protocol.fence import Move, Tombstones
@@ -547,7 +546,7 @@ def test_a_ring_whose_drain_was_lost_with_the_store_takes_requests_again():
 def test_a_ring_whose_rollback_was_lost_with_the_store_is_healthy_again():
     rig = Rig(load(1, a=SERVING))
     rig.ask()
-    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 1, ROLLED_BACK))
+    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "rolled_back", 1))
     recovered(rig, load(1, a=SERVING))
     assert rig.core.healthy
 

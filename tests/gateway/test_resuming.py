@@ -12,7 +12,7 @@ from msgspec import msgpack
 from msgspec.structs import replace
 
 from ringserve.backends.answer import Ending, Finish
-from ringserve.gateway import answers
+from ringserve.gateway import placing
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import prepare
 from ringserve.gateway.api.reading import Style
@@ -112,7 +112,7 @@ def test_the_rest_is_exact_within_a_call_thinking_a_stop_string_or_a_character(
     if logprobs:
         tokens = [msgpack.encode((t, [(t, -0.5 * at, "")])) for at, t in enumerate(tokens)]
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr(answers, "prepare", styled)
+        patch.setattr(placing, "prepare", styled)
         ring = load(1, a=SERVING)
         whole = Gateway(ring, seed=0).send().run(tokens).events
         for count, (event_id, _) in enumerate(whole, 1):

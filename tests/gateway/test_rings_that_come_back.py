@@ -21,7 +21,7 @@ def ask_many(rig):
 
 @pytest.fixture(params=["held", "replayed"])
 def rig(request, monkeypatch):
-    monkeypatch.setattr("ringserve.gateway.answers.INLINE_BURST", 10**6)  # The rig has no pool.
+    monkeypatch.setattr("ringserve.gateway.placing.INLINE_BURST", 10**6)  # The rig has no pool.
     rig = Rig(load(1, **dict.fromkeys(NAMES, SERVING)))
     report_all(rig, True)
     if request.param == "replayed":

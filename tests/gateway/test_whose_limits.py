@@ -7,7 +7,6 @@ from ringserve.backends.answer import Finish
 from ringserve.gateway.api.request import parse
 from ringserve.gateway.draining import DRAIN_S
 from ringserve.gateway.requests import Arrival
-from ringserve.head.closing import ROLLED_BACK, WHY
 from ringserve.protocol.control import Current
 from ringserve.protocol.plan.schema import Limits
 from ringserve.protocol.sessions import Ended, Share
@@ -54,7 +53,7 @@ def test_a_gateway_that_missed_drains_tries_every_ring_and_is_unhealthy_if_all_h
         assert rig.core.healthy
         opened = rig.opens[-1]
         rig.report(1, opened.ring.ring, closed=True)
-        rig.hear(Ended(opened.ring, opened.session, "overloaded", 1, WHY))
+        rig.hear(Ended(opened.ring, opened.session, "draining", 1))
     assert len(rig.opens) == 5 and not rig.core.healthy
     rig.report(1, "a", closed=False)
     assert rig.core.healthy
@@ -66,7 +65,7 @@ def test_a_gateway_that_missed_drains_tries_every_ring_and_is_unhealthy_if_all_h
 def test_a_gateway_that_missed_a_rollback_is_unhealthy_while_old_answers_still_run():
     rig = Rig(load(1, a=SERVING))
     client = rig.ask()
-    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 1, ROLLED_BACK))
+    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "rolled_back", 1))
     rig.report(1, "a", closed=False)
     assert client.code == "overloaded" and not rig.core.healthy
 
@@ -74,7 +73,7 @@ def test_a_gateway_that_missed_a_rollback_is_unhealthy_while_old_answers_still_r
 def test_a_gateway_that_missed_a_rollback_gives_410_to_a_request_for_that_generation():
     rig = Rig(load(1, a=SERVING))
     client = rig.ask(generation=1)
-    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "overloaded", 1, ROLLED_BACK))
+    rig.hear(Ended(rig.opens[0].ring, rig.opens[0].session, "rolled_back", 1))
     assert client.code == "generation_retired"
 
 

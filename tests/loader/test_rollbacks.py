@@ -224,7 +224,7 @@ def test_a_head_takes_no_new_request_from_a_gateway_that_missed_the_rollback():
     for request in (new, replace(new, session=2, resumed=True, generated=1), held):
         leader.call("from_gateway", GATEWAY, request)
     ended = [(each.session, each.reason) for each in leader.take(Ended)]
-    assert ended == [(1, "overloaded"), (3, "overloaded")]
+    assert ended == [(1, "rolled_back"), (3, "rolled_back")]
     assert list(leader.head.work.sessions) == [2]
 
 

@@ -53,7 +53,7 @@ class Recounts:
 
     def holds_back(self, now: float, request: Request, end: Ended) -> bool:
         ring, arrival = request.ring, request.arrival
-        if not ring or end.reason != "overloaded" or end.why or request.made:
+        if not ring or end.reason != "overloaded" or request.made:
             return False
         others = _under_other_heads(self._rings, ring, arrival)
         asked = [v for v in others if v.report.tenants.get(arrival.tenant, Holdings()).sessions]

@@ -8,7 +8,7 @@
 """
 
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.requests import Awaits, Request
+from ringserve.gateway.requests import Request
 from ringserve.protocol.control import Load
 from ringserve.protocol.keys import birth_at
 from ringserve.protocol.usage import NEVER, Sending
@@ -52,10 +52,7 @@ class Births:
         is_from_client = request.born and request.origin and not request.origin.bound_at
         is_ahead = is_from_client and born_at > max(arrived_at, self.horizon or 0) + AHEAD_S
         if self.horizon is None:
-            if is_ahead or born_at < arrived_at - RECENT_S:
-                request.awaits = Awaits.LEDGER
-                return False
-            return True
+            return not is_ahead and born_at >= arrived_at - RECENT_S
         if born_at < self.horizon:
             text = "this request was first sent too long ago to be sent again; use a new key"
             raise ApiError("resend_expired", text)

@@ -26,6 +26,7 @@ from ringserve.gateway.resuming import may_be_resumed
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.saturation import Saturation
+from ringserve.gateway.states import HAS_FOUND_RING
 from ringserve.gateway.tally import Tally
 from ringserve.gateway.trials import Trials
 from ringserve.gateway.warming import Warming
@@ -92,8 +93,10 @@ class Gateway:
         self.router = Router(self.rings, random, conversations)
         self.trials = Trials(self.rings, random, self.out)
         self.answers = Answers(self.rings, self.router, self.tally, random, self.out)
+        self.placer = self.answers.placer
+        self.roster = self.placer.roster
         self.saturation = Saturation()
-        self.warming = Warming(self.rings, self.router, self.answers.births, random, self.out)
+        self.warming = Warming(self.rings, self.router, self.placer.births, random, self.out)
         self.stopping = False
         self.left = False
         self.memo_until: float | None = None
@@ -130,7 +133,9 @@ class Gateway:
         return self.memo_until is not None and now >= self.memo_until
 
     def check_invariants(self) -> None:
-        self.answers.check_invariants()
+        self.roster.check_invariants()
+        held = sum(len(view.sessions) for view in self.rings.views.values())
+        assert held == len(self.roster.sessions), "a session is on a ring that is gone"
         for ring_id, view in self.rings.views.items():
             assert view.id == ring_id and not self.rings.tombstones.covers(ring_id)
             assert self.rings.holds(view.generation) and view in view.generation.rings
@@ -152,7 +157,7 @@ class Gateway:
 
     def _admit(self, now: float, arrival: Arrival) -> None:
         self.answers.arrive(now, arrival)
-        request = self.answers.requests.get(arrival.client)
+        request = self.roster.requests.get(arrival.client)
         if request and not request.conversation.earlier_rows:
             self.warming.count(self.router.model_of(request), arrival.tenant, arrival.ask)
 
@@ -162,7 +167,7 @@ class Gateway:
         self._note_drains(now)
 
     def tokenized(self, now: float, client: int, load_id: int, result: Prompt | ApiError) -> None:
-        self.answers.tokenized(now, client, load_id, result)
+        self.placer.tokenized(now, client, load_id, result)
 
     def answered(self, now: float, number: int, answer: int) -> None:
         """A client has been given this `answer_key` by this generation."""
@@ -181,7 +186,7 @@ class Gateway:
         self.out += (ToHead(host, cancel) for cancel in self._abandoned.pop(host, ()))
 
     def head_drained(self, now: float, host: str) -> None:
-        self.answers.head_drained(now, host)
+        self.placer.head_drained(now, host)
 
     def head_lost(self, now: float, host: str) -> None:
         for view in self._headed_by(host):
@@ -239,7 +244,7 @@ class Gateway:
         """Begin where the last process stopped."""
         if memo.known and memo.loader_clock:
             self.memo_until = until
-            self.answers.births.loader_clock = memo.loader_clock
+            self.placer.births.loader_clock = memo.loader_clock
             self._assign(now, memo.known)
             for view in self.rings.views.values():
                 view.drained |= view.id in memo.drained
@@ -248,7 +253,7 @@ class Gateway:
         self._address = address
         self.out.append(ToLoader(Join(address, self.rings.known, mark)))
         self._send_status(now)
-        self.answers.questions.ask_again(now, older_than_s=0)
+        self.roster.questions.ask_again(now, older_than_s=0)
 
     def from_loader(self, now: float, message: Assignment | Bound | Current | Hold) -> None:
         # Any word shows that the gateway is enrolled again. Once it has lapsed, it needs the news.
@@ -267,7 +272,7 @@ class Gateway:
             self._note_drains(now)
         else:
             if message.unix_time:
-                self.answers.births.loader_clock = (
+                self.placer.births.loader_clock = (
                     message.unix_time - now,
                     message.unix_time - message.asked_at,
                 )
@@ -280,12 +285,12 @@ class Gateway:
                     if ring not in message.awaited:
                         generation.mending_at = now
             if message.deserted:
-                self.answers.emptied = True
+                self.roster.emptied = True
                 self._note_drains(now, message.deserted)
 
     def heard_horizon(self, horizon: float) -> None:
         """From now on, no resend that was born before this Unix time gets a session."""
-        self.answers.births.horizon = horizon
+        self.placer.births.horizon = horizon
 
     def tokenizer_loaded(self, now: float, load: Load, result: Tokenizer | str) -> None:
         """Take a load's tokenizer, or the reason why there is none."""
@@ -312,7 +317,7 @@ class Gateway:
                 self._break(now, view, lost=False)
         self._admit_early(now)
         self.answers.recounted(now)
-        self.answers.place_waiting(now)
+        self.placer.place_waiting(now)
         if now - self._swept_at >= SWEEP_S:
             self._swept_at = now
             self._sweep(now)
@@ -328,8 +333,8 @@ class Gateway:
         """End whatever still runs with an error, and tell the loader."""
         for arrival in self.router.canaries.release(self._ticked_at, after_s=-math.inf):
             self.out.append(Fail(arrival.client, stopping()))
-        for request in list(self.answers.requests.values()):
-            self.answers.fail(request, stopping())
+        for request in list(self.roster.requests.values()):
+            self.roster.fail(request, stopping())
         # Heads close the sessions once the links close, but hold those that can be resumed.
         self.out[:] = [each for each in self.out if not _is_cancel(each)]
         for view in self.rings.views.values():
@@ -374,7 +379,7 @@ class Gateway:
 
     def _cut_off(self, now: float, host: str) -> None:
         self._heard_at.pop(host, None)
-        self.answers.pacing.forget(host)
+        self.placer.pacing.forget(host)
         for view in self._headed_by(host):
             self._abandoned.setdefault(host, []).extend(Cancel(view.id, s) for s in view.sessions)
             self._break(now, view, lost=True)
@@ -400,37 +405,37 @@ class Gateway:
         if report.healthy:
             view.healthy = True
             if view.fled and view.usable:
-                self.answers.recall(now, view)
+                self.placer.recall(now, view)
         elif view.healthy:
             self._break(now, view, lost=False)
         if is_news:
             self._review(now)
         elif view.leaving and not (view.sessions or view.drained):
-            self.answers.emptied = True
+            self.roster.emptied = True
 
     def _break(self, now: float, view: RingView, *, lost: bool) -> None:
         if view.healthy:
             view.broken_at = view.generation.broken[view.id] = now
         view.healthy = False
         self.router.reset()
-        self.answers.strand(view, lost=lost)
+        self.placer.strand(view, lost=lost)
         if lost:
             self.trials.ring_lost(view)
 
     def _review(self, now: float) -> None:
         """Act on a change in the rings."""
         self.router.reset()
-        self.answers.place_waiting(now)
+        self.placer.place_waiting(now)
         self.trials.review(now)
         self.warming.review(now)
-        self.answers.emptied = True
+        self.roster.emptied = True
         self._note_drains(now)
 
     def _note_drains(self, now: float, deserted: tuple[RingId, ...] = ()) -> None:
-        if not self.answers.emptied:
+        if not self.roster.emptied:
             return
-        self.answers.emptied = False
-        waiting = self.answers.waiting.values()
+        self.roster.emptied = False
+        waiting = self.roster.waiting.values()
         wanted = {request.wanted for request in waiting if request.is_placed}
         awaited = {request.wanted for request in waiting}
         # An outgoing placement's answers need the next one if it breaks, and so do their resends.
@@ -459,11 +464,11 @@ class Gateway:
             known.sequence if known else 0,
             self.drained,
             self._unready(),
-            len(self.answers.requests),
+            len(self.roster.requests),
             self._verdicts(),
             tuple(self._unreachable.values()),
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
-            held=sum(request.ring is None for request in self.answers.waiting.values()),
+            held=sum(request.ring is None for request in self.roster.waiting.values()),
             unused=tuple(view.id for view in self.rings.views.values() if view.unused),
             api_keys=self.api_keys,
             full=self.saturation.was_full(now),
@@ -506,14 +511,14 @@ class Gateway:
             generation.mending_at = min(now, generation.mending_at + paused_s)
         for host, heard_at in self._heard_at.items():
             self._heard_at[host] = min(now, heard_at + paused_s)
-        for request in self.answers.requests.values():
+        for request in self.roster.requests.values():
             request.token_at = min(now, request.token_at + paused_s)
             request.progress_at = min(now, request.progress_at + paused_s)
             request.asked_at = min(now, request.asked_at + paused_s)
 
     def _sweep(self, now: float) -> None:
         self.answers.expire(now)
-        self.answers.questions.ask_again(now)
+        self.roster.questions.ask_again(now)
         self.trials.review(now)
         self.warming.review(now)
         if self.stopping:
@@ -526,18 +531,18 @@ class Gateway:
         for host, heard_at in list(self._heard_at.items()):
             if now - heard_at > REDIAL_SILENT_S:
                 self._test_link(now, host)
-        self.answers.emptied = True
+        self.roster.emptied = True
 
     def _end_ringless(self, now: float) -> None:
-        waiting = self.answers.waiting
+        waiting = self.roster.waiting
         self._ringless_at = {
             client: self._ringless_at.get(client, now)
             for client, request in waiting.items()
-            if not request.has_found_ring
+            if request.state not in HAS_FOUND_RING
         }
         for client, since in self._ringless_at.items():
             if now - since >= STOPPING_WAIT_S:
-                self.answers.fail(waiting[client], stopping())
+                self.roster.fail(waiting[client], stopping())
 
     def _test_link(self, now: float, host: str) -> None:
         """A silent link may lead to a paused host, or to one that has rebooted and forgotten it."""

@@ -9,8 +9,9 @@
 import math
 
 from ringserve.gateway.api.errors import ApiError
-from ringserve.gateway.requests import Awaits, Request
+from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Generation, Rings
+from ringserve.gateway.states import State
 
 
 class Deadlines:
@@ -30,14 +31,14 @@ class Deadlines:
         draft = request.draft
         idle_s = self._idle_s(request)
         still_s = self._now - max(request.token_at, request.advanced_at)
-        if still_s > self._longest_s and not (draft and draft.finish):
+        if still_s > self._longest_s and request.state is not State.FINISHED:
             error = ApiError("stalled", f"no ring gave a token for {self._longest_s:.0f} s")
             return error if draft else self._no_ring(request)
-        if draft is None and request.tokenizing:
+        if draft is None and request.state is State.TOKENIZING:
             if idle_s > self._limits.stall_s:
                 text = "the gateway is too busy to tokenize this prompt; try again later"
                 return ApiError("overloaded", text)
-        elif draft is None and not request.question:
+        elif draft is None and request.state is not State.LOOKING_UP:
             if idle_s > self._limits.queue_s and not self.ring_is_coming(request):
                 return self._no_ring(request)
         elif request.question and self._now - request.asked_at > self._limits.queue_s:
@@ -70,7 +71,7 @@ class Deadlines:
         return self._now - max(request.token_at, request.progress_at)
 
     def _no_ring(self, request: Request) -> ApiError:
-        if request.awaits is Awaits.LEDGER:
+        if request.state is State.NEEDS_HORIZON:
             text = "the ledger cannot say now whether this resend is still known; try again later"
             return ApiError("store_unavailable", text)
         known = self._rings.assignment

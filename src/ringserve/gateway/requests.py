@@ -18,6 +18,7 @@ from ringserve.gateway.api.text import AnswerText
 from ringserve.gateway.conversation import Conversation
 from ringserve.gateway.explain.account import Account
 from ringserve.gateway.rings import Generation, RingView
+from ringserve.gateway.states import HAS_FOUND_RING, State
 from ringserve.protocol.control import Load
 from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.sessions import MAX_TRANSCRIPT_BYTES, Holdings, Open, Share, Tokens
@@ -43,21 +44,6 @@ class Arrival(Struct, frozen=True):
     """From the `Last-Event-ID` header. `key` is then the id of its completion."""
     account: Account = msgspec.field(default_factory=Account)
     """For the access log. The core only writes to it."""
-
-
-class Awaits(Enum):
-    """What a request needs next. It goes through these in order, and again for each replay."""
-
-    RING = auto()
-    LEDGER = auto()
-    """It is an old resend, and the gateway has yet to hear how old one may be."""
-    TOKENIZER = auto()
-    ROOM = auto()
-    """The rings that are back are full, and more are on their way."""
-    LINK = auto()
-    """The link to its ring's head has too much to send."""
-    TOKENS = auto()
-    """Its newest session has been opened."""
 
 
 class KeyState(Enum):
@@ -153,6 +139,7 @@ class Request:
     """Set once the client may have an answer from elsewhere, which this one must equal."""
     token_at: float
     """When it last got a token, or else began to wait for one."""
+    state: State = State.NEEDS_RING
     began: float = 0
     """When it arrived, on the loader's clock. It is set with the first session."""
     sending: Sending = Sending.FIRST
@@ -169,11 +156,13 @@ class Request:
     id: bytes = field(init=False)
     prompts: dict[int, Prompt] = field(default_factory=dict)
     """By load id."""
-    awaits: Awaits = Awaits.RING
+    has_tokenizer_job: bool = False
+    """A `Tokenize` is unanswered. The request may have gone back to its session meanwhile."""
     draft: Draft | None = None
     """None until a ring has been tried."""
     ring: RingView | None = None
     session: int = 0
+    """Its newest, or 0 if it has never been sent to a head."""
     attempts: int = 0
     """The sessions that it has had, less those that a head refused."""
     refusals: int = 0
@@ -197,13 +186,9 @@ class Request:
     """Rings that turned it away, and until when that counts."""
     draw: float | None = None
     """Once it has drawn for a canary: a canary with a larger share than this takes it."""
-    looking: Load | None = None
-    """While its key is looked up: the load that would answer."""
     question: int = 0
     """The unanswered `Bind`, if there is one."""
     asked_at: float = 0
-    has_asked_holder: bool = False
-    """It has been sent to a head, so it will not take an earlier sending's session over."""
     is_decoding: bool = False
     """Its session has given a token, and its ring has not broken since."""
     broken_at: float = -math.inf
@@ -287,6 +272,17 @@ class Request:
         draft.cached_by_choice = tuple(counts)
         draft.is_exact &= is_bound and self.sending is Sending.RESENT
 
+    def note_session(self, now: float, ring: RingView, session: int) -> None:
+        self.ring, self.session = ring, session
+        self.cached_on, self.room_due_at = None, math.inf
+        self.offered_at = self.offered_at or now
+        self.attempts += 1
+
+    def note_loss(self) -> None:
+        made, losses = self.losses
+        self.losses = self.made, losses + 1 if made == self.made else 1
+        self.offered_at = 0
+
     def note_prefill(self, began_at: float) -> None:
         """A prefill that was broken, or that repeats what the client has, counts as recovery."""
         if not (self.made or self.arrival.position) and began_at >= self.broken_at:
@@ -301,7 +297,7 @@ class Request:
     def note_break(self, now: float) -> None:
         """A break is noticed only after a silence, which is part of what it cost."""
         self.arrival.account.enter(self.token_at if self.is_decoding else now, "recovery")
-        self.is_decoding, self.broken_at = False, now
+        self.is_decoding, self.broken_at, self.resumed = False, now, True
 
     def note_end(self) -> None:
         account, draft = self.arrival.account, self.draft
@@ -331,15 +327,6 @@ class Request:
         return self.key_state in (KeyState.UNKNOWN, KeyState.FREE)
 
     @property
-    def tokenizing(self) -> bool:
-        return self.awaits is Awaits.TOKENIZER
-
-    @property
-    def has_found_ring(self) -> bool:
-        """Whether it is about to be sent to one."""
-        return self.awaits in (Awaits.TOKENIZER, Awaits.ROOM, Awaits.LINK)
-
-    @property
     def made(self) -> int:
         return len(self.draft.tokens) if self.draft else 0
 
@@ -361,7 +348,7 @@ class Request:
     @property
     def is_placed(self) -> bool:
         """Whether it has been on a ring, or has found one and is about to be sent there."""
-        return bool(self.draft or self.has_found_ring)
+        return bool(self.draft) or self.state in HAS_FOUND_RING
 
     @property
     def wanted(self) -> int | None:
@@ -393,6 +380,7 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         resumed=request.resumed,
         waited_s=max(0, now - request.token_at),
         began=began,
+        elsewhere=request.elsewhere,
         age_s=max(0, began - request.born_at(draft.generation.load)) + CLOSE_S,
         in_service_at=in_service_at,
         transcript=transcript if request.arrival.ask.event_ids and is_whole else None,

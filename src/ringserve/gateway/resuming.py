@@ -24,7 +24,7 @@ def mark_of(rings: Rings, ring: RingId, request: Request) -> int:
 
 def holder(rings: Rings, request: Request) -> RingView | None:
     position = request.arrival.position
-    if position is None or request.has_asked_holder:
+    if position is None or request.session:  # Only its first session may be a `Resume`.
         return None
     generation = rings.generations.get(position.completion.generation)
     if generation is None or generation.load.load_id != position.completion.load_id:

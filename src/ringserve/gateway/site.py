@@ -25,7 +25,6 @@ from msgspec.structs import replace
 
 from ringserve.backends.memo import Memo
 from ringserve.gateway import metrics
-from ringserve.gateway.answers import INLINE_SIZE
 from ringserve.gateway.api.endpoints import APIS, api_at
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.fields import LABELS, STORED, Labels
@@ -39,6 +38,7 @@ from ringserve.gateway.explain.entry import MAX_TEXT, Entry
 from ringserve.gateway.instructions import Announce, Begin, Fail, Placed, Text, Tokenize
 from ringserve.gateway.origins import Origins, is_preflight, preflight_headers
 from ringserve.gateway.parse_pool import ParsePool
+from ringserve.gateway.placing import INLINE_SIZE
 from ringserve.gateway.reply import JSON, Reply
 from ringserve.gateway.requests import Arrival
 from ringserve.gateway.tenants import ANYONE, BUDGET_BYTES, REQUEST_BYTES, ApiKeys, Budget

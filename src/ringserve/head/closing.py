@@ -12,8 +12,6 @@ from ringserve.protocol.sessions import RETURN_S, Open
 
 OPEN_S = 170.0
 """Less than the loader's `UNHEARD_S`, after which a head that is still open loses its answers."""
-WHY = "the ring is being drained, and this gateway has not heard of it; try another gateway"
-ROLLED_BACK = "these weights were rolled back, and this gateway has not heard; try another gateway"
 
 
 @dataclass(slots=True)

@@ -357,9 +357,7 @@ class Head:
     def open(self, gateway: int, request: Open, now: float, beside: Iterable["Head"] = ()) -> None:
         """`beside` are the heads of this ring's other generations."""
         if self.closing.refuses(request):
-            self.out.append(
-                (gateway, Ended(self.id, request.session, "overloaded", 1, closing.WHY))
-            )
+            self.out.append((gateway, Ended(self.id, request.session, "draining", 1)))
             return
         if self._service is None or not self.serving or self._handed_over:
             self.out.append((gateway, Ended(self.id, request.session, "lost")))

@@ -202,7 +202,9 @@ class Held(Struct, frozen=True, tag=True):
         return Tokens(self.ring, tokens, {self.session: self.cached})
 
 
-Reason = Literal["overloaded", "lost", "too_large", "not_held", "taken_over"]
+Reason = Literal[
+    "overloaded", "draining", "rolled_back", "lost", "too_large", "not_held", "taken_over"
+]
 
 
 class Ended(Struct, frozen=True, tag=True):
@@ -212,10 +214,11 @@ class Ended(Struct, frozen=True, tag=True):
     session: int
     reason: Reason
     """`lost`: the ring lost its state or is not up, so replay. `too_large`: it can never fit.
-    `not_held`: there is nothing to resume. `taken_over`: a `Resume` has the session now."""
+    `not_held`: there is nothing to resume. `taken_over`: a `Resume` has the session now.
+    `draining`, `rolled_back`: the gateway has not heard that the ring takes no new request."""
     retry_after_s: float = 0
     why: str = ""
-    """For the client, if the cause is not plain load."""
+    """For the client, in place of the reason's usual text. Nothing is decided by it."""
 
 
 class Progress(Struct, frozen=True, tag=True):

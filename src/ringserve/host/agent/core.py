@@ -18,7 +18,6 @@ from typing import assert_never
 
 from msgspec.structs import replace
 
-from ringserve.head.closing import ROLLED_BACK
 from ringserve.head.core import Head
 from ringserve.host.agent import instructions as do
 from ringserve.host.agent.allowances import Allowances
@@ -496,7 +495,7 @@ class AgentCore:
             return
         match message:
             case Open(generated=0) | Resume() if message.ring.generation in self._rolled_back:
-                refusal = Ended(message.ring, message.session, "overloaded", 1, ROLLED_BACK)
+                refusal = Ended(message.ring, message.session, "rolled_back", 1)
                 self.out.append(do.ToGateway(gateway, refusal))
             case Open():
                 beside = filter(pipeline.member.is_beside, self.members)

@@ -1,0 +1,233 @@
+"""Takes each waiting request to a session, or to the state that names its obstacle.
+
+- An idempotency key is looked up before any session opens, so that a resend runs no row elsewhere.
+- A session on a broken ring is given up only once another ring takes the request, so that a pause
+  costs no replay where there is nowhere else to go. If the broken ring is back before the other
+  has given a token, the request returns to its cache there.
+"""
+
+import math
+from random import Random
+
+from ringserve.gateway.allowances import held_elsewhere
+from ringserve.gateway.api.errors import ApiError
+from ringserve.gateway.api.prompt import Prompt, check_size, prepare
+from ringserve.gateway.backlog import Backlog
+from ringserve.gateway.births import Births
+from ringserve.gateway.instructions import Instruction, Placed, ToHead, Tokenize
+from ringserve.gateway.pacing import Pacing
+from ringserve.gateway.questions import Questions
+from ringserve.gateway.releases import Releases
+from ringserve.gateway.requests import Draft, KeyState, Request, opening
+from ringserve.gateway.resuming import holder, mark_of
+from ringserve.gateway.rings import Generation, Rings, RingView
+from ringserve.gateway.roster import Roster, usage_of
+from ringserve.gateway.routing import Router
+from ringserve.gateway.states import AWAITS_REPLY, State
+from ringserve.gateway.tally import Tally
+from ringserve.protocol.sessions import Resume
+
+INLINE_SIZE = 16_384
+"""A prompt of more characters is tokenized away from the streams."""
+INLINE_BURST = 8 * INLINE_SIZE
+"""So is all beyond this many characters, when a ring comes up for many requests at once."""
+MESSAGE_SIZE = 64
+"""A chat template makes each message cost about as much as this many characters more."""
+
+
+class Placer:
+    def __init__(
+        self, rings: Rings, router: Router, tally: Tally, random: Random, out: list[Instruction]
+    ) -> None:
+        self._rings = rings
+        self._router = router
+        self._tally = tally
+        self._random = random
+        self._out = out
+        self.births = Births()
+        self.roster = Roster(Questions(self.births, random, out), tally, out)
+        self.pacing = Pacing(out)
+        self._backlog = Backlog(rings)
+        self._releases = Releases()
+        self._inline_left = math.inf
+
+    def place(self, now: float, request: Request, refusal: ApiError | None = None) -> None:
+        """Take the request as far as it can get. If no ring will do, give it any `refusal`."""
+        roster = self.roster
+        roster.move(request, State.NEEDS_RING)
+        try:
+            if ring := holder(self._rings, request) or self._router.choose(now, request):
+                roster.move(request, self._try_ring(now, request, ring))
+            elif refusal:
+                roster.fail(request, refusal)
+            else:
+                roster.move(request, self._wait_for_ring(now, request))
+        except ApiError as error:
+            # The traceback would keep the request alive in a cycle.
+            roster.fail(request, error.with_traceback(None))
+
+    def place_waiting(self, now: float) -> None:
+        self._inline_left = INLINE_BURST
+        self._releases.recount()
+        # Streams that have begun go first, and of those the ones that are cheapest to replay.
+        for request in sorted(self.roster.waiting.values(), key=lambda r: (not r.made, r.rows)):
+            self._retry(now, request)
+        self._inline_left = math.inf
+        self._backlog.recount(self.roster.waiting.values())
+
+    def head_drained(self, now: float, host: str) -> None:
+        for client in self.pacing.drained(host):
+            if request := self.roster.waiting.get(client):
+                self._retry(now, request)
+
+    def tokenized(self, now: float, client: int, load_id: int, result: Prompt | ApiError) -> None:
+        if request := self.roster.requests.get(client):
+            request.has_tokenizer_job = False
+            if isinstance(result, Prompt):
+                request.prompts[load_id] = result
+            if request.state is not State.TOKENIZING or self._stays(request):
+                return
+            if isinstance(result, Prompt):
+                self.place(now, request)
+            else:
+                self.roster.fail(request, result)
+
+    def strand(self, ring: RingView, *, lost: bool) -> None:
+        """Have a broken ring's requests look for another. `lost`: its sessions are gone."""
+        for request in list(ring.sessions.values()):
+            if request.state is State.RUNNING:
+                self.roster.move(request, State.NEEDS_RING)
+            request.cached_on = ring
+            request.note_break(ring.broken_at)
+            if lost:
+                self.roster.interrupt(request, cancel=True)
+
+    def recall(self, now: float, ring: RingView) -> None:
+        """A ring is back. The requests that left it and have had no token since return to it."""
+        fled, ring.fled = ring.fled, {}
+        for client, made in fled.items():
+            request = self.roster.requests.get(client)
+            away = request and request.ring
+            if request and away and away.generation is ring.generation and request.made == made:
+                request.cached_on = ring
+                self.place(now, request)
+
+    def replay(self, now: float, request: Request, ring: RingView) -> None:
+        """Go on with an answer whose session on this ring has failed."""
+        self.roster.interrupt(request, cancel=True)
+        request.note_break(now)
+        request.avoid[ring.id] = math.inf
+        ring.dropped.append(request)
+        self.place(now, request)
+
+    def _retry(self, now: float, request: Request) -> None:
+        if not self._stays(request) and request.state not in AWAITS_REPLY:
+            self.place(now, request)
+
+    def _stays(self, request: Request) -> bool:
+        """End a request's wait if the ring that has its session is healthy again."""
+        if request.ring and request.ring.healthy:
+            request.cached_on = None
+            self.roster.move(request, State.RUNNING)
+        return request.state is State.RUNNING
+
+    def _try_ring(self, now: float, request: Request, chosen: RingView) -> State:
+        """Open a session, unless something is in the way. Return the request's next state."""
+        if request.key_state is KeyState.UNKNOWN:
+            self.roster.questions.ask(now, request, chosen.generation.load)
+            return State.LOOKING_UP
+        if not self.births.admit(request, chosen.generation.load):
+            return State.NEEDS_HORIZON
+        prompt = self._prompt(now, request, chosen.generation)
+        if prompt is None:
+            return State.TOKENIZING
+        ring = holder(self._rings, request) or self._releases.ring_for(now, request, chosen)
+        if ring is None:
+            request.progress_at = now
+            return State.NEEDS_ROOM
+        if self.pacing.must_wait(ring.head, request.arrival.client):
+            return State.NEEDS_LINK
+        self._open(now, request, ring, self._draft_on(ring, request, prompt))
+        self._releases.count(ring, request)
+        return State.RUNNING
+
+    def _wait_for_ring(self, now: float, request: Request) -> State:
+        """Return the request's next state, or raise if too many wait."""
+        if draft := request.draft:
+            # Heads may tell that all its rings are retired before the loader does.
+            if self._rings.is_behind and request.fixed is None and not draft.generation.rings:
+                self.roster.start_over(request)
+                request.held = True  # It was accepted, so the backlog may not refuse it.
+        elif not request.held:
+            generations = self._rings.of(self._router.model_of(request))
+            newest = next(reversed(generations or self._rings.generations.values()), None)
+            # The key may show that the request needs no ring, or a draining one.
+            if newest and request.key_state is KeyState.UNKNOWN:
+                self.roster.questions.ask(now, request, newest.load)
+                return State.LOOKING_UP
+            self._backlog.join(request)
+            request.held = True
+            if request.must_bind:  # Another gateway may bind its key while it waits.
+                request.key_state = KeyState.UNKNOWN
+            request.spare_refusal()
+        return State.NEEDS_RING
+
+    def _prompt(self, now: float, request: Request, generation: Generation) -> Prompt | None:
+        """Return None if the prompt must wait for a `Tokenize`."""
+        ask, load_id = request.arrival.ask, generation.load.load_id
+        if load_id not in request.prompts and not request.has_tokenizer_job:
+            assert generation.tokenizer, "a ring is chosen only once its tokenizer is loaded"
+            # The wait for this load is no stall of its ring, which has yet to see the request.
+            request.progress_at = now
+            work = ask, generation.tokenizer, generation.context_tokens, request.id
+            check_size(ask, generation.context_tokens)
+            request.check_choices(generation)
+            size = ask.size + MESSAGE_SIZE * len(ask.messages or ask.extras.more_prompts)
+            if size <= min(INLINE_SIZE, self._inline_left) and not ask.has_grammar:
+                self._inline_left -= size
+                request.prompts[load_id] = prepare(*work)
+            else:
+                request.has_tokenizer_job = True
+                self._out.append(Tokenize(request.arrival.client, load_id, *work))
+        return request.prompts.get(load_id)
+
+    def _draft_on(self, ring: RingView, request: Request, prompt: Prompt) -> Draft:
+        """End any earlier session. A draft goes on only within its own generation."""
+        draft = request.draft
+        if draft and draft.generation is ring.generation:
+            self.roster.interrupt(request, cancel=True)
+            self._tally.replays += bool(draft.tokens)
+            draft.last_ring = ring
+        else:
+            self.roster.start_over(request)
+            draft = request.draft = Draft(ring.generation, prompt, prompt.answer_text(), ring)
+            if request.arrival.ask.event_ids and not prompt.options.logprobs:
+                draft.transcript = bytearray()
+        return draft
+
+    def _open(self, now: float, request: Request, ring: RingView, draft: Draft) -> None:
+        client = request.arrival.client
+        if request.cached_on and not request.cached_on.healthy:
+            request.cached_on.fled[client] = request.made
+        is_holder = ring is holder(self._rings, request)
+        request.note_session(now, ring, self._random.randrange(1, 1 << 63))
+        request.began = request.began or self.births.arrived_at(request)
+        self.roster.sessions[request.session] = ring.sessions[request.session] = request
+        is_resend = request.origin and not draft.flowing
+        # Report it before any row runs, since nobody else could if this gateway died.
+        if is_resend and (usage := usage_of(request, draft, "unknown", is_last=False)).is_early:
+            draft.listed = True
+            self._out.append(usage)
+        if request.arrival.ask.event_ids:
+            self._out.append(Placed(client, mark_of(self._rings, ring.id, request)))
+        if is_holder:
+            self._out.append(ToHead(ring.head, Resume(ring.id, request.session, request.id)))
+            return
+        ring.unreported_rows += request.rows
+        ring.unreported_sessions += 1
+        self._router.homes.note(request.conversation.key, ring.id, request.rows)
+        known = self._rings.assignment
+        request.elsewhere = held_elsewhere(self._rings, ring, request.arrival)
+        message = opening(now, request, draft, known.sequence if known and not ring.leaving else 0)
+        self._out.append(ToHead(ring.head, message))
+        self.pacing.count(ring.head, message)
