@@ -1,6 +1,6 @@
 # The resend of a stream that waited 40 s states another cached count
 
-Tried, and undone. Found by an independent tester, a model: `fixes-bills`, `late-stream-s-resend-states-another-count.py`.
+Ended by a rule in 0.11.0. Found by an independent tester, a model: `fixes-bills`, `late-stream-s-resend-states-another-count.py`.
 
 **How it showed.** The stream stated 160 cached tokens, and its resend by id stated 0. The bill had 160.
 
@@ -14,6 +14,9 @@ When its gateway died, the stream was billed its own prefill as cached, or was l
 **Impossible for an id that an earlier release gave out with no count.** With no store, a first sending that found 160 tokens and one
 that found none leave the same id, and the same cold ring. Any stated count is wrong for one of them. A refusal or a wait for the ledger
 breaks the promise that a resend by id needs no store. The bill is right.
-`test_a_resend_by_an_id_that_left_before_its_first_token_states_the_first_count` and `test_a_resend_by_an_earlier_release_s_id_states_the_first_count` are expected to fail.
 
-**Cost.** None.
+**Fix.** Such a resend states no count. Its usage omits the field, and its event ids leave the count empty, so that a resumed
+stream omits it too. Stating 0 would be another wrong count. See `tests/gateway/test_cached_counts.py`.
+
+**Cost.** OpenAI's schema for `/v1/responses` requires `input_tokens_details`, so a client that validates strictly rejects that rare
+resend. The Python SDK does not validate by default.

@@ -311,11 +311,11 @@ class Answers:
         load = draft.generation.load
         if not draft.flowing:
             draft.flowing = True
-            request.settle_cached(draft)
+            cached = request.settle_cached(draft)
             draft.completion_id = str(name := request.completion_id(load))
             # Safeguard: the first token fixes the generation
             request.fixed = load.generation
-            heading = draft.prompt.heading(name, load.plan.name, draft.cached_tokens)
+            heading = draft.prompt.heading(name, load.plan.name, cached)
             if not draft.finish:
                 self._out.append(usage_of(request, draft, "unknown", is_last=False))
             self._out.append(Begin(client, heading, draft.known))

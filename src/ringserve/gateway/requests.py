@@ -249,14 +249,17 @@ class Request:
         draft.cached_tokens, draft.is_exact = sum(draft.cached_by_choice), not unsure
         draft.read.clear()
 
-    def settle_cached(self, draft: Draft) -> None:
-        """As the first token leaves: settle the count, or take that of an earlier sending."""
+    def settle_cached(self, draft: Draft) -> int | None:
+        """As the first token leaves: return the count to state, which a resend takes over.
+
+        A resend whose id and key have no count cannot know what was billed, and states none.
+        """
         position, found = self.arrival.position, draft.cached_by_choice
         if not (self.origin or self.is_named):
             self.cached = sum(found)
         stated = position.cached_tokens if position else self.cached
         if stated is None or stated == sum(found):
-            return
+            return stated if self.origin else sum(found)
         left = draft.cached_tokens = min(stated, len(draft.prompt.tokens))
         counts, limits = [0] * len(found), [found]
         # The ledger hears of no more than was found, so an edited id gains nothing. But a key's
@@ -271,6 +274,7 @@ class Request:
                 left -= more
         draft.cached_by_choice = tuple(counts)
         draft.is_exact &= is_bound and self.sending is Sending.RESENT
+        return draft.cached_tokens
 
     def note_session(self, now: float, ring: RingView, session: int) -> None:
         self.ring, self.session = ring, session

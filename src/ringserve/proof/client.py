@@ -71,7 +71,7 @@ class _Choice(msgspec.Struct, gc=False):
 
 
 class _PromptDetails(msgspec.Struct, frozen=True):
-    cached_tokens: int = 0
+    cached_tokens: int | None = None
 
 
 class _Usage(msgspec.Struct, gc=False):

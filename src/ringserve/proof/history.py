@@ -39,8 +39,8 @@ class Chunk(Struct, frozen=True, array_like=True):
     generation: int | None
     completion: str
     finish_reason: str | None = None
-    tokens: tuple[int, int, int] | None = None
-    """The usage that it stated: prompt, cached and completion tokens."""
+    tokens: tuple[int, int | None, int] | None = None
+    """The usage that it stated: prompt, cached and completion tokens. A resend may omit one."""
     choice: int = 0
 
 
@@ -89,7 +89,7 @@ class Exchange(Struct, frozen=True, tag=True):
         return next((chunk.finish_reason for chunk in self.chunks if chunk.finish_reason), None)
 
     @property
-    def tokens(self) -> tuple[int, int, int] | None:
+    def tokens(self) -> tuple[int, int | None, int] | None:
         return next((chunk.tokens for chunk in reversed(self.chunks) if chunk.tokens), None)
 
 

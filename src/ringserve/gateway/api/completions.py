@@ -93,11 +93,10 @@ class ChoiceEncoder(Encoder):
         return b',"logprobs":%b,"finish_reason":%b}' % (logprobs, reason)
 
     def _usage(self, tokens: int) -> bytes:
-        prompt, cached = self._heading.prompt_tokens, self._heading.cached_tokens
-        return (
-            b'"usage":{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d,'
-            b'"prompt_tokens_details":{"cached_tokens":%d}}'
-        ) % (prompt, tokens, prompt + tokens, cached)
+        prompt = self._heading.prompt_tokens
+        cached = self._heading.cached_field(b',"prompt_tokens_details":{"cached_tokens":%d}')
+        counts = prompt, tokens, prompt + tokens, cached
+        return b'"usage":{"prompt_tokens":%d,"completion_tokens":%d,"total_tokens":%d%b}' % counts
 
 
 class CompletionEncoder(ChoiceEncoder):

@@ -66,7 +66,7 @@ class Prompt(Struct, frozen=True):
     several: Several | None = None
     """With these, `tokens` has all the prompts, and the other fields are the first one's."""
 
-    def heading(self, name: CompletionId, model: str, cached: int) -> Heading:
+    def heading(self, name: CompletionId, model: str, cached: int | None) -> Heading:
         counts = len(self.tokens), cached
         return Heading(name, model, *counts, self.drawn_seed, self.style, self.several)
 

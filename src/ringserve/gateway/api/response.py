@@ -25,7 +25,8 @@ class Heading(Struct, frozen=True):
     id: CompletionId
     model: str
     prompt_tokens: int
-    cached_tokens: int
+    cached_tokens: int | None
+    """None for a resend that cannot know what its first sending was billed."""
     drawn_seed: int | None
     style: Style = Style()
     several: Several | None = None
@@ -37,6 +38,10 @@ class Heading(Struct, frozen=True):
         names = str(self.id).encode(), encode(self.model), self.id.generation
         seed = b"" if self.drawn_seed is None else b',"seed":%d' % self.drawn_seed
         return b'"id":"%b","model":%b,"system_fingerprint":"generation-%d"' % names + seed
+
+    def cached_field(self, template: bytes) -> bytes:
+        """The optional part of a usage object that has the cached count."""
+        return b"" if self.cached_tokens is None else template % self.cached_tokens
 
 
 class Body(Struct, frozen=True):

@@ -19,7 +19,7 @@ from ringserve.gateway.api.ids import CompletionId, parse_completion_id
 HEADER = "Last-Event-ID"
 _COUNT = rb"([0-9]{1,9})"
 _ID = re.compile(
-    rb"([a-z0-9_-]+)\.%b\.([0-9a-f]{1,8})\.%b(?:-%b-%b)?(?:n%b)?\.([0-9a-f]{4})" % (5 * (_COUNT,))
+    rb"([a-z0-9_-]+)\.%b?\.([0-9a-f]{1,8})\.%b(?:-%b-%b)?(?:n%b)?\.([0-9a-f]{4})" % (5 * (_COUNT,))
 )
 
 
@@ -27,7 +27,7 @@ class Position(Struct, frozen=True):
     """How much of an answer a client has."""
 
     completion: CompletionId
-    cached_tokens: int
+    cached_tokens: int | None
     ring: int
     """The `RingView` that was making the answer, as `resuming.mark_of` names it."""
     start: int
@@ -49,7 +49,8 @@ def parse_event_id(header: bytes) -> Position:
     if not (end > start if events else end == start > 0):
         raise bad_id("is not the id of an event")
     numbered = int(match[7] or 0)
-    return Position(completion, int(match[2]), int(match[3], 16), start, end, events, numbered)
+    cached = int(match[2]) if match[2] else None
+    return Position(completion, cached, int(match[3], 16), start, end, events, numbered)
 
 
 def bad_id(why: str) -> ApiError:
@@ -69,8 +70,9 @@ class EventIds:
         self._prefix = b""
         self._checksum = 0
 
-    def name(self, completion: CompletionId, cached_tokens: int, ring: int) -> None:
-        self._prefix = b"%b.%d.%x." % (str(completion).encode(), cached_tokens, ring)
+    def name(self, completion: CompletionId, cached_tokens: int | None, ring: int) -> None:
+        cached = "" if cached_tokens is None else cached_tokens
+        self._prefix = f"{completion}.{cached}.{ring:x}.".encode()
         self._checksum = crc_hqx(self._prefix, 0)
 
     def label(self, data: bytes, tokens: int, is_last: bool) -> bytes:

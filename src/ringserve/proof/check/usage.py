@@ -160,5 +160,6 @@ def _rows_shown(exchange: Exchange) -> int:
     if exchange.tokens:
         prompt, cached, completion = exchange.tokens
         last_tokens = min(completion, len(bodies_alone(exchange.body)))  # These have no rows.
-        return prompt - cached + completion - last_tokens if completion else 0
+        uncached = 1 if cached is None else prompt - cached
+        return uncached + completion - last_tokens if completion else 0
     return sum(1 for chunk in exchange.chunks if chunk.text)

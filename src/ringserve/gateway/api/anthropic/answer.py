@@ -96,12 +96,12 @@ class MessagesEncoder(BlockEncoder):
 
     def _usage(self, tokens: int, thinking_tokens: int) -> bytes:
         """In this API, `input_tokens` leaves out those that were cached."""
-        prompt, cached = self._heading.prompt_tokens, self._heading.cached_tokens
+        uncached = self._heading.prompt_tokens - (self._heading.cached_tokens or 0)
+        cached = self._heading.cached_field(b'"cache_read_input_tokens":%d,')
         return (
-            b'"usage":{"input_tokens":%d,"cache_read_input_tokens":%d,'
-            b'"cache_creation_input_tokens":0,"output_tokens":%d,'
+            b'"usage":{"input_tokens":%d,%b"cache_creation_input_tokens":0,"output_tokens":%d,'
             b'"output_tokens_details":{"thinking_tokens":%d}}'
-        ) % (prompt - cached, cached, tokens, thinking_tokens)
+        ) % (uncached, cached, tokens, thinking_tokens)
 
 
 def _input(arguments: str) -> tuple[bytes, bytes]:

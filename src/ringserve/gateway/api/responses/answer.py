@@ -54,9 +54,9 @@ _COMPLETED = event(b"response.completed", b',"response":%b%b%b')
 _INCOMPLETE = event(b"response.incomplete", b',"response":%b%b%b')
 _USAGE = (
     b'],"usage":{"input_tokens":%d,"output_tokens":%d,"total_tokens":%d,'
-    b'"input_tokens_details":{"cached_tokens":%d,"cache_write_tokens":0},'
-    b'"output_tokens_details":{"reasoning_tokens":%d}}}'
+    b'%b"output_tokens_details":{"reasoning_tokens":%d}}}'
 )
+_CACHED = b'"input_tokens_details":{"cached_tokens":%d,"cache_write_tokens":0},'
 
 
 class ResponsesEncoder(BlockEncoder):
@@ -115,7 +115,7 @@ class ResponsesEncoder(BlockEncoder):
         status = b'"completed","incomplete_details":null'
         if end.reason == "length":
             status = b'"incomplete","incomplete_details":{"reason":"max_output_tokens"}'
-        prompt, cached = self._heading.prompt_tokens, self._heading.cached_tokens
+        prompt, cached = self._heading.prompt_tokens, self._heading.cached_field(_CACHED)
         usage = _USAGE % (prompt, tokens, prompt + tokens, cached, summary.thinking_tokens)
         return b'%b"status":%b,"output":[' % (self._opening, status), usage
 
