@@ -1,32 +1,41 @@
 """Has an earlier release write a whole cluster folder, and packs it for the tests beside this file.
 
-    python -m tests.migrate.write NAME PATH/TO/ringserve [--at-once] [--into FOLDER]
+    python -m tests.migrate.write NAME PATH/TO/ringserve [--store KIND] [--at-once] [--into FOLDER]
 
-| NAME    | Commit  |
-|---------|---------|
-| 0.5.0   | 04e0d6d |
-| 0.6.0   | 7eb3e2b |
-| 325b3d3 | 325b3d3 |
-| 0.7.0   | 10161ba |
-| c23142a | c23142a |
+| NAME            | Commit   | --store    |
+|-----------------|----------|------------|
+| 0.5.0           | 04e0d6d  |            |
+| 0.6.0           | 7eb3e2b  |            |
+| 325b3d3         | 325b3d3  |            |
+| 0.7.0           | 10161ba  |            |
+| 0.7.0-postgres  | 10161ba  | postgres   |
+| c23142a         | c23142a  |            |
+| 0.8.0           | 0c798839 |            |
+| 0.8.0-patroni   | 0c798839 | replicated |
+| 0.10.0          | c4cf386d |            |
+| 0.10.0-patroni  | c4cf386d | replicated |
 
-The archive has `cluster/`, and `seen.json`, which is what clients and operators were told. The
-models are stand-ins, which a test writes again.
-The credentials in it are those of a cluster that never existed anywhere else.
+The archive has `cluster/`, and `seen.json`, which is what clients and operators were told. A store
+in PostgreSQL is in `store.sql`, as `pg_dump` wrote it. The models are stand-ins, which a test
+writes again. The credentials are those of a cluster that never existed anywhere else.
 """
 
 import argparse
 import json
 import signal
+import subprocess
 import tarfile
 import tempfile
 import time
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import httpx
 
-from ringserve.proof.local import HANG_S, LocalCluster
+from ringserve.proof.local import HANG_S, LocalCluster, wait_for
 from ringserve.proof.plans import ring
+from ringserve.proof.processes import alive
+from tests.postgres import Postgres
 
 API_KEYS = {"acme": "key-of-acme", "birch": "key-of-birch"}
 LINES = ("stage", "tenant", "generation", "day,tenant", "request")
@@ -106,31 +115,53 @@ class Writer:
             "status": cluster.json("status"),
         }
         self.ask()  # These are in the nodes' logs, but may not be in the ledger yet.
+        if url := json.loads((cluster.folder / "up.json").read_text()).get("store"):
+            self.dump(url)
         cluster.launcher.send_signal(signal.SIGINT)
         cluster.launcher.wait(HANG_S)
         (cluster.root / "seen.json").write_text(json.dumps(seen, indent=1))
 
+    def dump(self, url):
+        """Stop the nodes as `up` would, but not the store."""
+        for role in "gateway", "agent", "loader":
+            for node in self.cluster.role(role):
+                node.process.terminate()
+            for node in self.cluster.role(role):
+                wait_for(lambda node=node: not alive(node.process), f"{node.name} to stop")
+        dump = self.cluster.root / "store.sql"
+        words = ["--no-owner", "--no-privileges", "--inserts", "-f", dump]
+        subprocess.run(["pg_dump", *words, url], check=True)
+
 
 def pack(root, archive):
     def stored(member):
-        return None if member.name.endswith("node.log") else member
+        is_of_a_member = member.name.startswith(
+            ("cluster/etcd", "cluster/postgres", "cluster/store")
+        )
+        return None if is_of_a_member or member.name.endswith("node.log") else member
 
     with tarfile.open(archive, "w:xz") as packed:
-        for name in ("cluster", "seen.json"):
-            packed.add(root / name, name, filter=stored)
+        for name in ("cluster", "seen.json", "store.sql"):
+            if (root / name).exists():
+                packed.add(root / name, name, filter=stored)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.partition("\n")[0])
     parser.add_argument("name")
     parser.add_argument("command", type=Path)
+    parser.add_argument("--store", choices=["postgres", "replicated"])
     parser.add_argument("--at-once", action="store_true", help="do not wait for the hour to end")
     parser.add_argument("--into", type=Path, default=Path(__file__).with_name("written"))
     args = parser.parse_args()
-    with tempfile.TemporaryDirectory() as root:
+    with tempfile.TemporaryDirectory() as root, ExitStack() as stack:
+        Path(root).chmod(0o755)  # PostgreSQL runs as another user.
+        options = ["--replicated"] if args.store == "replicated" else []
+        if args.store == "postgres":
+            options = ["--store", stack.enter_context(closing(Postgres())).database()]
         cluster = LocalCluster(Path(root), [str(args.command.absolute())])
         try:
-            Writer(cluster).live_through(whole_hour=not args.at_once)
+            Writer(cluster).live_through(*options, whole_hour=not args.at_once)
         finally:
             cluster.down()
         pack(Path(root), args.into / f"{args.name}.tar.xz")
