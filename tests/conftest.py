@@ -8,7 +8,10 @@ from importlib import import_module
 
 import pytest
 
+from ringserve.loader import head_memo
 from ringserve.proof.local import LocalCluster
+from ringserve.protocol.cluster import Cluster
+from ringserve.system.errors import RingserveError
 
 SLOW_FIXTURES = (
     "machines",
@@ -55,6 +58,8 @@ def _throw_away_cluster(request, tmp_path_factory):
     yield cluster
     _running.remove(cluster)
     leaked = cluster.down()
+    with suppress(RingserveError):
+        head_memo.path_of(Cluster(cluster.folder).id).unlink(missing_ok=True)
     assert not leaked, f"processes outlived their cluster: {leaked}\n{cluster.logs()}"
     if request.session.testsfailed == failures:
         # Every node reserves room on its disk, so a whole run would leave tens of gigabytes.

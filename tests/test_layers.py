@@ -28,8 +28,8 @@ SHELLS = {
     "host/memory": "tally",
     "host/mirror": "image sender shell",
     "host/stage": "arena flags loading process",
-    "loader": "backup key_store keys ledger_process ledger_view shell store usage_service "
-    "waiting_room",
+    "loader": "backup commits head_memo key_store keys ledger_process ledger_view replay shell "
+    "stored usage_service waiting_room",
     "log": "copy errors lone reader reserve store writer",
     "protocol": "cluster credentials handshake link lobby memo_file node redial state_file tcp "
     "tls_thread trust",

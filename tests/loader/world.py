@@ -11,10 +11,9 @@ from ringserve import __version__
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import Pin
 from ringserve.host.health.links import links
-from ringserve.loader import amendments, marks
-from ringserve.loader.core import TICK_S, Close, Commit
+from ringserve.loader import amendments, stored
+from ringserve.loader.core import TICK_S, Close, Commit, Destroyed, GiveUp
 from ringserve.loader.records import Entry
-from ringserve.loader.renewed import Renewed
 from ringserve.loader.state import State
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.audit import AuditedLoader
@@ -23,7 +22,7 @@ from ringserve.protocol import control, operator, signing
 from ringserve.protocol.control import RingState
 from ringserve.protocol.handshake import WIRE_VERSION, Hello
 from ringserve.protocol.health import RESTART_S, Neighbour
-from ringserve.protocol.marks import Mark, Marked, next_term
+from ringserve.protocol.marks import Mark
 from ringserve.protocol.plan.schema import Plan, Reload
 from ringserve.protocol.sessions import RingReport
 from ringserve.system.errors import RingserveError
@@ -148,14 +147,17 @@ class World:
     def __init__(self, hosts="h1 h2 h3 h4", gateways="g1", signer=SIGNER):
         self.nodes = {name: Node("agent", name) for name in hosts.split()}
         self.nodes |= {name: Node("gateway", name) for name in gateways.split()}
-        self.now, self.term, self.disk = 100.0, 0, []
+        self.now, self.disk = 100.0, []
         self.signer, self.frozen = signer, False
         self.crash_at = None
         """The number of commits with entries to go, and whether the last one reaches the disk."""
         self.crashes = self.clock_error_s = 0
         self._chance = Random(0)
-        self._renewed = {}
-        """By the journal's last entry, so that it goes back with the disk."""
+        self.holders_away = False
+        """Commits then reach only the loader's disk, and a loader that restarts has no log."""
+        self.confirmed = 0
+        """How many entries the copy holders have."""
+        self.memo, self.pending, self.destroyed = None, [], set()
         self.observers = []
         self.progress = []
         self._numbers, self.requests, self._answers = count(1), {}, {}
@@ -171,16 +173,14 @@ class World:
         return state
 
     def restart(self):
-        self.term = next_term(self.term, self._chance)
+        self.has_log = not self.holders_away
+        times = self.now, UNIX_TIME + self.now + self.clock_error_s
+        inherited = len(self.disk) if self.has_log else None
         self.core = self.loader_class(
-            "l",
-            self.signer,
-            self.term,
-            self.replayed(),
-            self.now,
-            UNIX_TIME + self.now + self.clock_error_s,
+            "l", self.signer, self.replayed(), inherited, *times, chance=self._chance
         )
-        self.core.recall(next(filter(None, map(self._renewed.get, self.disk[::-1])), Renewed()))
+        self.core.marks.recall(self.memo)
+        self.core.repeat(self.pending)
         self._commit = None
         for node in self.nodes.values():
             node.link = None
@@ -191,26 +191,25 @@ class World:
         for name in names:
             self[name].up = up
 
+    @property
+    def term(self):
+        return self.core.term
+
     def backup(self):
-        return self.term, list(self.disk)
+        return list(self.disk)
 
     def put_back(self, backup):
-        """As a snapshot of a disk is, which leaves no sign."""
-        self.term, self.disk = backup[0], list(backup[1])
+        """Every copy of the log goes back, which leaves no sign."""
+        self.disk = list(backup)
         self.restart()
 
     def restore(self, backup):
-        """As the store does with a copy that `ringserve backup` made."""
-        term, disk = backup
-        last = msgspec.msgpack.decode(disk[-1], type=Entry).sequence if disk else 0
-        now = UNIX_TIME + self.now
-        term = next_term(term, self._chance)
-        records = enumerate(marks.halt_a_copy("l", term, "its store is a backup", now), last + 1)
-        halt = (msgspec.msgpack.encode(Entry(number, now, each)) for number, each in records)
-        self.put_back((term, [*disk, *halt]))
+        """As the shell does when only a copy that `ringserve backup` made survives."""
+        self.put_back(backup)
+        self.core.halt("its log is a backup")
 
     def lose_journal(self):
-        self.restore((0, []))
+        self.restore([])
 
     def recover(self, **options):
         """As an operator who confirms what is offered."""
@@ -255,16 +254,19 @@ class World:
         if commit.entries and self.crash_at:
             left, lands = self.crash_at
             crash, self.crash_at = left == 1, (left - 1, lands) if left > 1 else None
-        if not crash or lands:
-            assert commit.held_term == self.term
-            self.term = commit.term
+        if not self.has_log:
+            self.pending += stored.pending_of(commit.entries, self.pending)
+        elif not crash or lands:
             self.disk += map(msgspec.msgpack.encode, commit.entries)
         if crash:
             self.crashes += 1
             self.restart()
         else:
-            self._renewed[self.disk[-1]] = self.core.renewed
-            self.core.committed(self.now)
+            is_confirmed = self.has_log and not self.holders_away
+            if is_confirmed:
+                self.confirmed, self.pending = len(self.disk), []
+            self.core.committed(self.now, self.confirmed if is_confirmed else None)
+            self.memo = self.core.mark or self.memo
             self._obey()
 
     def _obey(self):
@@ -273,6 +275,12 @@ class World:
         for order in orders:
             if isinstance(order, Commit):
                 self._commit = order
+            elif isinstance(order, Destroyed):
+                self.destroyed.add(order.name)
+            elif isinstance(order, GiveUp):
+                self.holders_away = False
+                self.restore(self.disk)
+                break
             elif node := by_link.get(order.link):
                 if isinstance(order, Close):
                     node.link = None
@@ -305,10 +313,8 @@ class World:
             verified = msgspec.structs.replace(verified, speeds=speeds)
             self.core.node_said(self.now, node.link, verified)
         elif isinstance(message, control.Current):
-            node.recovering, node.mark = message.recovering, message.mark
+            node.recovering, node.mark = message.recovering, message.mark or node.mark
             node.deserted = message.deserted
-        elif isinstance(message, Marked):
-            node.mark = message.mark
         elif isinstance(message, control.Hold) and node.known:
             self._retire(node, message.notices)
 

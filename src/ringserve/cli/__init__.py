@@ -22,7 +22,7 @@ COMMANDS = {
     "up": "run a whole cluster on this machine",
     "deploy": "install a cluster on many machines, under systemd",
     "init": "create a cluster's journal and credentials",
-    "recover": "bring back a store that is halted or lost",
+    "recover": "go on after most copies of the log are lost",
     "backup": "copy a running cluster's store",
     "credentials": "export or rotate the cluster's credentials",
     "store": "set up and run a replicated store",

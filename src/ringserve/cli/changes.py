@@ -28,6 +28,10 @@ from ringserve.weights.pinning import read_plan
 from ringserve.weights.uploads import Release
 
 MAX_REASON_CHARACTERS = 500
+NO_COPY = (
+    "this unload has no copy yet, since most copy holders are away: repeat it if the loader's "
+    "disk is lost before they return"
+)
 
 
 class Signature(TypedDict, total=False):
@@ -278,11 +282,12 @@ def _follow_way_back(client: Client, args: argparse.Namespace, generation: int) 
 
 
 def show_unloaded(args: argparse.Namespace, unloaded: Unloaded) -> None:
-    hosts = unloaded.unconfirmed_hosts
+    number, hosts = unloaded.generation, unloaded.unconfirmed_hosts
     show_result(
         args.json,
-        {"generation": unloaded.generation, "unconfirmed_hosts": hosts},
-        f"generation {unloaded.generation} is retired",
+        {"generation": number, "unconfirmed_hosts": hosts, "has_copy": unloaded.has_copy},
+        f"generation {number} is retired",
+        *([] if unloaded.has_copy else [NO_COPY]),
         *_unconfirmed(hosts),
     )
 

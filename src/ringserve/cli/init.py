@@ -6,8 +6,8 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from ringserve.cli import loader, options
-from ringserve.cli.terminal import say, show_result
-from ringserve.loader import store
+from ringserve.cli.terminal import show_result
+from ringserve.log import store
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import SETTINGS_FILE, Settings
 from ringserve.system.errors import RingserveError
@@ -40,7 +40,7 @@ def run(args: argparse.Namespace) -> None:
     folder = args.cluster.resolve()
     if (folder / SETTINGS_FILE).exists():
         raise RingserveError(
-            f"{folder} holds a cluster already; `ringserve recover` brings back a lost store"
+            f"{folder} holds a cluster already; a loader with an empty disk catches up by itself"
         )
     make_folder(folder)
     cluster_id = create_cluster(folder, loader.location(args), args.loaders)
@@ -56,8 +56,7 @@ def run(args: argparse.Namespace) -> None:
 def create_cluster(folder: Path, journal: str | Path, loaders: Iterable[str]) -> str:
     settings = Settings(secrets.token_hex(8), tuple(loaders))
     # The journal goes first: if one exists already, its cluster's credentials must stay.
-    if weakness := store.create(journal, settings.cluster_id):
-        say(f"Warning: PostgreSQL: {weakness}")
+    store.create(journal, settings.cluster_id)
     credentials.issue(folder)
     settings.write(folder)
     return settings.cluster_id

@@ -14,6 +14,7 @@ from ringserve.loader.ledger_process import LedgerProcess
 from ringserve.loader.monitor import tokens
 from ringserve.loader.monitor.server import Monitor
 from ringserve.loader.shell import LoaderNode
+from ringserve.log.store import open_store
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind
@@ -65,7 +66,8 @@ def run(args: argparse.Namespace) -> None:
     sys.setswitchinterval(0.001)  # The store's and the handshakes' threads need the GIL briefly.
     gc.freeze()
     gc.set_threshold(100_000)  # Each full collection visits every link and every status.
-    node = LoaderNode(identity, store, LedgerProcess(identity, store))
+    ledger = LedgerProcess(identity, store)
+    node = LoaderNode(open_store(identity, store, state_dir), store, state_dir, ledger)
     listener = bind(args.listen)
     page = bind(args.monitor)
     monitor = Monitor(

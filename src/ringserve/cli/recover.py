@@ -1,23 +1,19 @@
-"""`ringserve recover`: the way out of a store that is halted or missing."""
+"""`ringserve recover`: the way out when most copies of the log are lost."""
 
 import argparse
-import asyncio
 import sys
 import time
-from contextlib import closing
 from itertools import takewhile
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
-from ringserve.cli import changes, loader, options
-from ringserve.cli.client import QUIET_S, Client, whoami
+from ringserve.cli import changes, options
+from ringserve.cli.client import Client
 from ringserve.cli.terminal import listed, say, show_result, when
-from ringserve.loader import store
 from ringserve.loader.recovery import KEPT_NOTHING, NOT_HALTED, condition
 from ringserve.protocol.cluster import Cluster
-from ringserve.protocol.handshake import Identity
 from ringserve.protocol.operator import (
     CheckHosts,
     Done,
@@ -35,9 +31,7 @@ from ringserve.protocol.operator import (
     Wait,
 )
 from ringserve.protocol.plan.schema import Plan
-from ringserve.protocol.redial import dial_loader
 from ringserve.system.errors import OptionError, RingserveError
-from ringserve.system.sql import StoreError
 from ringserve.weights.pinning import private_url, read_plan
 
 NODES_S = 10.0
@@ -54,11 +48,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     choice.add_argument(
         "--plan", type=Path, metavar="PLAN", help="stop all that runs, and load this plan instead"
     )
-    choice.add_argument(
-        "--restored",
-        action="store_true",
-        help="before any loader starts: the store is a copy that was put back, so halt it",
-    )
     for role in "gateways", "agents":
         parser.add_argument(
             f"--{role}",
@@ -67,21 +56,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             help=f"the cluster's {role}, besides those in contact (default: all that are known)",
         )
     changes.add_change(parser)
-    loader.add_store(parser)
-    parser.add_argument("--name", default="loader", help="the loader's name (default: %(default)s)")
-    parser.add_argument("--state-dir", type=Path, metavar="DIR", help="the loader's state folder")
 
 
 def run(args: argparse.Namespace) -> None:
     cluster = Cluster(args.cluster)
     given = read_plan(args.plan, None) if args.plan else None
-    # A loader that is starting looks like none, and its store need not be on this machine.
-    if args.yes or given or asyncio.run(_loader_answers(cluster)):
-        if args.restored:
-            raise RingserveError("a loader is running; stop every loader before --restored")
-    elif done := _prepare_store(args, cluster):
-        news = f"{done} Start the loader and the nodes, and then run `ringserve recover` again."
-        return show_result(args.json, {"cluster_id": cluster.id, "recovered": False}, news)
     client = Client(args.cluster)
     named = [None if names is None else tuple(names) for names in (args.gateways, args.agents)]
     try:
@@ -155,40 +134,6 @@ def _finish(
     )
 
 
-async def _loader_answers(cluster: Cluster) -> bool:
-    try:
-        async with asyncio.timeout(QUIET_S):
-            (await dial_loader(Identity(cluster, "operator", whoami()), "operator")).abort()
-    except TimeoutError:
-        return False
-    return True
-
-
-def _prepare_store(args: argparse.Namespace, cluster: Cluster) -> str:
-    """Say what was done so that a loader will start halted, if anything had to be."""
-    location = loader.location(args)
-    try:
-        is_missing = store.is_missing(location)
-    except StoreError:
-        if args.restored or isinstance(location, str):
-            raise
-        return ""  # A loader that is still reading has the file locked.
-    where = location if isinstance(location, Path) else "the database"
-    if args.restored:
-        with closing(store.Store(location, cluster.id)) as found:
-            if is_missing or not found.lead().term:
-                raise RingserveError(
-                    f"nothing was halted, since no loader has used a journal in {where}; "
-                    "name the restored store with the loader's --state-dir or --store"
-                )
-        store.call_backup(location)
-        return f"The store in {where} is halted."
-    if is_missing:
-        store.create(location, cluster.id, lost=True)
-        return f"Made an empty journal in {where}, which is halted."
-    return ""
-
-
 def _await_nodes(client: Client, question: GetOffer) -> Offer:
     give_up_at = time.monotonic() + NODES_S
     while True:
@@ -200,7 +145,6 @@ def _await_nodes(client: Client, question: GetOffer) -> Offer:
 
 def _described(offer: Offer) -> dict[str, object]:
     return {
-        "source": offer.source,
         "generations": [load.generation for load in offer.loads],
         "gateways": offer.gateways,
         "agents": offer.agents,
@@ -209,10 +153,7 @@ def _described(offer: Offer) -> dict[str, object]:
 
 
 def _shown(offer: Offer) -> list[str]:
-    source = f"Gateway {offer.source} has the newest assignment"
-    if not offer.source:
-        source = "No gateway in contact knows more than the journal"
-    lines = [f"The loader is halted, since {offer.halted}.", f"{source}. With what hosts know:"]
+    lines = [f"The loader is halted, since {offer.halted}.", "The log that survives has:"]
     for load in offer.loads:
         held = "" if load.share is None else f", held at {load.share:.0%}"
         lines.append(
@@ -225,7 +166,10 @@ def _shown(offer: Offer) -> list[str]:
     lines.append(f"Gateways: {listed(offer.gateways) or 'none'}")
     lines.append(f"Agents: {listed(offer.agents) or 'none'}")
     if offer.absent:
-        lines.append(f"Not in contact, and may know of later changes: {listed(offer.absent)}")
+        lines.append(f"Not in contact: {listed(offer.absent)}")
+    if offer.later:
+        lines.append(f"Nodes hold generations that it lacks: {listed([*map(str, offer.later)])}")
+    lines.append("Any later commit is given up, also if a node that is away has a copy of it.")
     return lines
 
 

@@ -290,6 +290,7 @@ def _nodes(status: Status, everything: bool) -> list[str]:
     return [
         f"{summary('agent')}. {summary('gateway')}. "
         f"Loader {status.loader!r} leads in term {status.term}, on ringserve {status.version}.",
+        *([f"Copies of the log: {', '.join(status.holders)}."] if status.holders else []),
         *table(
             ("ROLE", "NAME", "ADDRESS", "STATE", "VERSION"),
             (

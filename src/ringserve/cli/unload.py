@@ -17,8 +17,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     request = Unload(args.generation, **changes.signature(args))
-    changes.show_unloaded(args, Client(args.cluster, patient=True).call(request, Unloaded))
-    if not args.json:
+    unloaded = Client(args.cluster, patient=True).call(request, Unloaded)
+    changes.show_unloaded(args, unloaded)
+    if unloaded.has_copy and not args.json:
         # Any number can be retired, so a mistyped one would pass for a stopped model.
         with suppress(RingserveError):
             client = Client(args.cluster)

@@ -147,7 +147,6 @@ async def _supervise(
                 processes.start(members)
                 await replicas.wait_if_new(folder, memory)
             start.settle_folder(folder, nodes, memory)
-            await asyncio.to_thread(start.refuse_missing_store, folder, nodes, memory)
             if not members:
                 announce_start()
             processes.start([node for node in nodes if node not in members])

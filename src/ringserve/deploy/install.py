@@ -86,7 +86,7 @@ class Systemd(Files):
             if unit == POSTGRES_UNIT:
                 return "is started, and serves once another member does"
             if unit == LOADER_UNIT and journal.is_absent(self.root):
-                return f"waits for its journal. {journal.advice(self.root)}"
+                return f"waits for its journal. {journal.advice()}"
             self._await_listening(unit)
         except RingserveError as error:
             ask = ["journalctl", "--unit", unit, "--lines", "12", "--output", "cat"]

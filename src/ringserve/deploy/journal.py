@@ -9,8 +9,8 @@ import time
 from pathlib import Path
 
 from ringserve.deploy.machine import SETTINGS, STATE
-from ringserve.loader import store
 from ringserve.loader.replicated.folders import ON_A_LOADER
+from ringserve.log import store
 from ringserve.protocol.cluster import Cluster
 from ringserve.system import store_url
 from ringserve.system.errors import RingserveError
@@ -31,21 +31,17 @@ def _location(root: Path) -> str | Path:
 def is_absent(root: Path) -> bool:
     """Whether the journal is missing or out of reach. SQLite's lock is left to the loader."""
     if isinstance(location := _location(root), Path):
-        return not (location / "journal.sqlite").exists()
+        return not any((location / name).exists() for name in ("log.sqlite", "journal.sqlite"))
     try:
-        return store.is_missing(location)
+        return store.is_missing(location, Cluster(root / SETTINGS.relative_to("/")).id)
     except RingserveError:
         return True
 
 
-def advice(root: Path) -> str:
-    is_local = isinstance(_location(root), Path)
-    where = f"--state-dir {STATE}/loader" if is_local else f"--store @{ON_A_LOADER}/url"
+def advice() -> str:
     return (
-        "If its store is up and has none, run here:\n"
-        "  for a new cluster:     ringserve deploy init\n"
-        f"  if the store was lost: runuser -u ringserve -- ringserve recover --cluster {SETTINGS} "
-        + where
+        "For a new cluster, run `ringserve deploy init` here. Otherwise the loader copies its log "
+        "from the others, and `ringserve status` says whom it waits for."
     )
 
 

@@ -67,7 +67,6 @@ from ringserve.protocol.control import (
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.keys import ForKeyLog
 from ringserve.protocol.link import Link, cause_of, dial, keep_dialling, stay_linked, try_dials
-from ringserve.protocol.marks import Marked
 from ringserve.protocol.memo import ASK_FIRST_S, Memos
 from ringserve.protocol.memo_file import NamedMemo
 from ringserve.protocol.node import raise_file_limit
@@ -93,7 +92,7 @@ FLUSH_S = 2.0
 """How long a gateway that is leaving waits for its last words to be sent."""
 
 _FROM_HEAD: Decoder[HeadToGateway] = Decoder(HeadToGateway)
-_FromLoader = LoaderToGateway | Marked | ForKeyLog | SendKeys | Verify | Shares
+_FromLoader = LoaderToGateway | ForKeyLog | SendKeys | Verify | Shares
 FROM_LOADER: Decoder[_FromLoader] = Decoder(_FromLoader)
 log = logging.getLogger(__name__)
 
@@ -137,7 +136,6 @@ class Shell:
         if connections < MAX_CONNECTIONS:
             log.warning("the file limit of %d allows only %d connections", files, connections)
         self._reporter = Reporter(identity, settings.state_dir)
-        self._reporter.store_mark = settings.state.store_mark
         self._bills = Bills(self._book, self._reporter.streams.count)
         self._reporter.running = lambda: self._bills.running(self._core.answers.running())
         self._reporter.heard_horizon = self._core.heard_horizon
@@ -347,8 +345,6 @@ class Shell:
                     self._keeper.keep(message)
                 elif isinstance(message, ForKeyLog):
                     self._keeper.hear(message)
-                elif isinstance(message, Marked):
-                    self._settings.state.keep_mark(message.mark)
                 elif isinstance(message, SendKeys):
                     self._keeper.send_page(link.send, message)
                 elif isinstance(message, Shares):

@@ -85,7 +85,6 @@ def _checked(
     """The plan as it would be placed, and notes on that."""
     state = review.state
     models.guard(state, request, live.lineage)
-    loads.check_store(review)
     loads.check_rings(request.plan)
     plan, notes = placements.as_placed(review, live.lineage, request.plan)
     _check_settings(live, plan, request.pin)

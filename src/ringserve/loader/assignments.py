@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from ringserve.loader import adoption, models, staging
+from ringserve.loader import models, staging
 from ringserve.loader.live import LiveLoad, LiveRing, NodeRole
 from ringserve.loader.state import State
 from ringserve.protocol.control import AssignedLoad, Assignment, RingState
@@ -44,9 +44,8 @@ class Assignments:
         heads = [ring.ring.head for ring in rings if ring.state.has_stages]
         heads += (ring.outgoing.ring.head for ring in rings if ring.outgoing)
         assignment = self._assignment(rings, heads, state.tombstones, None)
-        assignment = replace(assignment, gateways=(*state.gateways,), agents=(*state.agents,))
         return replace(
-            assignment, models=_models(state), standing=adoption.packed(state.standing())
+            assignment, models=_models(state), gateways=(*state.gateways,), agents=(*state.agents,)
         )
 
     def _agent(self, host: str) -> Assignment:

@@ -16,7 +16,6 @@ from typing import BinaryIO
 
 import msgspec
 
-from ringserve.loader import checksums
 from ringserve.protocol.link import Link
 from ringserve.protocol.usage import Backup, Piece
 from ringserve.system.sql import StoreError
@@ -92,9 +91,6 @@ def _check(copy: sqlite3.Connection) -> None:
     [(verdict,)] = copy.execute("PRAGMA integrity_check(1)")
     if verdict != "ok":
         raise sqlite3.DatabaseError(" ".join(verdict.split()))
-    if copy.execute("PRAGMA table_info(journal)").fetchall():
-        for (entry,) in copy.execute("SELECT CAST(entry AS BLOB) FROM journal"):
-            checksums.checked_entry(entry)
     is_ledger = copy.execute("PRAGMA table_info(usage_ledger)").fetchall()
     if is_ledger and copy.execute("SELECT version FROM usage_ledger").fetchone() == (VERSION,):
         if copy.execute(f"SELECT 1 FROM usage_totals AS t WHERE stamp != {STAMP}").fetchone():

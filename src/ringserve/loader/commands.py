@@ -17,8 +17,6 @@ def handle(
     review: Review, request: OperatorToLoader, link: int, begun: bool, amended: int
 ) -> LoaderToOperator:
     """Each review calls this again, until the answer is no longer `Progress`."""
-    if not begun and isinstance(request, operator.Drain | operator.Undrain | operator.Forget):
-        loads.check_store(review)
     match request:
         case operator.Save():
             return loads.save(review, request, link)

@@ -1,28 +1,30 @@
 """The leading loader, as a synchronous core. One instance lasts for one spell of leadership.
 
-Events only gather news. Decisions are made in a review, which ends in one `Commit`: the store
-checks the term and appends the new entries. Everything that the review wants to say is held until
+Events only gather news. Decisions are made in a review, which ends in one `Commit`: the log checks
+the lead and appends the new entries. Everything that the review wants to say is held until
 `committed`. So no command, `Current` or answer leaves before its cause is durable, or from a loader
 that had been replaced when it was asked. One commit is under way at a time, and whatever happens
 meanwhile shares the next. If a commit fails, drop every link and this core.
 
+While most copy holders are away, a commit is only on the loader's disk. Unloads and moves go on,
+and every other change waits until the log confirms again.
+
 A review looks at everything, but runs only if something can have changed: see `_is_review_due`.
 
-A new leader commands nothing until the nodes' marks have shown that its store is no old copy: see
-`marks`. It believes only what a loader has signed, and turns away a node that has other news.
+A leader believes only what a loader has signed, and turns away a node that has other news. It
+commands nothing once a node's mark has shown that the log has lost commits: see `marks`.
 """
 
+import random
 from collections import OrderedDict
 from collections.abc import Iterable
 from dataclasses import dataclass
-from functools import cache
 
 import msgspec
 from msgspec.structs import replace
 
 from ringserve.host.health.slowness import SAMPLE_S
 from ringserve.loader import (
-    adoption,
     amendments,
     commands,
     drains,
@@ -42,10 +44,10 @@ from ringserve.loader.assigner import Assigner
 from ringserve.loader.fleet import UNSIGNED, Fleet, Node
 from ringserve.loader.instructions import Close as Close
 from ringserve.loader.instructions import Commit as Commit
+from ringserve.loader.instructions import Destroyed, GiveUp, Order
 from ringserve.loader.instructions import Send as Send
 from ringserve.loader.journal import Journal
 from ringserve.loader.outlook import Outlook
-from ringserve.loader.renewed import Renewed
 from ringserve.loader.review import Review
 from ringserve.loader.shares import Sharing
 from ringserve.loader.state import State
@@ -53,7 +55,7 @@ from ringserve.protocol import control, operator
 from ringserve.protocol.control import SILENT_S, STATUS_S
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.marks import Mark, Marked, Part
+from ringserve.protocol.marks import Mark, next_term
 from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
 from ringserve.protocol.signing import Signer
 from ringserve.system.errors import RingserveError
@@ -71,6 +73,7 @@ MAX_LISTEN_S = 5.0
 DOUBT_S = 5.0
 """How long `status` names a node with unsigned news. It may try again after half of that."""
 SNAPSHOT_ENTRIES = 2000
+_CHANCE = random.SystemRandom()
 
 FromNode = (
     control.Join | control.AgentStatus | control.GatewayStatus | control.Verified | control.Leave
@@ -88,14 +91,16 @@ _UNDOABLE = (
 """Requests that a later one may undo, and that would undo it in turn if they were made again."""
 _READS = operator.GetStatus | operator.GetHistory | operator.GetLoad | operator.CheckHosts
 _OF_RECOVERY = operator.GetOffer | operator.Prefetch | operator.Recover
+_URGENT = operator.Unload | operator.Replace | operator.Forget
+"""Changes that cannot wait for copy holders."""
+_NEEDS_NO_COPY = _READS | _URGENT | operator.GetOffer | operator.Prefetch
+_NO_COPY = Progress("the loader is waiting for most copy holders; see `ringserve status`")
 _NOT_OF_LOADS = (
     "unsigned_news",
     "name_in_use",
     "gateway_silent",
     "gateway_full",
     "api_keys_rejected",
-    "store_unsafe",
-    "disk_full",
 )
 """The kinds of problem that a halted loader can tell of. Its loads may be out of date."""
 
@@ -116,14 +121,20 @@ class Loader:
         self,
         name: str,
         signer: Signer,
-        term: int,
         state: State,
+        inherited: int | None,
         now: float,
         unix_time: float,
         replayed: int = 0,
+        chance: random.Random = _CHANCE,
     ) -> None:
-        """`replayed` is the number of entries since the store's snapshot."""
-        self.out: list[Commit | Send | Close] = []
+        """`inherited` is the index of the log's last record. `replayed` counts the entries since
+        the snapshot.
+
+        With no `inherited` the log has not started, and `state` may be old. The loader then only
+        unloads, forgets and shows its status, and its commits go to no log: see `repeat`.
+        """
+        self.out: list[Order] = []
         self.state = state
         """For reading only. Between a review and `committed`, it is ahead of the store."""
         self.ledger_problem = ""
@@ -131,11 +142,16 @@ class Loader:
         self.key_problems: list[operator.Problem] = []
         self.runs_known_at = 0.0
         """Every run that began before this Unix time is in `state`. It is 0 unless `sure`."""
+        self.held: operator.Problem | None = None
+        """While the shell sets this, the loader commands nothing, and changes wait."""
+        self.mark: Mark | None = None
+        """That of the last confirmed commit in which the loader was `sure`."""
         self._name = name
+        self.has_log = inherited is not None
         self._signer = signer
-        self._held_term = term
+        self._confirmed_term = 0
         self._unix_offset = unix_time - now
-        self._journal = Journal(state, term, unix_time)
+        self._journal = Journal(state, next_term(state.term, chance), unix_time)
         self.fleet = Fleet()
         self.sharing = Sharing(signer)
         self._review = Review(self._journal, self.fleet, now)
@@ -147,16 +163,11 @@ class Loader:
         self._awaited: tuple[RingId, ...] = ()
         self._requests: dict[int, _Request] = {}
         self._outlooks: dict[int, Outlook] = {}
-        self.marks = marks.Marks(self._journal, self.fleet)
-        self.durable: Mark | None = None
-        """The mark of the last commit."""
-        self._mark = Mark(0, 0)
-        self.renewed = Renewed()
-        """The store keeps it, as it is once a commit has succeeded."""
-        self.announced = 0
-        """The ledger's count in the last mark that went to every node at once."""
-        self._to_announce = 0
-        self._shown_marks = False
+        self.marks = marks.Marks(self._journal, chance)
+        self._has_listened = False
+        self._is_alone = False
+        """The last commit is only on the loader's disk."""
+        self._has_unconfirmed_change = False
         self._assigner = Assigner()
         self._beat_gap_s = 0.0
         self._beat_at = self._ticked_at = self._judged_at = now
@@ -167,7 +178,9 @@ class Loader:
         self._news = True
         self._listen_until = now
         self._listen(now)
-        self._journal.write(records.TermBegan(name, term))
+        self._journal.write(records.TermBegan(name, self.term, inherited or 0))
+        if not self.has_log:
+            self.halt("most copies of its log are missing")
 
     def objection(self, now: float, hello: Hello) -> str | None:
         """A node's new incarnation replaces the old one only once that is silent."""
@@ -243,16 +256,10 @@ class Loader:
     def signer(self) -> Signer:
         return self._signer
 
-    def recall(self, renewed: Renewed) -> None:
-        """Take the store's note, before any node joins."""
-        self.renewed = renewed
-        if renewed.mark:
-            self.marks.check(renewed.mark, "a loader")
-
     def sign_with(self, signer: Signer) -> None:
         """After a rotation, every node gets its assignment again under the new keys."""
         if signer is not self._signer:
-            self._signer = signer
+            self._signer, self.mark = signer, None
             self._assigner, self._news = Assigner(), True
             self.sharing.signer = signer
 
@@ -269,36 +276,51 @@ class Loader:
         elif self._news or now - self._beat_at >= REVIEW_S:
             self._decide(now)
 
-    def committed(self, now: float) -> None:
+    def committed(self, now: float, head: int | None) -> None:
+        """`head` is the log's newest confirmed index, or None if this commit is not confirmed."""
         self._committing = False
-        self.durable = self._mark
-        is_acting = self.sure and not self.listening
-        self.runs_known_at = self.unix_time(self._beat_at) if is_acting else 0
-        # Marks are made as they leave, so that a node's last one is its newest.
-        mark = cache(self.signed_mark)
+        self._news |= self._is_alone != (head is None)
+        self._is_alone = head is None
+        mark = None
+        if head is not None:
+            self._confirmed_term, self._has_unconfirmed_change = self.term, False
+            is_acting = self.sure and not self.listening
+            self.runs_known_at = self.unix_time(self._beat_at) if is_acting else 0
+            if self.sure:
+                is_same = self.mark and (self.mark.term, self.mark.index) == (self.term, head)
+                mark = self.mark if is_same else self._signer.mark(Mark(self.term, head))
+                self.mark = mark
         for link, message in self._review.messages:
             if isinstance(message, control.Current):
-                message = replace(message, mark=mark())
+                message = replace(message, mark=mark)
+            elif self._is_alone and link in self._requests:
+                message = self._without_copy(self._requests[link], message)
             self.out.append(Send(link, message))
-        if self.announced < min(self._to_announce, self.durable.ledger) and is_acting:
-            self.out += (Send(node.link, Marked(mark())) for node in self.fleet.joined())
-            self.announced = self.durable.ledger
         self._review.messages = []
         self._requests = {link: r for link, r in self._requests.items() if not r.answered}
 
-    def announce(self) -> int:
-        """Send all nodes a mark of what the ledger holds. Return what `announced` must reach."""
-        self._to_announce = self.marks.newest().ledger
+    def _without_copy(self, request: _Request, reply: object) -> object:
+        if isinstance(request.message, operator.Unload) and isinstance(reply, operator.Unloaded):
+            return replace(reply, has_copy=False)
+        if isinstance(request.message, _NEEDS_NO_COPY) or isinstance(reply, Failure | Progress):
+            return reply
+        # Safeguard: no change is reported before it is confirmed
+        request.answered = False
+        return _NO_COPY
+
+    def halt(self, why: str) -> None:
+        """Command nothing more until an operator runs `recover`."""
+        marks.halt(self._journal, why)
         self._news = True
-        return self._to_announce
 
-    def signed_mark(self) -> Mark:
-        """It has only counts that this term was seen to outlast, or a successor's could be lower.
+    def skip_numbers(self) -> None:
+        """Number on from the Unix time, since a lost commit may have used the next generation."""
+        self._journal.write(records.NumbersRaised(0, int(self._journal.unix_time) + 1))
 
-        The journal's last commit shows that of the ledger. The keys check the term themselves.
-        """
-        mark = replace(self.durable or Mark(0, 0), keys=self.marks.newest().keys)
-        return self._signer.mark(mark)
+    def repeat(self, events: Iterable[operator.Event]) -> None:
+        """Take the unloads and forgets that a loader with no log has noted."""
+        for event in events:
+            recovery.repeat(self._review, event)
 
     @property
     def term(self) -> int:
@@ -310,19 +332,9 @@ class Loader:
 
     @property
     def sure(self) -> bool:
-        """Whether the store has lost nothing, as far as most nodes know.
-
-        No key may be bound and no period closed unless this holds.
-        """
-        return self._shown_marks and not self.state.halted
-
-    def counted(self, part: Part, commits: int) -> None:
-        """The keys store or the ledger says how many commits it durably holds.
-
-        Call it whenever that part is opened, before any write, and again after each commit.
-        """
-        self.marks.counted(part, commits)
-        self._news |= bool(self._journal.unsaved)
+        """Whether the loader may act on its log. No key is bound and no period closed otherwise."""
+        is_begun = self._has_listened and self._confirmed_term == self.term
+        return is_begun and not (self.state.halted or self.held)
 
     def drop_runs(self, numbers: Iterable[int]) -> None:
         """The ledger awaits no more of their logs."""
@@ -334,18 +346,18 @@ class Loader:
         problems, of_usage = status.problems, self.usage_problems
         if self.state.halted:
             kept = (problem for problem in problems if problem.kind in _NOT_OF_LOADS)
-            problems = marks.halted(self.state), *recovery.outage(self._review), *kept
+            halted = [marks.halted(self.state)] if self.has_log else []
+            problems = *halted, *self.fleet.store_problems, *recovery.outage(self._review), *kept
             status = replace(status, loads=recovery.known_loads(self._review, status.loads))
             # A halted loader refuses to accept a gap, so it does not ask for that.
             of_usage = [problem for problem in of_usage if problem.kind != "usage_gap"]
-        elif not (self.sure or self.listening):
-            problems = self.marks.waiting(), *problems
+        if self.held:
+            problems = self.held, *problems
         return replace(status, problems=(*problems, *of_usage, *self.key_problems))
 
     def check_invariants(self) -> None:
         self.state.check_invariants()
         assert self._committing or not self._review.messages, "a message is held with no commit"
-        assert self._committing or self._held_term <= self._journal.term, "the term went back"
         joined = [node for node in self._nodes.values() if node.joined]
         assert len(joined) == len(self.fleet.joined()), "a name has two links, or a link no name"
         for node in joined:
@@ -362,24 +374,19 @@ class Loader:
         earlier = self.fleet.nodes[node.role].get(node.hello.name)
         if earlier is not node and self.objection(now, node.hello):
             return self._close(now, node.link)
-        is_renewed = self.renewed.has(key, self._signer)
-        signer = self._signer.without_ended_keys if is_renewed else self._signer
+        signer = self._signer
         # Safeguard: only signed news is merged
         known = join.known and signer.believed(join.known)
-        presented = [Mark(known.term, known.sequence)] if known else []
         if join.mark and signer.has_signed(join.mark):
-            presented.append(join.mark)
-        for mark in presented:
-            self.marks.check(mark, str(node))
+            self.marks.check(join.mark, str(node))
         if known:
+            # An assignment's term was confirmed, but its sequence may not have been.
+            self.marks.check(Mark(known.term, 0), str(node))
             # Safeguard: a node's tombstones are merged
-            adoption.merge_tombstones(journal, known.tombstones)
+            marks.merge(journal, known)
         if join.known and self._has_unsigned_news(join.known, known):
             self.fleet.unsigned[key] = now
-            self.marks.weigh_news(join.known, key)
             return self._close(now, node.link)
-        if join.mark and join.mark not in presented:
-            self.marks.weigh(join.mark, key, is_renewed=is_renewed)
         if earlier and earlier is not node:
             self._close(now, earlier.link)
         if node.role == "agent":
@@ -389,13 +396,11 @@ class Loader:
             self.fleet.fell_silent.pop(node.name, None)
         node.joined = True
         node.known = known
-        if (claim := join.known) and claim.loads:
-            node.claims_more = bool(marks.lacking(self.state, Mark(claim.term, claim.sequence)))
         self._news = True
         self.fleet.nodes[node.role][node.hello.name] = node
         if key not in self.fleet.heard:
             self._listen_until = max(self._listen_until, now + QUIET_S)
-        self.fleet.heard[key] = self.fleet.heard.get(key, False) or bool(presented)
+        self.fleet.heard.add(key)
         # A new machine may take over a name in DNS too, and so have the same address.
         moved = journal.state.roster(node.role).get(node.name) != join.address
         source = journal.state.sources.get(key, "")
@@ -436,9 +441,9 @@ class Loader:
             for link, request in self._requests.items():
                 self._tell(link, request, Progress("the loader is waiting for the nodes to report"))
         else:
-            if not (self._shown_marks or self.marks.awaited()):
-                self._shown_marks = True
-                self.marks.skip_doubtful_numbers()
+            if not (self._has_listened or self.state.halted or self.marks.is_vouched(self.fleet)):
+                self.skip_numbers()
+            self._has_listened = True
             self._act() if self.sure else self._hold()
 
     def _has_reported(self, role: records.NodeRole, name: str) -> bool:
@@ -464,18 +469,13 @@ class Loader:
             self._review_all(now, stalled=stalled)
         if self.sure and not self.listening:
             self._confirm_nodes(now)
-        self._mark = self.marks.newest()
-        if self.sure and not self.listening:
-            joined = ((role, name) for role, nodes in self.fleet.nodes.items() for name in nodes)
-            self.renewed = self.renewed.after(joined, self._signer, self._mark)
         self._unsnapshotted += len(journal.unsaved)
         snapshot = None
         if journal.unsaved and self._unsnapshotted >= SNAPSHOT_ENTRIES:
             snapshot = msgspec.msgpack.encode(journal.state)
             self._unsnapshotted = 0
-        self.out.append(Commit(self._held_term, journal.term, tuple(journal.unsaved), snapshot))
+        self.out.append(Commit(tuple(journal.unsaved), snapshot))
         self._news |= bool(journal.unsaved)
-        self._held_term = journal.term
         journal.unsaved = []
         # Safeguard: nothing leaves until the commit
         self._committing = True
@@ -492,6 +492,7 @@ class Loader:
             reconciled = self.state.sequence
             self._answer(link, request)
             if self.state.sequence != reconciled:
+                self._has_unconfirmed_change |= not isinstance(request.message, _URGENT)
                 self._reconcile()  # Nor may the next request find a load that has no rings yet.
         standbys.dismiss_unplanned(review)
         recovery.renumber_moves(review)
@@ -535,11 +536,13 @@ class Loader:
         self._asking.clear()
 
     def _reconcile(self) -> None:
+        if self._is_alone and self._has_unconfirmed_change:
+            return  # Or a change that may yet be lost could retire what serves.
         self._outlooks = rollout.advance(self._review)
         retirement.end_drains(self._review)
 
     def _hold(self) -> None:
-        """Command nothing. Retirements still go out, since they are true on any store."""
+        """Command nothing. Retirements still go out, since they are true on any log."""
         for link, request in self._requests.items():
             self._answer(link, request)
         retired = self.state.tombstones.generations
@@ -554,6 +557,8 @@ class Loader:
             reply = self._carry_out(link, request)
         except RingserveError as error:
             reply = Failure(str(error))
+        if isinstance(request.message, operator.Forget) and isinstance(reply, operator.Done):
+            self.out.append(Destroyed(request.message.role, request.message.name))
         self._tell(link, request, reply)
 
     def _tell(self, link: int, request: _Request, reply: LoaderToOperator) -> None:
@@ -578,6 +583,14 @@ class Loader:
         begun = request.begun or change_id in self.state.changes
         if not (self.sure or isinstance(message, _READS | _OF_RECOVERY)):
             return self._handle_unsure(message)
+        if self._is_alone and isinstance(message, operator.Forget):
+            return recovery.forget(self._review, message)
+        if isinstance(message, operator.Recover) and not self.has_log:
+            recovery.check(self._review, message)
+            self.out.append(GiveUp())
+            return Progress("")  # The command asks again, of the loader that then starts.
+        if self._is_alone and not isinstance(message, _NEEDS_NO_COPY | operator.Wait):
+            return _NO_COPY
         amended = request.amended or self.state.changes.get(change_id, 0)
         if isinstance(message, operator.Amend) and not begun:
             if progress := amendments.verify_folder(self._review, message, link):
@@ -595,22 +608,16 @@ class Loader:
             return recovery.unload(self._review, request)
         if isinstance(request, operator.Forget):
             return recovery.forget(self._review, request)
-        if self.state.halted:
+        if self.state.halted and self.has_log:
             return Failure(marks.halted(self.state).text)
-        return Progress(self.marks.waiting().text)
+        return Progress(self.held.text) if self.held else _NO_COPY
 
     def _recover(self, request: operator.Recover, begun: bool) -> operator.Done | Progress:
         if begun:
             return operator.Done()
-        recovery.check_unproven(self._review, request, self.marks.said_retired)
-        term, know_more = self.marks.term_of_recovery(), self.marks.hosts_know_more()
-        recovery.recover(self._review, request, self._name, term, hosts_know_more=know_more)
-        adoption.note_strangers(self._journal, self.fleet)
-        self.marks.begin_again()
-        self.announced = self._to_announce = 0
-        self._shown_marks = True
+        recovery.recover(self._review, request, self._name, self.marks.term_of_recovery())
         for node in self.fleet.joined():
-            node.first_sent = 0
+            node.sent, node.first_sent = None, 0
         self._assigner = Assigner()
         return Progress("")  # The answer leaves with the first assignments.
 

@@ -24,6 +24,7 @@ from ringserve.protocol.control import (
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.health import Neighbour
+from ringserve.protocol.operator import Problem
 from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
 from ringserve.protocol.weights import Shares
@@ -70,8 +71,6 @@ class Node:
     """All of its last status that a decision may rest on, unless that also runs a timer."""
     known: Assignment | None = None
     """The signed part of what it last joined with, or what it has been sent since."""
-    claims_more: bool = False
-    """It joined with loads from beyond the journal's history, signed or not."""
     told_retired: tuple[tuple[int, int], ...] = ()
     """The generations in the last `Hold`."""
     sent: Assignment | None = None
@@ -204,8 +203,8 @@ class Fleet:
         self.nodes: dict[NodeRole, dict[str, Node]] = {"agent": {}, "gateway": {}}
         self.agents = self.nodes["agent"]
         self.gateways = self.nodes["gateway"]
-        self.heard: dict[tuple[NodeRole, str], bool] = {}
-        """Every node that has joined in this term, and whether it presented a mark."""
+        self.heard: set[tuple[NodeRole, str]] = set()
+        """Every node that has joined this leader."""
         self.caught_up: set[str] = set()
         """Hosts that have obeyed this loader. Others may run what the journal never knew of."""
         self.rivals: dict[tuple[NodeRole, str], float] = {}
@@ -222,12 +221,9 @@ class Fleet:
         self.fell_silent: dict[str, Node] = {}
         """Gateways that fell silent without closing their link, as they were last heard."""
         self.times_given_up: Counter[str] = Counter()
-        self.disk_problem = ""
-        """Why the journal's disk takes no more than moves, as the shell last found."""
-        self.store_weakness = ""
-        """Why the store could lose a commit, as the shell last found."""
-        self.replica_lags = False
-        """The weakness is a replica that commits do not wait for."""
+        self.store_problems: tuple[Problem, ...] = ()
+        self.holders: tuple[str, ...] = ()
+        """Both are as the shell last found them."""
 
     def joined(self) -> list[Node]:
         return [*self.agents.values(), *self.gateways.values()]

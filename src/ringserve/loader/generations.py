@@ -22,7 +22,7 @@ MAX_MODELS = 64
 MAX_PLANS_BYTES = 14 << 20
 """A gateway's assignment has every live plan. A message has at most 16 MiB."""
 PACKED_COPIES = 12
-"""The most copies of one plan in an assignment's packed seal, which has what `recover` needs."""
+"""The most copies of one plan in an assignment's packed seal."""
 
 
 def note(

@@ -2,15 +2,13 @@
 
 from dataclasses import dataclass
 
-from ringserve.loader.records import Entry
+from ringserve.loader.records import Entry, NodeRole
 
 
 @dataclass(frozen=True)
 class Commit:
-    """If the store's term is still `held_term`: set it to `term`, append, and call `committed`."""
+    """Append the entries, or with none prove the lead, and then call `committed`."""
 
-    held_term: int
-    term: int
     entries: tuple[Entry, ...]
     snapshot: bytes | None
     """The state after `entries`, when one is due."""
@@ -25,3 +23,19 @@ class Send:
 @dataclass(frozen=True)
 class Close:
     link: int
+
+
+@dataclass(frozen=True)
+class Destroyed:
+    """An operator has declared that this node's copy of the log, if it had one, is gone."""
+
+    role: NodeRole
+    name: str
+
+
+@dataclass(frozen=True)
+class GiveUp:
+    """Start from the latest log that survives, wait for no holder, and halt."""
+
+
+Order = Commit | Send | Close | Destroyed | GiveUp

@@ -19,7 +19,6 @@ from ringserve.protocol.control import SILENT_S, Bind, Bound, KeyPage, SendKeys
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.keys import PAGE, RETENTION_S, ForKeyLog, ends_whole_log
 from ringserve.protocol.link import Link
-from ringserve.protocol.marks import Marked
 from ringserve.protocol.operator import Problem
 from ringserve.system import clock
 from ringserve.system.sql import FileGoneError, StoreError
@@ -195,12 +194,14 @@ class KeyService:
                 link.send(SendKeys(recovered_at))
 
     async def _take_back(self, worker: Worker, link: Link) -> None:
-        page, state, signer = self._pages[link], self._core.state, self._core.signer
+        page, state = self._pages[link], self._core.state
         if page.keys:
-            keys = signer.believed_copies(page.keys) if _is_host(link) else page.keys
+            keys = () if _is_host(link) else page.keys
             await self._call(worker, partial(self._keys.take_back, keys))
             link.send(SendKeys(page.recovered_at))
-        elif _is_host(link) or not state.recoveries or ends_whole_log(page, state.terms[0].term):
+        elif (
+            _is_host(link) or not state.recoveries or ends_whole_log(page, state.forgiven_term + 1)
+        ):
             await self._call(worker, partial(self._keys.stop_awaiting, _log_name(link)))
             log.info("%s %s has sent its log of idempotency keys", link.peer.role, link.peer.name)
         else:
@@ -225,15 +226,11 @@ class KeyService:
         by_link: dict[Link, list[Bound]] = {link: [] for _, _, link in batch}
         for (_, _, link), bound in zip(batch, answers, strict=True):
             by_link[link] += [bound] if bound else []
-        marked = Marked(self._core.signed_mark())
         for link, keys in by_link.items():
             copies = [replace(key, question=0) for key in keys if key.generation]
             if copies and (copiers := self._copiers_for(link)):
-                copies = [*map(self._core.signer.copy, copies)]
                 for copier in copiers:
-                    copier.send(marked)
                     copier.send(ForKeyLog(self._keys.sure, copies))
-            link.send(marked)
             link.send(ForKeyLog(self._keys.sure, []))
             for key in keys:
                 link.send(key)
@@ -254,9 +251,7 @@ class KeyService:
         return self._copiers[first]
 
     async def _call(self, worker: Worker, transaction: Callable[[float], T]) -> T:
-        result = await worker.call(partial(transaction, self._unix_time()))
-        self._core.counted("keys", self._keys.commits)
-        return result
+        return await worker.call(partial(transaction, self._unix_time()))
 
     def _unix_time(self) -> float:
         return self._core.unix_time(clock.now())

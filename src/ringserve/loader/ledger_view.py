@@ -58,14 +58,11 @@ class Answers:
 
     def to(self, news: News) -> Word:
         core, state = self.core, self.core.state
-        for commits in news.counts:
-            core.counted("ledger", commits)
         for hello in news.closed:
             core.peer_closed(hello)
         if news.settled_runs:
             core.drop_runs(news.settled_runs)
         core.ledger_problem, core.usage_problems = news.problem, news.problems
-        to_announce = core.announce() if news.announce else 0
         recovered = state.recoveries[-1].at if state.recoveries else 0
         named = [("agent", name) for each in state.recoveries[-1:] for name in each.agents]
         named += (("gateway", name) for each in state.recoveries[-1:] for name in each.gateways)
@@ -76,7 +73,7 @@ class Answers:
         enrolled = len(state.agents) + len(state.gateways)
         return Word(
             core.sure, bool(state.halted), state.highest_generation > 0, core.runs_known_at,
-            core.unix_time(0), core.announced, to_announce, core.term,
+            core.unix_time(0), 0, 0, core.term,
             (enrolled + 1) // 2, enrolled,
             None if told == self._told else self._told,
         )  # fmt: skip

@@ -1,7 +1,6 @@
 """What the loader knows of each generation and ring.
 
-A journal and a gateway's state file store these structs, within a `Standing`. Add fields only with
-defaults.
+A journal stores these structs, within a `Standing`. Add fields only with defaults.
 """
 
 from typing import Literal
@@ -178,7 +177,7 @@ class PastLoad(Struct, frozen=True):
 
 
 class Standing(Struct, frozen=True):
-    """All that says what is to run. `recover` takes it whole from a gateway's assignment."""
+    """All that says what is to run, as an import from an earlier format found it."""
 
     intents: dict[int, Intent] = {}
     live: tuple[LiveLoad, ...] = ()
@@ -190,6 +189,3 @@ class Standing(Struct, frozen=True):
     replaced: dict[str, str] = {}
     given_up: dict[str, str] = {}
     slowdowns: tuple[Slowed, ...] = ()
-    gateways_stopped: dict[str, float] = {}
-    gateway_places: dict[str, tuple[str, str]] = {}
-    """Each one's address and source, which tell a new machine from one that lost its disk."""

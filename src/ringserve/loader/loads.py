@@ -51,7 +51,6 @@ def _save(review: Review, request: operator.Save, link: int) -> Saved | Progress
     if same:
         return _join(review, request, same)
     models.guard(state, request, lineage)
-    check_store(review)
     intent = state.intents.get(lineage) or ways_back.inherited(state, plan.name)
     if request.share is not None and (progress := _await_rest(review, lineage, request, link)):
         return progress
@@ -124,14 +123,6 @@ def check_undrained(review: Review, lineage: int, plan: Plan) -> None:
     if not review.undrained(plan).rings and any(r.state <= RingState.SERVING for r in in_use):
         raise RingserveError(
             "every ring of the plan is drained for maintenance; `ringserve undrain` first"
-        )
-
-
-def check_store(review: Review) -> None:
-    if review.fleet.replica_lags:
-        raise RingserveError(
-            "nothing was saved, since a failover to PostgreSQL's replica could lose it; "
-            "name the replica in synchronous_standby_names"
         )
 
 
@@ -244,7 +235,6 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
         try_again(review, live)
         return replace(saved_as, generation=live.generation, joined=True)
     models.guard(state, request, lineage)
-    check_store(review)
     pin = renewed(earlier.load.pin)
     _check_rollback(state, lineage, target.plan, pin)
     if _is_ahead_of_the_clock(review):
@@ -389,7 +379,6 @@ def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progr
 
 def _set_share(review: Review, change: Change, live: LiveLoad, share: float) -> None:
     if live.load.share != share:
-        check_store(review)
         review.journal.intend(live.lineage, replace(review.state.intent(live), share=share))
         note(review, change, "share", live.generation, f"{share * 100:g}%")
 
@@ -400,7 +389,6 @@ def promote(review: Review, request: operator.Promote, link: int) -> Saved | Pro
     models.guard(state, request, live.lineage)
     intent = state.intent(live)
     if was_held := live.held:
-        check_store(review)
         if intent.canary_before:
             return Progress(f"waiting for the amendment of generation {live.generation} to settle")
         now, then = len(intent.want.plan.rings) if intent.want else 0, len(live.load.plan.rings)
@@ -448,20 +436,26 @@ def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
         raise RingserveError(f"a generation is a number from 1 to {LARGEST}")
     load = state.load(generation)
     # One that has ended may still be where a failure or a rollback leads.
-    cleared = ways_back.after_unload(state, generation)
-    if cleared or not state.tombstones.covers_generation(generation):
+    is_way_back = ways_back.after_unload(state, generation)
+    if is_way_back or not state.tombstones.covers_generation(generation):
         models.guard(state, request, load.lineage if load else None)
-        if generation in state.live and not state.live[generation].failed:
-            review.journal.write(records.LoadStopped(generation, UNLOADED))
-        for lineage, intent in cleared.items():
-            for each in state.intents[lineage].wanted():
-                if each.generation != generation and each not in intent.wanted():
-                    outcome = f"{UNLOADED} with generation {generation}"
-                    review.journal.write(records.LoadStopped(each.generation, outcome))
-            review.journal.intend(lineage, intent)
-        review.journal.retire_generations(generation, generation)
+        retire(review, generation)
         note(review, request, "unload", generation)
     return _unloaded(review, generation)
+
+
+def retire(review: Review, generation: int) -> None:
+    state = review.state
+    cleared = ways_back.after_unload(state, generation)
+    if generation in state.live and not state.live[generation].failed:
+        review.journal.write(records.LoadStopped(generation, UNLOADED))
+    for lineage, intent in cleared.items():
+        for each in state.intents[lineage].wanted():
+            if each.generation != generation and each not in intent.wanted():
+                outcome = f"{UNLOADED} with generation {generation}"
+                review.journal.write(records.LoadStopped(each.generation, outcome))
+        review.journal.intend(lineage, intent)
+    review.journal.retire_generations(generation, generation)
 
 
 def _unloaded(review: Review, generation: int) -> Unloaded | Progress:

@@ -1,6 +1,6 @@
 """The journal's records, which every later release must be able to read.
 
-Add a field only with a default. A release that adds a kind of record must raise `store.FORMAT`
+Add a field only with a default. A release that adds a kind of record must raise `stored.FORMAT`
 before it writes one, so that older loaders refuse the journal by name.
 """
 
@@ -13,7 +13,6 @@ from ringserve.loader.live import PastLoad, Standing
 from ringserve.loader.live import Slowed as Slowed
 from ringserve.protocol.control import Load, RingState
 from ringserve.protocol.fence import Tombstones
-from ringserve.protocol.marks import Part
 from ringserve.protocol.operator import Event
 from ringserve.protocol.plan.schema import Ring
 from ringserve.protocol.usage import Run
@@ -21,24 +20,19 @@ from ringserve.protocol.usage import Run
 
 class TermBegan(Struct, frozen=True, tag=True):
     loader: str
-    term: int = 0
-
-
-class Counted(Struct, frozen=True, tag=True):
-    """How many commits a part of the store held when this term first opened it."""
-
-    part: Part
-    commits: int
+    term: int
+    inherited: int
+    """The index of the log's last record from before this term."""
 
 
 class Halted(Struct, frozen=True, tag=True):
-    """The store has lost commits, so the loader commands nothing until an operator recovers it."""
+    """The log has lost commits, so the loader commands nothing until an operator recovers it."""
 
     why: str
 
 
 class Recovery(Struct, frozen=True, tag=True):
-    """An operator has ended a halt, and has named the nodes that may know what the store lost."""
+    """An operator has ended a halt, and has named the cluster's nodes."""
 
     at: float
     """Unix time."""
@@ -51,6 +45,8 @@ class Recovery(Struct, frozen=True, tag=True):
 class NumbersRaised(Struct, frozen=True, tag=True):
     highest_generation: int
     next_generation: int
+    forgiven_term: int = 0
+    """Marks up to this term are from before a recovery or an import, and halt nothing."""
 
 
 class Imported(Struct, frozen=True, tag=True):
@@ -61,12 +57,6 @@ class Imported(Struct, frozen=True, tag=True):
     past: dict[int, PastLoad] = {}
     leftovers: dict[str, frozenset[int]] = {}
     events: tuple[Event, ...] = ()
-
-
-class Adopted(Struct, frozen=True, tag=True):
-    """`recover` has taken this from a gateway, in place of what the journal had."""
-
-    standing: Standing
 
 
 class LoadSaved(Struct, frozen=True, tag=True):
@@ -177,7 +167,7 @@ class NodeLeft(Struct, frozen=True, tag=True):
     former: bool = False
     """Only the machines that had the name before have gone."""
     stopped: bool = False
-    """A gateway has said so itself, and still has its log of keys."""
+    """A gateway has said so itself, and will not restart from its memo."""
 
 
 class RunsNoted(Struct, frozen=True, tag=True):
@@ -209,7 +199,7 @@ class Noted(Struct, frozen=True, tag=True):
 
 
 Record = (
-    TermBegan | Counted | Halted | Recovery | NumbersRaised | Imported | Adopted
+    TermBegan | Halted | Recovery | NumbersRaised | Imported
     | LoadSaved | Intended | LoadCompleted | LoadStopped | AmendmentUndone
     | RingsAdded | RingsMoved | RingsIdle | MoveBegan | MoveCalledOff | HandedOver
     | Retired | Silenced | StagesGone

@@ -84,7 +84,7 @@ def _is_past_recovery(review: Review, name: str) -> bool:
     if name not in review.state.gateways:
         return review.waited("memo", name) >= MEMO_S
     gateway = review.fleet.gateways.get(name)
-    return gateway is not None and gateway.has(review.state.terms[0].sequence)
+    return gateway is not None and gateway.has(0)
 
 
 def unfenced_gateways(review: Review, ring: LiveRing) -> list[str]:

@@ -1,4 +1,4 @@
-"""The loader's I/O: stands by until it can claim the lead, then carries out the core's orders."""
+"""The loader's I/O: stands by until its store gives it the lead, then obeys the core."""
 
 import asyncio
 import itertools
@@ -9,44 +9,46 @@ from collections.abc import Coroutine
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, NoReturn
+from typing import Any, NoReturn, TypeVar
 
 import msgspec
 
-from ringserve.loader import records
-from ringserve.loader.core import TICK_S, Close, Commit, Loader, Send
-from ringserve.loader.election import POLL_S, Isolation, Lead, Standby
+from ringserve.loader import head_memo, records, stored
+from ringserve.loader.commits import BesideLog, ToLog
+from ringserve.loader.core import TICK_S, Loader
+from ringserve.loader.election import Isolation
+from ringserve.loader.instructions import Close, Commit, Destroyed, GiveUp, Send
 from ringserve.loader.keys import KeyService
 from ringserve.loader.ledger_process import LedgerProcess
+from ringserve.loader.replay import Replay
 from ringserve.loader.review import listed
-from ringserve.loader.store import DeposedError, Store
 from ringserve.loader.waiting_room import WaitingRoom
+from ringserve.log.errors import DeposedError, StoreError
+from ringserve.log.store import Store
+from ringserve.log.writer import Writer
 from ringserve.protocol import credentials
 from ringserve.protocol.control import (
     AgentToLoader,
     Assignment,
     Bind,
     GatewayToLoader,
-    Join,
     KeyPage,
-    Leave,
 )
 from ringserve.protocol.fence import written_name
-from ringserve.protocol.handshake import Hello, Identity, LinkError
+from ringserve.protocol.handshake import Hello, LinkError
 from ringserve.protocol.link import Link, serve
-from ringserve.protocol.marks import Mark
 from ringserve.protocol.operator import OperatorToLoader, Status
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
-from ringserve.system.sql import LOSES_COMMITS, FileGoneError, StoreError
-from ringserve.system.sql_worker import Worker
+from ringserve.system.sql import FileGoneError
+from ringserve.system.worker import Worker
 from ringserve.weights.courier import Courier
 
 LOAD_ENDED = "the load ended"
-RESIGN_S = 1.0
-REPLAY_S = 600.0
+POLL_S = 0.2
 REREAD_S = 0.5
-INSPECT_STORE_S = 5.0
+HOLDERS_S = 2.0
+"""A loader that has awaited copy holders for this long begins to serve `status` and `unload`."""
 REST_FACTOR = 3
 MAX_REST_S = 0.4
 """News ends the wait for a tick, but only after this many times the CPU time of the last one. So a
@@ -57,24 +59,30 @@ FROM_NODE: dict[str, msgspec.msgpack.Decoder[Any]] = {
 }
 FROM_OPERATOR = msgspec.msgpack.Decoder(OperatorToLoader)
 
+T = TypeVar("T")
 log = logging.getLogger(__name__)
 
 
 class Leadership:
     """One spell as the leader. It ends, with all its links, when a commit fails."""
 
-    def __init__(self, core: Loader, term: int, location: str | Path) -> None:
+    def __init__(
+        self, core: Loader, store: Store, saver: ToLog | BesideLog, keys: KeyService | None
+    ) -> None:
         self.core = core
-        self.term = term
-        self._keys = KeyService(location, core)
+        self.has_given_up = False
+        self._store = store
+        self._saver = saver
+        self._keys = keys
         self._links: dict[int, Link] = {}
         self._numbers = itertools.count()
         self._commits: asyncio.Queue[Commit] = asyncio.Queue()
         self._news = asyncio.Event()
 
-    async def run(self, store: Store, worker: Worker) -> None:
+    async def run(self) -> NoReturn:
+        keys = [self._keys.run()] if self._keys else []
         try:
-            await _until_one_ends(self._commit(store, worker), self._tick(), self._keys.run())
+            await _until_one_ends(self._commit(), self._tick(), self._brief_store(), *keys)
         finally:
             for link in self._links.values():
                 link.abort()
@@ -93,31 +101,28 @@ class Leadership:
                 core.node_connected(clock.now(), number, peer, _source(link))
                 while True:
                     said = await link.receive(FROM_NODE[peer.role])
-                    if isinstance(said, Bind):
-                        self._keys.ask(link, said)
-                    elif isinstance(said, KeyPage):
-                        self._keys.take_page(link, said)
-                    elif isinstance(said, Leave) and self._keys.needs_log_of(peer.name):
-                        return  # It stays enrolled, as if it had been killed.
-                    else:
+                    if not isinstance(said, Bind | KeyPage):
                         core.node_said(clock.now(), number, said)
-                        if isinstance(said, Join):
-                            self._keys.linked(link)
                         self._wake_for_news()
+                    elif self._keys and isinstance(said, Bind):
+                        self._keys.ask(link, said)
         except LinkError as error:
             if isinstance(error.__cause__, EOFError):
                 core.peer_closed(peer)
             raise
         finally:
             del self._links[number]
-            self._keys.disconnected(link)
+            if self._keys:
+                self._keys.disconnected(link)
             core.disconnected(clock.now(), number)
 
     async def _tick(self) -> NoReturn:
         while True:
             began = time.thread_time()
             self._news.clear()
-            self.core.key_problems = self._keys.problems()
+            self.core.key_problems = self._keys.problems() if self._keys else []
+            fleet, store = self.core.fleet, self._store
+            fleet.store_problems, fleet.holders = tuple(store.problems()), store.holders()
             self.core.tick(clock.now())
             self._obey()
             rest_s = min(REST_FACTOR * (time.thread_time() - began), MAX_REST_S)
@@ -130,33 +135,29 @@ class Leadership:
         if self.core.wants_review:
             self._news.set()
 
-    async def _commit(self, store: Store, worker: Worker) -> NoReturn:
-        inspect_at, is_trusted = clock.now(), store.origin == "same"
+    async def _commit(self) -> NoReturn:
+        core = self.core
         while True:
-            if clock.now() >= inspect_at:
-                inspect_at = clock.now() + INSPECT_STORE_S
-                self.core.fleet.disk_problem = await worker.call(store.disk_problem)
-            commit = await self._commits.get()
+            commit, mark = await self._commits.get(), core.mark
             # Safeguard: the core hears of a commit after the store
-            weakness = await worker.call(partial(store.commit, commit))
-            self._note_weakness(weakness)
-            notes = self.core.signer.signers[0], self.core.renewed
-            if self.core.sure and not (is_trusted and notes == (store.signed_with, store.renewed)):
-                await worker.call(partial(store.trust, *notes))
-                is_trusted = True
-            self.term = commit.term
-            self.core.committed(clock.now())
+            head = await self._saver.save(commit)
+            core.committed(clock.now(), head)
+            if core.mark and core.mark is not mark:
+                head_memo.write(self._store.identity.cluster.id, core.mark)
             self._obey()
             self._wake_for_news()
-            for entry in commit.entries:
+            for entry in commit.entries if core.has_log else ():
                 _log(entry.record)
 
-    def _note_weakness(self, weakness: str) -> None:
-        """The loader goes on, since unloads and failovers cannot wait for a replica."""
-        if weakness and weakness != self.core.fleet.store_weakness:
-            log.warning("PostgreSQL: %s", weakness)
-        self.core.fleet.store_weakness = weakness
-        self.core.fleet.replica_lags = weakness in LOSES_COMMITS
+    async def _brief_store(self) -> NoReturn:
+        """A node may become a copy holder only once its mark has shown no later log."""
+        core, enrolled = self.core, None
+        while True:
+            heard = (node for node in core.state.nodes() if node in core.fleet.heard)
+            names = [f"{role} {name}" for role, name in heard if not core.state.halted]
+            if core.has_log and names != enrolled:
+                self._store.enrol(enrolled := names)
+            await asyncio.sleep(POLL_S)
 
     def _obey(self) -> None:
         orders = self.core.out
@@ -175,11 +176,21 @@ class Leadership:
                         link.send(message)
                 case Close(number) if number in self._links:
                     self._links[number].abort()
+                case Destroyed(role, name):
+                    self._store.forget(f"{role} {name}")
+                case GiveUp():
+                    self.has_given_up = True
+                    self._store.give_up()
 
 
 class LoaderNode:
-    def __init__(self, identity: Identity, location: str | Path, ledger: LedgerProcess) -> None:
-        self._identity = identity
+    def __init__(
+        self, store: Store, location: str | Path, state_dir: Path, ledger: LedgerProcess
+    ) -> None:
+        identity = self._identity = store.identity
+        self._store = store
+        self._state_dir = state_dir
+        self._files = Worker(lambda: None)
         self._ledger = ledger
         self._waiting_room = WaitingRoom()
         self._location = location
@@ -187,8 +198,7 @@ class LoaderNode:
         self._leadership: Leadership | None = None
         self._isolation = Isolation()
         self._courier = Courier(identity, identity.cluster.folder)  # It only ever supplies.
-        self._mark: Mark | None = None
-        """The last of its own, which shows a store that went back under this very process."""
+        self._has_given_up = False
         self._excuse = "is waiting for its store"
 
     async def run(self, listener: socket.socket, stop: asyncio.Event) -> None:
@@ -202,7 +212,7 @@ class LoaderNode:
             hold=self._waiting_room.hold,
         )
         jobs = links, self._stand(), self._follow_rotations(), self._courier.run()
-        await _until_one_ends(*jobs, self._ledger.run(), stop.wait())
+        await _until_one_ends(*jobs, self._store.run(), self._ledger.run(), stop.wait())
 
     def _supply(self, caller: socket.socket) -> None:
         # A node keeps its link, so one that was taken too early would hear "no" until it gave up.
@@ -218,7 +228,7 @@ class LoaderNode:
             while True:
                 await asyncio.sleep(REREAD_S)
                 with suppress(RingserveError):  # The file may be half copied.
-                    self._signer = await worker.call(read, within_s=None)
+                    self._signer = await worker.call(read)
                 if self._leadership:
                     self._leadership.core.sign_with(self._signer)
 
@@ -230,95 +240,118 @@ class LoaderNode:
         return self._leadership.core.status() if self._leadership else None
 
     def _objection(self, hello: Hello) -> str | None:
-        if self._leadership:
-            return self._leadership.core.objection(clock.now(), hello)
+        if hello.purpose == "copy":
+            return None
+        core = self._leadership.core if self._leadership else None
+        # This one may be cut off, and only nodes could carry its unloads to the next leader.
+        if core and (core.has_log or hello.role != "operator" or not self._is_alone(core)):
+            return core.objection(clock.now(), hello)
         return f"loader {self._identity.name} {self._excuse}"
 
+    def _is_alone(self, core: Loader) -> bool:
+        """Whether it hears no node, and another loader might."""
+        is_shared = isinstance(self._location, str)
+        return is_shared and not core.fleet.joined() and bool(core.state.nodes())
+
     async def _converse(self, link: Link) -> None:
-        if self._leadership:
+        if link.peer.purpose == "copy":
+            await self._store.converse(link)
+        elif self._leadership:
             await self._leadership.converse(link)
 
     def _explain(self, excuse: str) -> None:
         if excuse != self._excuse:
             self._excuse = excuse
             log.info("this loader %s", excuse)
-            self._ledger.follow(self._leadership.core if self._leadership else None, excuse)
+            self._brief_ledger()
 
     def _become(self, leadership: Leadership | None) -> None:
         self._leadership = leadership
         self._waiting_room.follow(leads=bool(leadership))
-        self._ledger.follow(leadership.core if leadership else None, self._excuse)
+        self._brief_ledger()
+
+    def _brief_ledger(self) -> None:
+        core = self._leadership.core if self._leadership else None
+        self._ledger.follow(core if core and core.has_log else None, self._excuse)
 
     async def _stand(self) -> NoReturn:
-        standby = Standby()  # It outlasts errors, or a wait for the lead would hide their cause.
-        cluster = self._identity.cluster
+        store = self._store
         while True:
-            store = Store(self._location, cluster.id)
-            with closing(Worker(store.close, store.abort)) as worker:
-                try:
-                    await self._lead(store, worker, await self._await_turn(standby, store, worker))
-                except (StoreError, FileGoneError) as error:
-                    standby.store_failed(clock.now())
-                    self._explain(f"is waiting for its store: {error}")
+            replay = Replay(store.reader, self._state_dir)
+            try:
+                # Before the turn: a leader that is still reading could be deposed.
+                with suppress(StoreError):
+                    await replay.advance()
+                await _until_one_ends(store.stand(self._explain), replay.follow())
+                writer = await _until_one_ends(store.start(), self._await_holders())
+                await replay.advance()
+                await self._lead(writer, replay)
+            except (StoreError, FileGoneError) as error:
+                self._explain(f"is waiting for its store: {error}")
+            finally:
+                await store.resign()
             await asyncio.sleep(POLL_S)
 
-    async def _await_turn(self, standby: Standby, store: Store, worker: Worker) -> Lead:
-        while True:
-            lead = await worker.call(store.lead)
-            if standby.should_claim(clock.now(), lead):
-                return lead
-            if lead.holder == self._identity.name:
-                self._explain("is waiting for its own earlier lead to lapse")
-            else:
-                self._explain(f"is a standby, and {lead.holder} leads")
-            await asyncio.sleep(POLL_S)
+    def _new_core(self, replay: Replay, inherited: int | None) -> Loader:
+        name, times = self._identity.name, (clock.now(), time.time())
+        return Loader(name, self._signer, replay.state, inherited, *times, replay.entries)
 
-    async def _lead(self, store: Store, worker: Worker, seen: Lead) -> None:
-        self._explain("is reading its journal")
-        # Before the claim: a leader that is still reading has no beat, and would be deposed.
-        state, replayed = await worker.call(store.replay, within_s=REPLAY_S)
-        name = self._identity.name
-        term = await worker.call(partial(store.claim, seen, name))
-        replayed += await worker.call(partial(store.catch_up, state))
-        core = Loader(name, self._signer, term, state, clock.now(), time.time(), replayed)
-        core.marks.origin = store.origin
-        core.marks.missed_rotations = self._signer.has_dropped(store.signed_with)
-        core.recall(store.renewed)
-        if self._mark:
-            core.marks.check(self._mark, f"loader {name}")
-        self._become(leadership := Leadership(core, term, self._location))
-        self._explain(f"leads, in term {term}")
+    async def _await_holders(self) -> NoReturn:
+        await asyncio.sleep(HOLDERS_S)
+        while not (awaited := self._store.awaited()):
+            await asyncio.sleep(POLL_S)
+        self._explain(f"is waiting for the log of {', '.join(awaited)}")
+        replay = Replay(self._store.reader, self._state_dir)
+        with suppress(StoreError):
+            await replay.advance(unconfirmed=True)
+        pending = await self._files.call(partial(stored.read_pending, self._state_dir))
+        core = self._new_core(replay, None)
+        core.repeat(pending)
+        saver = BesideLog(pending, self._state_dir, self._files)
+        self._become(leadership := Leadership(core, self._store, saver, None))
         try:
-            offer = self._offer_when_alone(leadership, store, worker)
-            await _until_one_ends(leadership.run(store, worker), offer, self._ledger.watch_file())
-        except asyncio.CancelledError:
+            await leadership.run()
+        finally:
+            self._has_given_up |= leadership.has_given_up
             self._become(None)
+
+    async def _lead(self, writer: Writer, replay: Replay) -> None:
+        folder = self._state_dir
+        pending = await self._files.call(partial(stored.read_pending, folder))
+        is_backup = await self._files.call((folder / stored.BACKUP).exists)
+        is_empty = not replay.state.sequence
+        core = self._new_core(replay, writer.inherited)
+        core.marks.recall(head_memo.read(self._identity.cluster.id), lost_copies=writer.lost)
+        if writer.lost and (self._has_given_up or is_backup or is_empty):
+            core.halt(f"most copies of its log were lost{', and it has a backup' * is_backup}")
+        self._has_given_up = False
+        core.repeat(pending)
+        saver, keys = ToLog(writer, folder, self._files), KeyService(self._location, core)
+        self._become(leadership := Leadership(core, self._store, saver, keys))
+        self._explain(f"leads, in term {core.term}")
+        try:
+            await _until_one_ends(leadership.run(), writer.ended(), self._offer_when_alone(core))
+        except asyncio.CancelledError:
             self._explain("is stopping")
-            with suppress(StoreError):
-                await worker.call(partial(store.resign, leadership.term), within_s=RESIGN_S)
             raise
         except StoreError as error:
             self._isolation.deposed(by_another=isinstance(error, DeposedError))
             raise
         finally:
             self._become(None)
-            self._mark = core.durable or self._mark
 
-    async def _offer_when_alone(self, lead: Leadership, store: Store, worker: Worker) -> NoReturn:
+    async def _offer_when_alone(self, core: Loader) -> NoReturn:
         offered = False
-        shared = isinstance(self._location, str)
         while True:
             await asyncio.sleep(POLL_S)
-            alone = shared and not lead.core.fleet.joined() and bool(lead.core.state.nodes())
-            if self._isolation.offers(clock.now(), alone=alone) != offered:
+            if self._isolation.offers(clock.now(), alone=self._is_alone(core)) != offered:
                 offered = not offered
                 if offered:
                     log.warning("this loader hears no node, so a standby may take the lead")
-                holder = "" if offered else self._identity.name
-                await worker.call(partial(store.name_holder, lead.term, holder))
+                self._store.offer(is_offered=offered)
 
 
-async def _until_one_ends(*jobs: Coroutine[Any, Any, object]) -> None:
+async def _until_one_ends(*jobs: Coroutine[Any, Any, T]) -> T:
     """Unlike a task group, this raises the first error as itself."""
     tasks = [asyncio.create_task(job) for job in jobs]
     try:
@@ -327,8 +360,8 @@ async def _until_one_ends(*jobs: Coroutine[Any, Any, object]) -> None:
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
-    for task in done:
-        task.result()
+    results = [task.result() for task in done]
+    return results[0]
 
 
 def _source(link: Link) -> str:

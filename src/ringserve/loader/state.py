@@ -14,22 +14,14 @@ from ringserve.loader.live import LiveLoad, LiveRing, NodeRole, PastLoad, Standi
 from ringserve.loader.records import Entry
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import Move, Tombstones
-from ringserve.protocol.keys import RETENTION_S
-from ringserve.protocol.marks import Part
 from ringserve.protocol.operator import Event
 from ringserve.protocol.usage import Run
 
 KEPT_PLANS = 50
 """How many ended loads a rollback can reach, besides as many that served."""
 KEPT_EVENTS = 1000
-
-
-class Term(Struct):
-    """Where a term began. See `loader.marks`."""
-
-    term: int
-    sequence: int
-    counts: dict[Part, int] = {}
+OPEN = 2**62
+"""The end of the term that has no successor yet."""
 
 
 class State(Struct):
@@ -40,8 +32,9 @@ class State(Struct):
     """Why the loader commands nothing until an operator runs `recover`, or empty."""
     recoveries: tuple[records.Recovery, ...] = ()
     """Oldest first."""
-    terms: list[Term] = []
-    """Since the last recovery, oldest first."""
+    term_ends: dict[int, int] = {}
+    """The index of the log's last record in each term after `forgiven_term`, oldest first."""
+    forgiven_term: int = 0
     intents: dict[int, Intent] = {}
     """One for each model, oldest first. The key is its lineage: the model's first generation. A
     name would not do, since `load --replace` can fail and go back to the old name."""
@@ -62,13 +55,9 @@ class State(Struct):
     """The address of every node that has joined, and not left."""
     gateways_away: frozenset[str] = frozenset()
     """See `records.NodeJoined.away`."""
-    gateways_stopped: dict[str, float] = {}
-    """When each left in good order, for as long as its log may have keys that are in force."""
     gateways_unfenced: frozenset[str] = frozenset()
     """Those that may still use a ring of which the last recovery knew nothing."""
     sources: dict[tuple[NodeRole, str], str] = {}
-    adopted_places: dict[str, tuple[str, str]] = {}
-    """`Standing.gateway_places` as a recovery found them, until each gateway next joins."""
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
     given_up: dict[str, str] = {}
@@ -85,7 +74,12 @@ class State(Struct):
     """The ids of the latest requests that must not be made twice. See `records.ChangeBegan`."""
     runs: dict[int, Run] = {}
     runs_joined_at: dict[int, int] = {}
-    """The entry that first noted each run. A snapshot of 0.9.0 lacks them."""
+    """The entry that first noted each run."""
+
+    @property
+    def term(self) -> int:
+        """The last one that began."""
+        return next(reversed(self.term_ends), self.forgiven_term)
 
     def load(self, generation: int) -> LiveLoad | None:
         return self.live.get(generation) or self.recent.get(generation)
@@ -136,18 +130,6 @@ class State(Struct):
         has_settled = good and good.generation == live.generation and ring.name in good.ring_names
         return self.is_wanted(live) and not (has_settled and live.complete)
 
-    def standing(self) -> Standing:
-        named = {target.generation for each in self.intents.values() for target in each.targets()}
-        joined = ((name, address) for name, address in self.gateways.items() if address)
-        places = {name: (at, self.sources.get(("gateway", name), "")) for name, at in joined}
-        return Standing(
-            self.intents, tuple(self.live.values()),
-            tuple(load for generation, load in self.recent.items() if generation in named),
-            tuple(self.unsilenced.values()), self.resting_hosts, self.resting_rings,
-            self.replaced, self.given_up, tuple(self.slowdowns.values()), self.gateways_stopped,
-            gateway_places=self.adopted_places | places,
-        )  # fmt: skip
-
     def check_invariants(self) -> None:
         assert list(self.live) == sorted(self.live), "the live loads are out of order"
         assert self.next_generation > self.highest_generation, "a number would be used again"
@@ -170,27 +152,25 @@ class State(Struct):
         self.sequence = entry.sequence
         match record := entry.record:
             case records.TermBegan():
-                self.terms.append(Term(record.term, entry.sequence))
-            case records.Counted():
-                self.terms[-1].counts[record.part] = record.commits
+                if self.term_ends:
+                    self.term_ends[self.term] = record.inherited
+                self.term_ends[record.term] = OPEN
             case records.Halted():
                 self.halted = record.why
             case records.Recovery():
                 self.halted = ""
                 self.recoveries += (record,)
                 self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways}
-                self.terms = []
-                self.gateways_stopped = {}  # The operator has named them, or left them out.
             case records.NumbersRaised():
                 self._raise_numbers(record.highest_generation, record.next_generation)
+                if record.forgiven_term:
+                    self.forgiven_term, self.term_ends = record.forgiven_term, {}
             case records.Imported():
                 self.tombstones = self.tombstones.merge(record.tombstones)
-                self.past = dict(record.past)
+                self.past |= record.past
                 self.events = [*record.events, *self.events][-KEPT_EVENTS:]
                 for host, generations in sorted(record.leftovers.items()):
                     self.leftovers[host] = dict.fromkeys(sorted(generations), self.sequence)
-                self._adopt(record.standing)
-            case records.Adopted():
                 self._adopt(record.standing)
             case records.LoadSaved():
                 load = record.load
@@ -245,7 +225,7 @@ class State(Struct):
             case records.NodeJoined():
                 self._join(record)
             case records.NodeLeft():
-                self._leave(record, entry.at)
+                self._leave(record)
             case records.RunsNoted():
                 new = (run.number for run in record.runs if run.number not in self.runs)
                 self.runs_joined_at |= dict.fromkeys(new, self.sequence)
@@ -289,7 +269,6 @@ class State(Struct):
             self.past.setdefault(load.generation, PastLoad(load.row(), load.load.load_id))
         self.unsilenced |= {(r.id.generation, r.id.ring): r for r in standing.unsilenced}
         self.resting_hosts, self.resting_rings = standing.resting_hosts, standing.resting_rings
-        self.adopted_places = standing.gateway_places
         self.replaced, self.given_up = standing.replaced, standing.given_up
         self.slowdowns = {(each.model, each.ring, each.stage): each for each in standing.slowdowns}
         self._raise_numbers(max([0, *self.live, *self.recent]), 0)
@@ -376,20 +355,16 @@ class State(Struct):
         has_moved = record.stranger or (before and before != record.address)
         if has_moved and record.role == "agent":
             self._note_new_machine(record.name)
-        is_back = False
-        if record.role == "gateway" and record.address:
-            is_back = self.adopted_places.pop(record.name, None) == (record.address, record.source)
-        if record.stranger and before is not None and not is_back:
+        if record.stranger and before is not None:
             self._note_stray(record.role, record.name)
         if record.role == "gateway":
             self.gateways_away -= {record.name}
-            self.gateways_stopped.pop(record.name, None)
         if record.away:
             self.gateways_away |= {record.name}
         self.roster(record.role)[record.name] = record.address
         self.sources[record.role, record.name] = record.source
 
-    def _leave(self, record: records.NodeLeft, at: float) -> None:
+    def _leave(self, record: records.NodeLeft) -> None:
         if record.role == "gateway" and not record.stopped:
             for ring in self._every_ring():
                 ring.in_a_memo |= ring.state != RingState.WAITING
@@ -403,10 +378,7 @@ class State(Struct):
             self.leftovers.pop(record.name, None)
         else:
             self.gateways_away -= {record.name}
-            earlier = self.gateways_stopped.items()
-            self.gateways_stopped = {name: t for name, t in earlier if t > at - RETENTION_S}
             if record.stopped:
-                self.gateways_stopped[record.name] = at
                 self.gateways_unfenced -= {record.name}
 
     def _note_new_machine(self, host: str) -> None:

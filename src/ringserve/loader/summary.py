@@ -77,6 +77,7 @@ def status(review: Review, loader: str, outlooks: dict[int, Outlook], ledger: st
         (*_notes(review), *troubles.uncovered(review), *troubles.returned(review)),
         tuple(row for row in symptoms.traffic(fleet, before=True) if row.generation in followed),
         tuple(event for event in state.events if event.action == "move")[-MOVES_SHOWN:],
+        fleet.holders,
     )
 
 

@@ -15,10 +15,7 @@ def problems(review: Review) -> Iterator[Problem]:
     yield from _standbys(review)
     yield from _rings_with_no_standby(review)
     yield from _rings_out(review)
-    if review.fleet.disk_problem:
-        yield Problem("disk_full", review.fleet.disk_problem)
-    if review.fleet.store_weakness:
-        yield Problem("store_unsafe", f"PostgreSQL: {review.fleet.store_weakness}")
+    yield from review.fleet.store_problems
 
 
 def _sick_hosts(review: Review) -> Iterator[Problem]:

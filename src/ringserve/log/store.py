@@ -93,6 +93,11 @@ def create(location: str | Path, cluster_id: str) -> None:
         copy.add_confirmed([Record().followed_by(0, "log", b"")])
 
 
+def is_missing(location: str | Path, cluster_id: str) -> bool:
+    with closing(Copy(location, cluster_id)) as copy:
+        return not copy.outline().last
+
+
 @asynccontextmanager
 async def leading(store: Store) -> AsyncIterator[Writer]:
     """One whole turn, for a caller that does nothing while it waits."""

@@ -1,6 +1,6 @@
 """Messages between the loader and the agents and gateways, which dial it.
 
-A node opens with `Join`. The loader checks the node's marks against its store, and only then sends
+A node opens with `Join`. The loader checks the node's mark against its log, and only then sends
 an `Assignment`: the node's whole desired state, sent again whenever it changes. The node sends its
 status at least every `STATUS_S`, and the loader answers each with `Current`, or with `Hold`.
 """
@@ -131,8 +131,6 @@ class Assignment(Struct, frozen=True, tag=True):
     gateways: tuple[str, ...] = ()
     agents: tuple[str, ...] = ()
     """The enrolled nodes. A gateway keeps them for `recover`."""
-    standing: bytes = b""
-    """Likewise, all that is to run: see `loader.adoption`. It travels under the seal alone."""
 
 
 class Join(Struct, frozen=True, tag=True):
@@ -300,7 +298,8 @@ class Current(Struct, frozen=True, tag=True):
     unix_time: float = 0
     """The loader's, between the status and this answer. Usage is dated by that clock alone."""
     mark: Mark | None = None
-    """To be stored, and presented with every later `Join`."""
+    """To be stored, and presented with every later `Join`. None unless the commit before this
+    answer was confirmed."""
     awaited: tuple[RingId, ...] = ()
     """Those of `recovering` for which nothing is being done: an agent has ended, and may return."""
     deserted: tuple[RingId, ...] = ()
@@ -308,7 +307,7 @@ class Current(Struct, frozen=True, tag=True):
 
 
 class Hold(Struct, frozen=True, tag=True):
-    """The loader cannot trust its store. Go on as with no loader, but obey these retirements."""
+    """The loader cannot trust its log. Go on as with no loader, but obey these retirements."""
 
     notices: tuple[Notice, ...] = ()
 

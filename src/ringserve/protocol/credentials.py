@@ -39,8 +39,6 @@ TRUSTED, AUTHORITY, LOADER = "trusted.pem", "authority.pem", "loader.pem"
 SECRETS = (*(f"{role}.pem" for role in ROLES), AUTHORITY)
 NAMED_ROLES = ("agent", "gateway")
 PUBLIC_KEY = re.compile(rb"-----BEGIN PUBLIC KEY-----.*?-----END PUBLIC KEY-----", re.DOTALL)
-DROPPED_KEY = re.compile(rb"^dropped key ([0-9a-f]{64})$", re.MULTILINE)
-MAX_DROPPED_KEYS = 32
 
 Step = Literal["prepare", "switch", "finish"]
 
@@ -61,19 +59,13 @@ def signer(cluster: Cluster) -> Signer:
 @lru_cache(maxsize=1)
 def _signer(path: Path, _stamp: object) -> Signer:
     data = path.read_bytes()
-    believed = _public_keys(data)
     is_rotating = len(x509.load_pem_x509_certificates(path.with_name(TRUSTED).read_bytes())) > 1
-    ended = believed[:-1] if is_rotating else believed
-    return Signer(_private(data), believed[len(ended) :], ended, _dropped_keys(data))
+    return Signer(_private(data), _public_keys(data)[-1:] if is_rotating else ())
 
 
 def _public_keys(data: bytes) -> tuple[bytes, ...]:
     keys = map(serialization.load_pem_public_key, PUBLIC_KEY.findall(data))
     return tuple(key.public_bytes_raw() for key in keys if isinstance(key, Ed25519PublicKey))
-
-
-def _dropped_keys(data: bytes) -> tuple[bytes, ...]:
-    return tuple(bytes.fromhex(text.decode()) for text in DROPPED_KEY.findall(data))
 
 
 def export(
@@ -161,9 +153,7 @@ def rotate(cluster: Cluster) -> Step:
     new = folder / "next"
     if step == "prepare":
         loader = (folder / LOADER).read_bytes()
-        dropped = (_dropped_keys(loader) + _public_keys(loader))[-MAX_DROPPED_KEYS:]
-        lines = "".join(f"dropped key {key.hex()}\n" for key in dropped)
-        _write_new(new, former=lines.encode() + _public(_private(loader)))
+        _write_new(new, former=_public(_private(loader)))
         _write(folder / LOADER, loader + _public(_private((new / LOADER).read_bytes())))
         both = (folder / TRUSTED).read_bytes() + (new / TRUSTED).read_bytes()
         _write(folder / TRUSTED, both)

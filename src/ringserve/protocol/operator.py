@@ -5,7 +5,8 @@ The command sends one request, and gets any number of `Progress` messages and th
 every `STATUS_S`, so a link that is silent for `SILENT_S` should be dialled again.
 
 Every request can be repeated, to the same loader or its successor, with no further effect. An
-answer leaves only once what it reports is durable, under a term that the store has confirmed.
+answer leaves only once the log has confirmed what it reports. While most copy holders are away,
+`Unload`, `Replace` and `Forget` are answered from the loader's disk.
 """
 
 from typing import Literal
@@ -152,6 +153,8 @@ class Unload(Change, frozen=True):
 class Unloaded(Struct, frozen=True, tag=True):
     generation: int
     unconfirmed_hosts: tuple[str, ...] = ()
+    has_copy: bool = True
+    """False if only the loader's disk has the unload so far."""
 
 
 class Drain(Change, frozen=True):
@@ -273,17 +276,15 @@ class GetOffer(Struct, frozen=True, tag=True):
 class Offer(Struct, frozen=True, tag=True):
     halted: str
     """Why."""
-    source: str
-    """The gateway with the newest assignment. Empty if the journal is at least as new."""
-    version: tuple[int, int]
-    """That assignment's term and sequence, or zeros. With hosts' loads, a checksum is second."""
+    version: int
+    """A checksum of `loads`."""
     loads: tuple[Load, ...]
     gateways: tuple[str, ...]
     agents: tuple[str, ...]
     absent: tuple[str, ...]
     """Those of the nodes that are not in contact, each with its role."""
     later: tuple[int, ...]
-    """Live generations that some node in contact holds, and of which the source knows nothing."""
+    """Live generations that some node in contact holds, and that the journal lacks."""
 
 
 class Prefetch(Struct, frozen=True, tag=True):
@@ -297,7 +298,7 @@ class Prefetch(Struct, frozen=True, tag=True):
 class Recover(Change, frozen=True):
     """End a halt, with the loads of the `Offer` that has this version: `Done`."""
 
-    version: tuple[int, int] = (0, 0)
+    version: int = 0
     gateways: tuple[str, ...] | None = None
     agents: tuple[str, ...] | None = None
     start_empty: bool = False
@@ -480,6 +481,8 @@ class Status(Struct, frozen=True, tag=True):
     """While a canary is held: the other generations' `traffic` from before its first answer."""
     moves: tuple[Event, ...] = ()
     """The latest takeovers and other moves, oldest first."""
+    holders: tuple[str, ...] = ()
+    """The nodes that keep a copy of the log."""
 
 
 class GetHistory(Struct, frozen=True, tag=True):

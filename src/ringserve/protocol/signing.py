@@ -13,26 +13,22 @@ Signed news is true for ever, and merges in any order, so replaying it gains not
 """
 
 import zlib
-from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import lru_cache
 
 import msgspec
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 from msgspec.structs import replace
 
-from ringserve.protocol.control import Assignment, Bound, Seal
+from ringserve.protocol.control import Assignment, Seal
 from ringserve.protocol.fence import Move, Notice, Refused, RingId
-from ringserve.protocol.keys import only_refusing
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.weights import Grant
 
 # The key also signs TLS handshakes, whose texts begin with 64 spaces.
 SEAL = b"ringserve assignment 2\0"
-FORMAT_1_SEAL = b"ringserve assignment\0"
-MARK = b"ringserve mark\0"
-KEY = b"ringserve key\0"
+MARK = b"ringserve head\0"
 NOTICE = b"ringserve tombstone\0"
 GRANT = b"ringserve weights\0"
 NOTICES_CACHED = 4096
@@ -48,31 +44,10 @@ class Signer:
     key: Ed25519PrivateKey
     others: tuple[bytes, ...] = ()
     """The loader's other public key while a rotation is under way."""
-    ended: tuple[bytes, ...] = ()
-    """That from before the last rotation. It may have leaked, so no node is told to trust it."""
-    dropped: tuple[bytes, ...] = ()
-    """Earlier ones. A host's copy of a key is never signed again, and may be the last one."""
-
-    @property
-    def _believed_keys(self) -> tuple[bytes, ...]:
-        """A node that has had no assignment since may alone know what the store has lost."""
-        return self.signers + self.ended
 
     @property
     def signers(self) -> tuple[bytes, ...]:
         return tuple(dict.fromkeys((self.key.public_key().public_bytes_raw(), *self.others)))
-
-    @cached_property
-    def era(self) -> tuple[bytes, ...]:
-        """It changes when a rotation brings a new key, and when it ends the old one."""
-        return self.signers[0], *self.ended
-
-    @cached_property
-    def without_ended_keys(self) -> "Signer":
-        return Signer(self.key, self.others)
-
-    def has_dropped(self, public_key: bytes) -> bool:
-        return bool(public_key) and public_key not in self._believed_keys
 
     def sign(self, assignment: Assignment) -> Assignment:
         # The bytes travel too, since another release would not encode the same ones again.
@@ -85,8 +60,7 @@ class Signer:
         for move in sorted(tombstones.moves):
             notices.append(_notice(self, move.generation, move.generation, move.ring, move))
         seal = Seal(body, self.key.sign(SEAL + body))
-        signed = replace(assignment, signers=self.signers, notices=tuple(notices), seal=seal)
-        return replace(signed, standing=b"")
+        return replace(assignment, signers=self.signers, notices=tuple(notices), seal=seal)
 
     def notices(self, generations: tuple[tuple[int, int], ...]) -> tuple[Notice, ...]:
         return tuple(_notice(self, first, last, None) for first, last in generations)
@@ -95,37 +69,23 @@ class Signer:
         return replace(mark, signature=self.key.sign(_mark_wording(mark)))
 
     def has_signed(self, mark: Mark) -> bool:
-        return _signed(self._believed_keys, mark.signature, _mark_wording(mark))
+        return _signed(self.signers, mark.signature, _mark_wording(mark))
 
     def grant(self, role: str, name: str, inventory: str, layers: frozenset[int]) -> Grant:
         unsigned = Grant(inventory, layers)
         return replace(unsigned, signature=_grant_signature(self, role, name, unsigned))
 
-    def copy(self, key: Bound) -> Bound:
-        return replace(key, signature=self.key.sign(_key_wording(key)))
-
-    def believed_copies(self, copies: Iterable[Bound]) -> Iterator[Bound]:
-        for copy in copies:
-            if _signed(self._believed_keys, copy.signature, _key_wording(copy)):
-                yield copy
-            elif _signed(self.dropped, copy.signature, _key_wording(copy)):
-                yield only_refusing(copy)
-
     def _unsealed(self, seal: Seal) -> Assignment | None:
-        if _signed(self._believed_keys, seal.signature, SEAL + seal.body):
+        if _signed(self.signers, seal.signature, SEAL + seal.body):
             sealed: Assignment | bytes = _SEALED.decode(seal.body)
             if isinstance(sealed, bytes):
                 return msgspec.msgpack.decode(zlib.decompress(sealed), type=Assignment)
             return sealed
-        if _signed(self._believed_keys, seal.signature, FORMAT_1_SEAL + seal.body):
-            from ringserve.migrate.seal import unsealed
-
-            return unsealed(seal.body)
         return None
 
     def believed(self, known: Assignment) -> Assignment | None:
         """As much of a node's memory as a loader has signed."""
-        signers = self._believed_keys
+        signers = self.signers
         sealed = self._unsealed(known.seal) if known.seal else None
         if sealed is None:
             return None
@@ -206,12 +166,7 @@ def _wording(notice: Notice) -> bytes:
 
 
 def _mark_wording(mark: Mark) -> bytes:
-    return MARK + msgspec.msgpack.encode((mark.term, mark.journal, mark.keys, mark.ledger))
-
-
-def _key_wording(key: Bound) -> bytes:
-    load = key.generation, key.load_id, float(key.at)
-    return KEY + msgspec.msgpack.encode((key.request, key.input_hash, *load, key.born, key.cached))
+    return MARK + msgspec.msgpack.encode((mark.term, mark.index))
 
 
 def _signed(signers: tuple[bytes, ...], signature: bytes, text: bytes) -> bool:

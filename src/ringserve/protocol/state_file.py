@@ -1,4 +1,4 @@
-"""A node's newest assignment and mark on disk. They show a loader that its store is old.
+"""A node's newest assignment and mark on disk. They show a loader what its log lacks.
 
 A small assignment is stored whole. A large one is packed, and its later changes go to a patch
 beside it, until that has grown half as large.
@@ -24,7 +24,7 @@ VERSION = 3
 PLAIN_BYTES = 128 << 10
 STORE_RETRY_S = 5.0
 MARK_GAP_S = 2.0
-"""Marks come every second, and a busy ledger changes each. They are written this far apart."""
+"""Marks come every second, and change as the log grows. They are written this far apart."""
 log = logging.getLogger(__name__)
 
 
@@ -48,11 +48,8 @@ class StateFile:
         self._cluster_id = cluster_id
         self._newest: Assignment | None = None
         self._due = asyncio.Event()
-        self._mark_path = state_dir / "mark.json"
+        self._mark_path = state_dir / "head.json"
         self._mark_due = asyncio.Event()
-        self._mark_awaited = asyncio.Event()
-        self._mark_written = asyncio.Event()
-        self._written = Mark(0, 0)
         self.mark: Mark | None = None
         """A file that is missing or damaged is no mark."""
         with suppress(OSError, ValueError, msgspec.DecodeError):
@@ -74,25 +71,12 @@ class StateFile:
         while True:
             await self._mark_due.wait()
             self._mark_due.clear()
-            data = msgspec.json.encode(mark := self.mark or self._written)
+            data = msgspec.json.encode(self.mark)
             try:
                 await asyncio.to_thread(write_durably, self._mark_path, data)
             except OSError:  # The usage log tells of a disk's trouble.
                 self._mark_due.set()
-            else:
-                self._written = mark
-                self._mark_written.set()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(MARK_GAP_S):
-                    await self._mark_awaited.wait()
-            self._mark_awaited.clear()
-
-    async def store_mark(self, term: int, ledger: int) -> None:
-        """Return once the disk has a mark of this term, with so many of the ledger's commits."""
-        while self._written.term != term or self._written.ledger < ledger:
-            self._mark_awaited.set()
-            self._mark_written.clear()
-            await self._mark_written.wait()
+            await asyncio.sleep(MARK_GAP_S)
 
     async def run(self, stored: Callable[[Assignment, str], None]) -> NoReturn:
         """Write on a thread, so that a slow disk delays nothing. `stored` hears of every try."""

@@ -22,7 +22,6 @@ from ringserve.cli.local.layout import Memory, made_by_up
 from ringserve.cli.local.ports import HOST
 from ringserve.cli.local.processes import Listing, Node, find_running
 from ringserve.cli.terminal import say
-from ringserve.loader import store
 from ringserve.protocol.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.protocol.control import Load
 from ringserve.protocol.operator import (
@@ -39,16 +38,14 @@ from ringserve.protocol.operator import (
 from ringserve.protocol.plan.diff import same_model
 from ringserve.protocol.plan.schema import Limits, Plan
 from ringserve.protocol.plan.url import is_url
-from ringserve.system import store_url
 from ringserve.system.errors import RingserveError
-from ringserve.system.sql import StoreError
 
 POLL_S = 0.1
 EXPLAIN_S = 15.0
 """How often a start that drags on says what it is waiting for."""
 STRAGGLER_S = 30.0
 """Once some ring serves, how long a resumed cluster's other rings are waited for."""
-HELD = {"halted": ["recover"], "awaiting_marks": ["forget", "ROLE", "NAME"]}
+HELD = {"halted": ["recover"], "awaiting_copies": ["forget", "ROLE", "NAME"]}
 """The problems with which a loader starts nothing, and the command that ends each."""
 REASON = "ringserve up"
 DRAIN_S_OF_050 = 180
@@ -162,18 +159,6 @@ async def _wait_for_nodes(client: Client, nodes: list[Node]) -> None:
                 say(held.text)
                 say(f"`up` goes on once you have run this in another terminal: {command}")
         await asyncio.sleep(POLL_S)
-
-
-def refuse_missing_store(folder: Path, nodes: list[Node], memory: Memory) -> None:
-    loader = next(node for node in nodes if node.role == "loader")
-    with suppress(StoreError):  # The loader waits for a server that is down, and says so.
-        if store.is_missing(memory.store or Path(loader.state_dir)):
-            words = ["ringserve", "recover", "--cluster", str(folder)]
-            words += ["--store", store_url.in_file(memory.store, folder)] if memory.store else []
-            raise RingserveError(
-                f"there is no journal in {'the database' if memory.store else loader.state_dir}; "
-                f"if it was lost, run this and then `up` again: {shlex.join(words)}"
-            )
 
 
 def _stays(live: Load, memory: Memory, plan: Plan, pin: Pin) -> bool:

@@ -48,7 +48,6 @@ from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.keys import ForKeyLog
 from ringserve.protocol.link import Link, serve
-from ringserve.protocol.marks import Marked
 from ringserve.protocol.memo import ASK_FIRST_S, Memos
 from ringserve.protocol.redial import stay_with_loader
 from ringserve.protocol.sessions import GatewayToHead
@@ -67,7 +66,7 @@ LAST_WORD_S = 0.005
 SHUT_DOWN_S = 3.0
 TURN_S = 0.005
 """How long one gateway's messages may keep the event loop."""
-_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | Marked | ForKeyLog | SendKeys)
+_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | ForKeyLog | SendKeys)
 _FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered | Unjournaled)
 log = logging.getLogger(__name__)
 
@@ -88,7 +87,6 @@ async def run(
     state = StateFile(state_dir, identity.cluster.id)
     core = AgentCore(identity.name, identity.incarnation, state.read())
     reporter = Reporter(identity, state_dir)
-    reporter.store_mark = state.store_mark
     keys = KeyKeeper(KeyLog(state_dir))
     async with asyncio.TaskGroup() as tasks:
         helpers = children, reporter, keys, courier
@@ -270,8 +268,6 @@ class Shell:
                 self._core.assign(message, clock.now())
             elif isinstance(message, Current):
                 self._core.current(message.asked_at, clock.now())
-                self._state.keep_mark(message.mark)
-            elif isinstance(message, Marked):
                 self._state.keep_mark(message.mark)
             elif isinstance(message, ForKeyLog):
                 self._keys.hear(message)

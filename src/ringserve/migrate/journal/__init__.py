@@ -1,43 +1,82 @@
-"""Brings a journal in formats 1 to 5 into today's.
+"""Turns a journal in formats 1 to 6, which had tables of its own, into one payload of format 7."""
 
-The old entries stay in the table `old_journal`, which nothing reads again.
-"""
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager
+from typing import Any
 
 import msgspec
 from xxhash import xxh3_64_digest
 
-from ringserve.loader.checksums import encode_entry
-from ringserve.loader.records import Entry
 from ringserve.migrate.journal import records, today
 from ringserve.migrate.journal.fold import State
-from ringserve.system.sql import Database
+from ringserve.system.errors import RingserveError
 
+_HEADER = bytes([7])
+_LAST_FORMAT = 6
 _ENTRY = msgspec.msgpack.Decoder(records.Entry)
+_Entry = dict[str, Any]
 
 
-class Import:
-    def __init__(self) -> None:
-        self.state = State()
+def payloads(old: Any, unix_time: float) -> bytes:
+    """`old` has the tables `leader` and `journal`. Later terms begin above its last one."""
+    [(version, term)] = old.execute("SELECT format, term FROM leader")
+    if version > _LAST_FORMAT:
+        raise RingserveError(f"the old journal has format {version}, which no release wrote")
+    rows = old.execute("SELECT sequence, entry FROM journal ORDER BY sequence")
+    entries = [*(_of_format_6(rows) if version == _LAST_FORMAT else _of_earlier(rows, unix_time))]
+    after = max((entries[-1]["sequence"] if entries else 0), (rows[-1][0] if rows else 0))
+    numbers = {"highest_generation": 0, "next_generation": 0, "forgiven_term": term}
+    entries.append(_entry(after + 1, unix_time, {"type": "NumbersRaised", **numbers}))
+    return _HEADER + msgspec.msgpack.encode(entries)
 
-    def read(self, data: bytes) -> None:
-        """Take the next entry. A damaged one raises what it would in today's journal."""
-        entry = _ENTRY.decode(data)
-        if entry.checksum and entry.checksum != xxh3_64_digest(data[: -len(entry.checksum)]):
-            raise msgspec.DecodeError("its checksum is wrong")
-        self.state.apply(entry)
 
-    def entries(self, unix_time: float) -> list[Entry]:
-        """They end at the old journal's last number, so that a node which has seen a later one
-        shows that the store was put back."""
-        news = [*today.imported(self.state, unix_time), *today.halt(self.state, unix_time)]
-        first = max(1, self.state.sequence - len(news) + 1)
-        return [Entry(number, unix_time, record) for number, record in enumerate(news, first)]
+def _entry(sequence: int, at: float, record: object) -> _Entry:
+    return {"sequence": sequence, "at": at, "record": record}
 
-    def replace(self, database: Database, new_table: str, term: int, unix_time: float) -> None:
-        """Call it in the transaction that raises the format, once every entry has been read."""
-        database.execute("DROP TABLE IF EXISTS old_journal")  # An old dump is imported again.
-        database.execute("ALTER TABLE journal RENAME TO old_journal")
-        database.execute(new_table)
-        database.execute("DELETE FROM snapshots")
-        rows = [(entry.sequence, term, encode_entry(entry)) for entry in self.entries(unix_time)]
-        database.execute_many("INSERT INTO journal VALUES (?, ?, ?)", rows)
+
+@contextmanager
+def _naming_damage(sequence: int) -> Iterator[None]:
+    try:
+        yield
+    except (msgspec.DecodeError, KeyError, TypeError, UnicodeDecodeError) as error:
+        raise RingserveError(
+            f"entry {sequence} of the old journal is damaged ({error}); restore a copy of the "
+            "journal, or move it away and run `ringserve recover`"
+        ) from error
+
+
+def _check(data: bytes, checksum: bytes) -> None:
+    """Formats 1 to 3 have no checksum."""
+    if checksum and checksum != xxh3_64_digest(data[: -len(checksum)]):
+        raise msgspec.DecodeError("its checksum is wrong")
+
+
+def _of_earlier(rows: Iterable[tuple[int, bytes]], unix_time: float) -> Iterator[_Entry]:
+    state = State()
+    for sequence, data in rows:
+        with _naming_damage(sequence):
+            entry = _ENTRY.decode(data)
+            _check(data, entry.checksum)
+            state.apply(entry)
+    news = [*today.imported(state, unix_time), *today.halt(state, unix_time)]
+    for number, record in enumerate(news, max(1, state.sequence - len(news) + 1)):
+        yield _entry(number, unix_time, record)
+
+
+def _of_format_6(rows: Iterable[tuple[int, bytes]]) -> Iterator[_Entry]:
+    """Its records are those of format 7, but for the ones about terms, counts and adoption."""
+    adopted_places: dict[str, list[str]] = {}
+    for sequence, data in rows:
+        with _naming_damage(sequence):
+            entry = msgspec.msgpack.decode(data)
+            _check(data, entry["checksum"])
+            record = entry["record"]
+            if record["type"] == "Adopted":
+                record |= {"type": "Imported", "tombstones": {}}
+                adopted_places = dict(record["standing"].get("gateway_places", {}))
+            elif record["type"] == "NodeJoined" and record["role"] == "gateway":
+                place = [record["address"], record.get("source", "")]
+                if record["address"] and adopted_places.pop(record["name"], None) == place:
+                    record["stranger"] = False
+            if record["type"] not in ("TermBegan", "Counted"):
+                yield _entry(sequence, entry["at"], record)

@@ -6,7 +6,7 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from ringserve.loader import live, marks, records
+from ringserve.loader import live, records
 from ringserve.loader.intent import Intent, Target
 from ringserve.migrate import runs
 from ringserve.migrate.journal import fold, succession
@@ -61,7 +61,7 @@ def halt(state: fold.State, unix_time: float) -> Iterable[records.Record]:
     if state.doubted.isdisjoint(state.live) and not state.awaits_keys(unix_time):
         return ()
     why = "its store was lost or put back, and had not caught up before the upgrade"
-    return marks.halt(why, unix_time)
+    return records.Halted(why), records.Noted(Event(unix_time, "halt", detail=why))
 
 
 def standing(state: fold.State) -> live.Standing:

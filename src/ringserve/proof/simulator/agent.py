@@ -169,7 +169,7 @@ class Agent(Process):
             self._feed(self.core.assign, message, self.clock)
         elif isinstance(message, control.Current):
             self._feed(self.core.current, message.asked_at, self.clock)
-            self.disk.mark = message.mark
+            self.disk.mark = message.mark or self.disk.mark
         elif isinstance(message, Shares):
             self._courier.assign(message)
         elif isinstance(message, control.Hold):

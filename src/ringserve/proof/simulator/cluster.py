@@ -123,7 +123,7 @@ class Cluster:
         if status is None:
             return "no one loader leads"
         if not any(loader.core and loader.core.sure for loader in self.loaders.values()):
-            return "the loader is halted, or waits for marks"
+            return "the loader is halted"
         if self.operator.open:
             return f"commands are unanswered: {list(self.operator.open.values())}"
         if self.operator.put_off:

@@ -11,7 +11,7 @@ from ringserve.loader.records import MoveBegan, Record, RingsMoved
 from ringserve.proof.history import Fault, ReplaceCommand
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.cluster import Cluster
-from ringserve.proof.simulator.loader import Loader
+from ringserve.proof.simulator.loader import Journal, Loader
 from ringserve.proof.simulator.world import Action, Process
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
@@ -417,7 +417,7 @@ class Faults:
         for loader in cluster.loaders.values():
             loader.kill()
         lost = self._world.chance(0.3)
-        cluster.store.put_back(cluster.store.recovered() if lost else self._old_journal)
+        cluster.store.put_back(Journal() if lost else self._old_journal)
         now = self._world.now
         copied_at = 0 if lost else self._copied_at
         self._world.history.append(Fault(now, now, "lost-keys", "store", "store", copied_at))

@@ -115,11 +115,7 @@ class Gateway(Process):
         self._feed(self.core.loader_linked, self.clock, self.machine, self.mark)
         self._sent = 0, 0
 
-    def _from_loader(
-        self, message: LoaderToGateway | SendKeys | Verify | Shares | tuple[Mark, Bound]
-    ) -> None:
-        if isinstance(message, tuple):
-            self.mark, message = message
+    def _from_loader(self, message: LoaderToGateway | SendKeys | Verify | Shares) -> None:
         self._memos.heard(message, self.clock)
         if isinstance(message, Shares):
             return  # The stand-in has no file that a gateway needs.
@@ -135,7 +131,7 @@ class Gateway(Process):
         if isinstance(message, Bound) and message.generation:
             self.key_log.keys.append(message)
         if isinstance(message, Current):
-            self.mark = message.mark
+            self.mark = message.mark or self.mark
         if isinstance(message, Assignment):
             self.key_log.begun_in = min(self.key_log.begun_in, message.term)
         self._feed(self.core.from_loader, self.clock, message)

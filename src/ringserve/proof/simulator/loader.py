@@ -11,7 +11,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from ringserve.loader import core
 from ringserve.loader.election import POLL_S, Lead, Standby
 from ringserve.loader.keys import named_gateways
-from ringserve.loader.marks import Origin
 from ringserve.loader.records import Entry, Halted, LoadSaved, Record
 from ringserve.loader.state import State
 from ringserve.proof.history import LoadCommand
@@ -39,7 +38,7 @@ from ringserve.protocol.keys import (
     ends_whole_log,
     is_certain,
 )
-from ringserve.protocol.marks import next_term
+from ringserve.protocol.marks import Mark
 from ringserve.protocol.signing import Signer
 
 TICK_S = core.REVIEW_S
@@ -54,14 +53,14 @@ class Journal:
     lead: Lead = field(default_factory=lambda: Lead(0, 0, ""))
     entries: tuple[bytes, ...] = ()
     sequence: int = 0
+    index: int = 0
+    """Of the log's last record."""
     ends: dict[int, int] = field(default_factory=dict)
-    """The last sequence number of each term."""
+    """The last index of each of the loaders' terms."""
     keys: dict[bytes, Bound] = field(default_factory=dict)
     """The store of keys is copied, lost and put back together with the journal."""
-    key_commits: int = 0
     logs_sent: frozenset[tuple[float, str]] = frozenset()
     """The time of a recovery, and a gateway that it waits for no longer."""
-    origin: Origin = "same"
 
 
 class Store(Process):
@@ -72,18 +71,19 @@ class Store(Process):
         self.on_write: list[Callable[[Record], None]] = []
         """Called as each record becomes durable, which is before the loader hears of that."""
         self.on_loss: list[Action] = []
+        self.memos: dict[str, Mark | None] = {}
+        """What each loader's machine has in its memory."""
 
     def backup(self) -> Journal:
         return replace(self.journal, ends=dict(self.journal.ends), keys=dict(self.journal.keys))
 
-    def recovered(self) -> Journal:
-        entry = Entry(1, EPOCH_S + self.world.now, Halted("its journal was lost"))
-        return Journal(entries=(msgspec.msgpack.encode(entry),), sequence=1)
-
     def put_back(self, journal: Journal) -> None:
+        """Most copies are lost. Only marks can show that, unless this is a backup or is empty."""
         self.journal = journal
-        # Half are copies of the files, and half are snapshots of the disk.
-        journal.origin = "copied" if journal.sequence % 2 else "restarted"
+        if journal.sequence % 2 or not journal.entries:
+            journal.sequence += 1
+            halt = Entry(journal.sequence, EPOCH_S + self.world.now, Halted("its log was lost"))
+            journal.entries += (msgspec.msgpack.encode(halt),)
         self._site.limits.journal_put_back(self.records())
         for notify in self.on_loss:
             notify()
@@ -101,7 +101,7 @@ class Store(Process):
         self, bind: Bind, recovered_at: float, awaited: set[str], retired: Tombstones
     ) -> Bound | None:
         journal = self.journal
-        journal.key_commits += 1
+        journal.index += 1
         held = journal.keys.get(bind.request)
         if self.lacks_logs(recovered_at, awaited) and not is_certain(held, recovered_at):
             self.world.reached["key waits for a log"] += 1
@@ -117,7 +117,7 @@ class Store(Process):
 
     def take_back(self, gateway: str, page: KeyPage, recovered_in: int) -> SendKeys | None:
         journal = self.journal
-        journal.key_commits += 1
+        journal.index += 1
         for key in page.keys:
             self.world.reached["key given back"] += key.request not in journal.keys
             journal.keys[key.request] = after_return(journal.keys.get(key.request), key)
@@ -125,22 +125,24 @@ class Store(Process):
             journal.logs_sent |= {(page.recovered_at, gateway)}
         return SendKeys(page.recovered_at) if page.keys else None
 
-    def commit(self, commit: core.Commit) -> bool:
+    def commit(self, held: int, term: int, commit: core.Commit) -> int | None:
+        """Return the head, unless another loader has the lead. `held` is the log's own term."""
         journal = self.journal
-        if journal.lead.term != commit.held_term:
-            return False
-        journal.lead = Lead(commit.term, journal.lead.beat + 1, journal.lead.holder)
+        if journal.lead.term != held:
+            return None
+        journal.lead = replace(journal.lead, beat=journal.lead.beat + 1)
+        journal.index += bool(commit.entries)
+        journal.ends[term] = journal.index
         for entry in commit.entries:
             self.world.note(f"journal {entry.sequence}: {str(entry.record)[:160]}")
             journal.entries += (msgspec.msgpack.encode(entry),)
-            journal.sequence = journal.ends[commit.term] = entry.sequence
+            journal.sequence = entry.sequence
             self._site.limits.journaled(entry.record)
             if isinstance(entry.record, LoadSaved):
                 self._note_load(entry.record.load)
             for notify in self.on_write:
                 notify(entry.record)
-        journal.ends[commit.term] = journal.sequence
-        return True
+        return journal.index
 
     def _note_load(self, load: Load) -> None:
         """No operator is told of a load that the loader makes, but the checker must know of it."""
@@ -160,6 +162,7 @@ class Loader(Process):
         self._site = site
         self._store = store
         self._standby = Standby()
+        self._held = 0
         self._links: dict[int, End] = {}
         self._asked_for: dict[tuple[End, str], float] = {}
         """For each gateway's link, the last recovery for which its log was asked for."""
@@ -185,9 +188,7 @@ class Loader(Process):
             journal = self._store.journal
             if journal.lead != lead:
                 return None
-            journal.lead = replace(
-                lead, term=next_term(lead.term, self.world.random), holder=self.machine
-            )
+            journal.lead = replace(lead, term=lead.term + 1, holder=self.machine)
             return self._store.backup()
 
         # A lone loader stands for one on SQLite, whose lock shows that the last leader is gone.
@@ -203,12 +204,12 @@ class Loader(Process):
         state = State()
         for entry in journal.entries:
             state.apply(_ENTRY.decode(entry))
-        term = journal.lead.term
-        unix_time = EPOCH_S + self.world.now
-        self.core = AuditedLoader(self.machine, SIGNER, term, state, self.clock, unix_time)
-        self.core.marks.origin = journal.origin
-        self.core.marks.chance = self.world.random
-        self.core.counted("keys", journal.key_commits)
+        self._held = journal.lead.term
+        times = self.clock, EPOCH_S + self.world.now
+        self.core = AuditedLoader(
+            self.machine, SIGNER, state, journal.index, *times, chance=self.world.random
+        )
+        self.core.marks.recall(self._store.memos.get(self.machine))
         self._asked_for.clear()
 
     def _accept(self, end: End, hello: Hello) -> bool:
@@ -242,7 +243,7 @@ class Loader(Process):
         if isinstance(message, Bind):
             self._bind(leader, end, message)
         elif isinstance(message, KeyPage):
-            term = leader.state.terms[0].term
+            term = leader.state.forgiven_term + 1
             self._use_keys(leader, end, partial(self._store.take_back, name, message, term))
         else:
             leader.node_said(self.clock, link, message)
@@ -268,12 +269,8 @@ class Loader(Process):
             return leader is self.core and self._store.journal.lead.holder == self.machine
 
         def done(answer: Bound | SendKeys | None) -> None:
-            if leads():
-                leader.counted("keys", self._store.journal.key_commits)
-                if isinstance(answer, SendKeys):
-                    end.send(answer)
-                elif answer and leader.sure:
-                    end.send((leader.signed_mark(), answer))  # A key comes with its mark.
+            if leads() and (isinstance(answer, SendKeys) or (answer and leader.sure)):
+                end.send(answer)
 
         self._ask_store(lambda: commit() if leads() else None, done)
 
@@ -294,11 +291,11 @@ class Loader(Process):
             self.core.check_invariants()
             self._obey(self.core)
 
-    def _committed(self, leader: core.Loader, held: bool) -> None:
-        if held:
-            if leader.sure:
-                self._store.journal.origin = "same"
-            leader.committed(self.clock)
+    def _committed(self, leader: core.Loader, head: int | None) -> None:
+        if head is not None:
+            leader.committed(self.clock, head)
+            if leader.mark:
+                self._store.memos[self.machine] = leader.mark
             self._obey(leader)
             return
         self.world.reached["loader deposed"] += 1
@@ -314,7 +311,7 @@ class Loader(Process):
         for order in orders:
             match order:
                 case core.Commit():
-                    commit = partial(self._store.commit, order)
+                    commit = partial(self._store.commit, self._held, leader.term, order)
                     self._ask_store(commit, partial(self._committed, leader))
                 case core.Send(link, message) if link in self._links:
                     if isinstance(message, Assignment):

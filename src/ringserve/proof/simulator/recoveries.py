@@ -2,7 +2,6 @@
 
 - No loader halts unless its store has lost commits.
 - A loader halts as soon as a node joins that has seen what the store lacks.
-- Nothing is assigned from a store that was put back before most of its nodes have joined.
 """
 
 from functools import partial
@@ -25,12 +24,6 @@ class Recoveries:
         """The store has been lost or put back, and not recovered since."""
         self._is_unnoticed = False
         self._is_at_work = False
-        self._enrolled: set[str] = set()
-        self._joined: set[str] = set()
-        self._drained: frozenset[str] = frozenset()
-        self._drained_at: dict[tuple[int, int], frozenset[str]] = {}
-        """The hosts that were drained as of each term and sequence, in any journal."""
-        self._request = say.Recover((0, 0))
         self._unheard: dict[int, float] = {}
         """The generations that no node had heard of when a snapshot was put back, and that time."""
         cluster.store.on_write.append(self._written)
@@ -41,22 +34,18 @@ class Recoveries:
     def _lost(self) -> None:
         state = self._cluster.store.state()
         self._is_lost, self._is_unnoticed = True, False
-        self._enrolled, self._joined = {name for _, name in state.nodes()}, set()
-        self._drained = self._cluster.site.limits.drained_in_copy = frozenset(state.resting_hosts)
+        self._cluster.site.limits.drained_in_copy = frozenset(state.resting_hosts)
         nodes = [agent.core.known or agent.disk.known for agent in self._cluster.agents.values()]
         nodes += [gateway.core.rings.known for gateway in self._cluster.gateways.values()]
         heard = max(each.highest_generation for each in (state, *nodes) if each)
         saved = (load.generation for load in self._cluster.site.saved.values())
-        is_snapshot = self._cluster.store.journal.origin != "copied"
-        self._unheard = {each: self._world.now for each in saved if each > heard and is_snapshot}
+        self._unheard = {
+            each: self._world.now for each in saved if each > heard and not state.halted
+        }
         if state.halted:
             self._answer_alert()
 
     def _written(self, record: records.Record) -> None:
-        store = self._cluster.store
-        if isinstance(record, records.RestingSet | records.Adopted):
-            self._drained = frozenset(store.state().resting_hosts)
-        self._drained_at[store.journal.lead.term, store.journal.sequence] = self._drained
         if isinstance(record, records.Halted):
             self._world.require(self._is_lost, f"a sound store has halted, since {record.why}")
             self._world.reached["loader halted"] += 1
@@ -64,7 +53,6 @@ class Recoveries:
         elif isinstance(record, records.Recovery):
             self._is_lost = False
             self._unheard = {}
-            self._expect_drains()
         elif isinstance(record, records.LoadSaved) and record.load.generation in self._unheard:
             self._cluster.lost_loads.update(
                 (event.generation, event.at)
@@ -73,33 +61,18 @@ class Recoveries:
                 and event.at < self._unheard.get(event.generation or 0, 0)
             )
 
-    def _expect_drains(self) -> None:
-        """Those of the assignment that was confirmed. With a plan named, any gateway's may come."""
-        limits = self._cluster.site.limits
-        if self._request.start_empty or self._request.version[1] < 0:  # A checksum names none.
-            held = (gateway.core.rings.known for gateway in self._cluster.gateways.values())
-            drains = (self._drained_at[known.term, known.sequence] for known in held if known)
-            limits.drained_in_copy = limits.drained_in_copy.union(*drains)
-        elif self._request.version != (0, 0):
-            limits.drained_in_copy = self._drained_at[self._request.version]
-
     def _node_joined(self, leader: Loader, name: str, join: Join) -> None:
-        self._joined.add(name)
-        seen = [(join.known.term, join.known.sequence)] if join.known else []
-        seen += [(join.mark.term, join.mark.journal)] if join.mark else []
-        ends = self._cluster.store.journal.ends
-        # A store that has been recovered rightly lacks some terms from before that.
-        forgiven = leader.state.terms[0].term if leader.state.recoveries else 0
-        for term, sequence in seen if self._is_lost else ():
-            if term >= forgiven and sequence > ends.get(term, -1):
+        seen = [(join.known.term, 0)] if join.known else []
+        seen += [(join.mark.term, join.mark.index)] if join.mark else []
+        journal = self._cluster.store.journal
+        for term, index in seen if self._is_lost else ():
+            # A store that has been recovered rightly lacks some terms from before that.
+            if term > leader.state.forgiven_term and index > journal.ends.get(term, -1):
                 self._world.require(leader.state.halted, f"{name} has seen lost commits, in vain")
 
     def _assigned(self) -> None:
         world = self._world
         if self._is_lost and not self._is_unnoticed:
-            is_most = 2 * len(self._joined & self._enrolled) > len(self._enrolled)
-            why = "a store that was put back commands before most nodes have joined"
-            world.require(is_most or not self._enrolled, why)
             world.reached["limit: a store was put back, and no node in contact knew better"] += 1
             self._is_unnoticed = True
 
@@ -123,8 +96,7 @@ class Recoveries:
             self._look_later()
         else:
             recovered = partial(self._recovered, offer, self._world.now, set(operator.generations))
-            self._request = say.Recover(offer.version, start_empty=bool(offer.later))
-            operator.ask(self._request, recovered)
+            operator.ask(say.Recover(offer.version, start_empty=bool(offer.later)), recovered)
 
     def _recovered(
         self, offer: say.Offer, began_at: float, earlier: set[int], answer: say.Answer
