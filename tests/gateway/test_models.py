@@ -47,6 +47,11 @@ def test_a_request_with_no_model_gets_the_oldest_model_however_new_its_generatio
     assert rig.ask(model="m", generation=2).code == "model_not_found"
 
 
+def test_tokens_are_counted_in_a_swap_by_the_generation_that_chats_wait_for():
+    rig = Rig(load(1, a=DRAINING), load(2, swap=True, a=WAITING))
+    assert rig.core.router.tokenizer_for("m", None)[0].number == 2
+
+
 @pytest.mark.parametrize("oldest", [[load(1, a=SERVING)], []], ids=["broken", "with no load"])
 def test_no_other_model_answers_for_one_that_has_no_ring(oldest):
     rig = serving(*oldest, other(2, b=SERVING))

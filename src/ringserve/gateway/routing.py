@@ -104,6 +104,8 @@ class Router:
                 for each in self._rings.of(model)
                 if not each.is_canary and any(r.state == RingState.SERVING for r in each.rings)
             ]
+            # In a swap no ring serves, and chats wait for the newest generation.
+            serving = serving or [g for g in self._rings.of(model) if g.is_default and g.tokenizer]
         elif number in generations:
             serving = [generations[number]]
             if not generations[number].is_named(model):
