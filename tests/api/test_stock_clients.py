@@ -45,7 +45,9 @@ def served(module_cluster):
     cluster = module_cluster
     scripted(cluster.root / "scripted", *SCRIPTS)
     keys = cluster.write_api_keys({"ann": "k"})
-    cluster.up(cluster.plan(ring("a", "h1", 12), stand_in={"batch_ms": 2}), "--api-keys", keys)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("RINGSERVE_IGNORE_KEYS", "trace_id, messages[0].sent_at")
+        cluster.up(cluster.plan(ring("a", "h1", 12), stand_in={"batch_ms": 2}), "--api-keys", keys)
     thinker = cluster.plan(ring("b", "h1", 3), model=cluster.root / "scripted", name="thinker")
     cluster.load(thinker, "--beside")
     return cluster
@@ -90,6 +92,27 @@ def endpoints(pair, tokens):
         (ours.chat.completions, ask | {"messages": HI, "max_tokens": tokens}),
         (ours.completions, ask | {"prompt": "Hi", "max_tokens": tokens}),
     ]
+
+
+def test_both_clients_get_their_own_api_s_models_and_errors_from_the_path_that_they_share(served):
+    errors = []
+    for client in clients(served.gateways[0], _strict_response_validation=True):
+        assert [each.id for each in client.models.list()] == ["m", "thinker"]
+        assert client.models.retrieve("m").id == "m"
+        with pytest.raises((openai.NotFoundError, anthropic.NotFoundError)) as missing:
+            client.models.retrieve("other")
+        errors.append(missing.value.response.json()["error"]["type"])
+    assert errors == ["invalid_request_error", "not_found_error"]
+
+
+def test_an_operator_can_name_more_keys_to_ignore(served):
+    body = {"messages": [HI[0] | {"sent_at": 5}], "max_tokens": 1, "trace_id": "a"}
+    for path in ("v1/chat/completions", "v1/messages", "v1/messages/count_tokens", "tokenize"):
+        post = partial(httpx.post, f"{served.gateways[0]}/{path}", headers={"x-api-key": "k"})
+        assert post(json=body, timeout=HANG_S).status_code == 200
+        assert (
+            post(json=body | {"sent_at": 5}, timeout=HANG_S).json()["error"]["param"] == "sent_at"
+        )
 
 
 def test_a_loop_of_responses_thinks_calls_and_answers(served):

@@ -16,6 +16,7 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
+from datetime import UTC, datetime
 from functools import partial
 from ipaddress import ip_address
 from urllib.parse import unquote
@@ -25,7 +26,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.memo import Memo
 from ringserve.gateway import metrics
-from ringserve.gateway.api.endpoints import APIS, api_at
+from ringserve.gateway.api.endpoints import APIS, Api, api_at
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.fields import LABELS, STORED, Labels
 from ringserve.gateway.api.prompt import MAX_CHARACTERS_A_TOKEN, Prompt, prepare
@@ -347,7 +348,7 @@ class Site:
         account.error = error.code
         if tenant:
             self._log(error, {"tenant": tenant, "request": name})
-        _send_error(connection, error, headers + api_at(connection.current.target).naming(name))
+        _send_error(connection, error, headers + _api_of(connection.current).naming(name))
 
     def _log(self, error: ApiError, about: dict[str, object]) -> None:
         now = clock.now()
@@ -479,19 +480,28 @@ class Site:
             return JSON, b'{"status":"ok"}'
         models = {name: self._describe(load) for name, load in self._core.rings.models.items()}
         if path == MODELS:
-            return JSON, encode({"object": "list", "data": list(models.values())})
+            ends = {"first_id": next(iter(models), None), "last_id": next(reversed(models), None)}
+            page = {"object": "list", "data": list(models.values()), "has_more": False}
+            return JSON, encode(page | ends)
         name = _name_in(path, MODELS)
         if name not in models:
             raise ApiError("model_not_found", f"the model {name!r} is not served here")
         return JSON, encode(models[name])
 
     def _describe(self, load: Load) -> dict[str, object]:
+        """With OpenAI's and vLLM's fields, and then Anthropic's."""
+        context_tokens = self._core.rings.generations[load.generation].context_tokens
         return {
             "id": load.plan.name,
             "object": "model",
             "created": int(load.saved_at),
             "owned_by": "ringserve",
-            "max_model_len": self._core.rings.generations[load.generation].context_tokens,
+            "max_model_len": context_tokens,
+            "type": "model",
+            "display_name": load.plan.name,
+            "created_at": datetime.fromtimestamp(int(load.saved_at), UTC),
+            "lifecycle": "active",
+            "max_input_tokens": context_tokens,
         }
 
 
@@ -501,7 +511,14 @@ def _send_error(connection: Connection, error: ApiError, headers: bytes = b"") -
         headers += b"Retry-After: %d\r\n" % error.retry_after_s
     elif error.status == 401:
         headers += b"WWW-Authenticate: Bearer\r\n"
-    connection.respond(error.status, headers, api_at(connection.current.target).error_body(error))
+    connection.respond(error.status, headers, _api_of(connection.current).error_body(error))
+
+
+def _api_of(exchange: Exchange) -> Api:
+    """Both APIs have paths such as `/v1/models`. There, a header shows whose client asks."""
+    is_shared = exchange.target not in POSTS
+    is_anthropic = is_shared and b"anthropic-version" in exchange.headers
+    return APIS["messages"] if is_anthropic else api_at(exchange.target)
 
 
 def _authorization(headers: dict[bytes, bytes]) -> bytes:
