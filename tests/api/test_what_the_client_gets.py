@@ -15,11 +15,12 @@ from msgspec import msgpack
 
 from ringserve.backends.answer import Ending, Finish
 from ringserve.backends.reference import Reference
+from ringserve.cli.reference import answer
 from ringserve.gateway.api.tool_calls import read_arguments
 from tests.api.answers import by_chat, by_messages, by_responses, sent
 from tests.api.conversations import CHAT_APIS, NAMES, TEMPLATES, prepared, tokenizer_of
 from tests.api.turns import HI, OPENING, choice, scripted, tools
-from tests.backends.models import CALLING_TEMPLATES, edit_json, scripted_model
+from tests.backends.models import CALLING_TEMPLATES, edit_json, scripted_model, tiny_model
 
 VALUES = ["Ann", 'a "}" \\', "</think>", "<think>", "</tool_call>", "café 🙂", [1, {"a": {}}], 7]
 PROSE = [
@@ -248,6 +249,15 @@ def test_a_new_message_loses_the_space_that_the_folder_s_decoder_removes(tmp_pat
 
     assert content() == " Yes"[strips:]
     assert content({"role": "assistant", "content": "Oh."}) == " Yes"
+
+
+@pytest.mark.parametrize("echo", [False, True])
+def test_a_plain_completion_lists_the_likeliest_token_first(tmp_path, echo):
+    body = {"prompt": "Hello", "max_tokens": 8, "logprobs": 4, "seed": 1, "temperature": 2}
+    data = json.dumps(body | {"echo": echo}).encode()
+    found = json.loads(answer(Reference(tiny_model(tmp_path)), data, 99, "m"))
+    for top in found["choices"][0]["logprobs"]["top_logprobs"][echo:]:
+        assert len(top) > 1 and list(top.values()) == sorted(top.values(), reverse=True)
 
 
 def test_a_stop_string_within_min_tokens_is_not_sent(tmp_path):

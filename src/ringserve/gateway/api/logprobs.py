@@ -88,8 +88,12 @@ class ChatNotes(Notes):
 
 class CompletionNotes(Notes):
     def _note(self, chosen: Logprob, likeliest: list[Logprob]) -> bytes:
-        top = {_spelling(each): each[1] for each in (*reversed(likeliest), chosen)}
-        return self._cells(chosen, chosen[1], top)
+        top: dict[str, float] = {}
+        for each in likeliest:  # Two tokens may be spelled alike.
+            top.setdefault(_spelling(each), each[1])
+        top[_spelling(chosen)] = chosen[1]
+        # Clients take the first key for the likeliest token.
+        return self._cells(chosen, chosen[1], dict(sorted(top.items(), key=lambda each: -each[1])))
 
     def _cells(self, token: Logprob, logprob: float | None, top: dict[str, float] | None) -> bytes:
         cells = _spelling(token), logprob, top, self._offset
