@@ -435,24 +435,22 @@ def test_a_format_is_as_its_standard_has_it(name, right, wrong):
         assert takes(matcher, json.dumps(text)) == (text in right), text
 
 
-each_spelling = pytest.mark.parametrize(
+@pytest.mark.parametrize(
     ("schema", "rare", "usual"),
     [
         ({"required": ["a"]}, '{"note": 1, "a": 2}', '{"a": 2, "note": 1}'),
         (WHOLE, "1.0", "1"),
     ],
 )
-
-
-@each_spelling
 def test_a_valid_value_may_be_spelled_in_the_usual_way(schema, rare, usual):
     assert json.loads(rare) == json.loads(usual) and takes(compiled(schema), usual)
 
 
-@pytest.mark.xfail(strict=True, reason="a grammar takes only the usual spellings")
-@each_spelling
-def test_a_valid_value_may_be_spelled_in_any_way(schema, rare, usual):
-    assert takes(compiled(schema), rare)
+def test_an_empty_schema_allows_any_arguments_and_a_missing_one_allows_none():
+    call = '{"name": "f", "parameters": {"a": 1}}'
+    for parameters in ({}, None):
+        matcher = compiled(None, "llama3", functions=(Function("f", parameters),), must_call=True)
+        assert takes(matcher, call) == (parameters is not None)
 
 
 @pytest.mark.parametrize("sign", [1, -1])

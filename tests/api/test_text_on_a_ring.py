@@ -126,8 +126,9 @@ def test_a_result_waits_for_an_earlier_call_s_across_other_messages(gateway):
     assert shown(b, note, a) == shown(note, a, b)
 
 
-def test_a_stop_string_that_discards_a_waiting_call_says_so(ask):
-    found = ask("<unsure>", tools=tools(), stop="</tool_call>")
+@pytest.mark.parametrize("cue", ["<unsure>", "<mention>"])
+def test_a_stop_string_that_discards_a_waiting_call_says_so(ask, cue):
+    found = ask(cue, tools=tools(), stop="</tool_call>")
     assert (found.finish_reason, found.message.tool_calls) == ("length", None)
 
 
@@ -137,10 +138,6 @@ def test_a_stop_token_makes_no_call_of_a_draft(ask, gateway, strict):
     found = ask("<draft>", tools=tools(strict=strict), stop_token_ids=stop)
     assert (found.finish_reason, found.message.tool_calls) == ("length", None)
     assert "Rome" in found.message.content
-
-
-def test_a_call_after_a_mention_is_made(ask):
-    assert ask("<mention>", tools=tools()).finish_reason == "tool_calls"
 
 
 @pytest.mark.parametrize("n", [1, 2])

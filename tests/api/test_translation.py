@@ -126,6 +126,14 @@ def test_a_last_message_of_the_assistant_is_continued(tmp_path):
     assert model.tokenizer.decode(tokenize(ask, model.tokenizer)).endswith("assistant<:>It is")
 
 
+@pytest.mark.parametrize("content", ["", [], [text("")], [text(""), text("")]])
+def test_an_empty_last_message_of_the_assistant_leaves_the_request_as_it_was(content):
+    hi, begun = said("user", text("Hi")), said("assistant", text("It is"))
+    empty = {"role": "assistant", "content": content}
+    for chat in ([hi], [hi, begun]):
+        assert read("messages", messages=[*chat, empty]) == read("messages", messages=chat)
+
+
 def test_a_late_system_message_is_the_user_s_where_the_template_takes_none(tmp_path):
     strict = "{{ raise_exception('') if messages[1:] | selectattr('role', 'eq', 'system') | list }}"
     model = scripted(tmp_path, ["<:>"], template=strict + CALLING_TEMPLATES["hermes"])
@@ -191,6 +199,7 @@ REFUSED = {
     ],
     "messages": [
         ({"max_tokens": None}, "max_tokens", "missing"),
+        ({"max_tokens": 0}, "max_tokens", "to fill the cache, ask for 1"),
         ({"messages": []}, "messages", "at least one"),
         ({"messages": [said("assistant", {"type": "redacted_thinking"})]}, "messages", "at least"),
         ({"messages": [said("user", IMAGE)]}, "messages[0].content[0]", "image"),

@@ -123,6 +123,21 @@ def test_a_key_of_another_server_api_or_type_is_refused(path, more, param):
     assert refused(path, REQUESTS[path] | more) == param
 
 
+@pytest.mark.parametrize(
+    ("path", "added"),
+    [
+        (CHATS, {"parsed": {"a": 1}, "annotations": [], "index": 0, "parsed_arguments": {"a": 1}}),
+        (RESPONSES, {"status": "completed", "annotations": [], "parsed": {}, "phase": "final"}),
+        (MESSAGES, {"cache_control": {"ttl": "1h"}, "citations": [], "parsed_output": {"a": 1}}),
+    ],
+)
+def test_what_clients_add_to_the_answers_that_they_send_back_changes_nothing(path, added):
+    body = json.loads(json.dumps(REQUESTS[path]))
+    for holder, _, is_free in list(objects(body.get("messages") or body["input"])):
+        holder |= {} if is_free else added
+    assert read(path, body) == read(path, REQUESTS[path])
+
+
 def test_a_label_can_be_confined_to_one_kind_of_object():
     body, labels = copy.deepcopy(FULL_CHAT), LABELS | {"messages.sent_at"}
     body["messages"][1]["sent_at"] = 5

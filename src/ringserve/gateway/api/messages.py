@@ -99,6 +99,8 @@ def _texts(message: Message, field: str) -> list[str]:
         ]
     elif content:
         texts = [content]
+    if message.role == "assistant":  # Joining an empty part would add a line that it never wrote.
+        texts = list(filter(None, texts))
     return [*texts, message.refusal] if message.refusal else texts
 
 

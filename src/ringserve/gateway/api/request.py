@@ -312,7 +312,7 @@ def ask_of(body: ChatBody, is_chat: bool, fields: dict[str, Raw]) -> Ask:
         messages=messages,
         prompt=prompts[0],
         model=body.model or None,
-        max_tokens=_max_tokens(body, None if is_chat else max(COMPLETION_TOKENS, min_tokens)),
+        max_tokens=_max_tokens(body, is_chat),
         min_tokens=min_tokens,
         ignore_eos=bool(body.ignore_eos),
         stop=stops,
@@ -332,11 +332,13 @@ def ask_of(body: ChatBody, is_chat: bool, fields: dict[str, Raw]) -> Ask:
     )
 
 
-def _max_tokens(body: ChatBody, default: int | None) -> int | None:
+def _max_tokens(body: ChatBody, is_chat: bool) -> int | None:
     """None stands for the rest of the context."""
     for name in ("max_completion_tokens", "max_tokens"):
         if getattr(body, name) == 0 and not body.echo:
-            raise invalid(name, f"must be at least 1, or {UNSET} for no limit, or 0 with `echo`")
+            advice = "to fill the cache, ask for 1" if is_chat else "0 needs `echo`"
+            raise invalid(name, f"must be at least 1, or {UNSET} for no limit; {advice}")
+    default = None if is_chat else max(COMPLETION_TOKENS, body.min_tokens or 0)
     limits = body.max_completion_tokens, body.max_tokens
     return _limit(next((each for each in limits if each is not None), default))
 

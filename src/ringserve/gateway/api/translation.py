@@ -49,6 +49,12 @@ class Turns:
     def result(self, call_id: str, texts: list[str]) -> None:
         self.messages.append(Message("tool", _content(texts), tool_call_id=call_id))
 
+    def drop_empty_answer(self) -> None:
+        if self._is_answering() and not (last := self.messages[-1]).tool_calls:
+            parts = last.content if isinstance(last.content, list) else [Part("text", last.content)]
+            if not any(part.text for part in parts):
+                self.messages.pop()
+
     def _add_parts(self, parts: list[Part]) -> None:
         answer = self._answer()
         if not isinstance(answer.content, list):

@@ -163,8 +163,7 @@ def parse(data: bytes | bytearray, labels: Labels = LABELS, *, to_count: bool = 
             _choose(chat, body.tool_choice)
         _set_thinking(chat, body)
         chat.continue_final_message = any(
-            last.role == "assistant" and last.content and not last.tool_calls
-            for last in turns.messages[-1:]
+            last.role == "assistant" and not last.tool_calls for last in turns.messages[-1:]
         )
         return translated(chat, fields, _TRANSLATION)
 
@@ -192,6 +191,7 @@ def _turns(body: _Body) -> Turns:
             turns.say(message.role, [message.content])
         else:
             _add_blocks(turns, message.role, message.content, index)
+    turns.drop_empty_answer()  # To continue it is to begin an answer.
     return turns
 
 

@@ -131,7 +131,8 @@ def _text_or_calls(
 
 
 def _call(rules: Rules, function: Function, call_format: CallFormat) -> str:
-    schema = {"type": "object"} | function.parameters if function.parameters else _NO_ARGUMENTS
+    given = function.parameters
+    schema = _NO_ARGUMENTS if given is None else {"type": "object"} | given
     # Only a strict tool asks for all of its schema, so only it is refused for an odd keyword.
     arguments = json_rule(rules, schema, lenient=not function.strict, also={"type": "object"})
     if call_format == "mistral_args":
