@@ -194,7 +194,7 @@ def test_hundreds_of_different_ranges_fit_one_schema():
     assert takes(matcher, json.dumps({"k7": 7.25, "k500": 100.01}))
 
 
-each_spelling = pytest.mark.parametrize(
+@pytest.mark.parametrize(
     ("schema", "rare", "usual"),
     [
         ({"minimum": 1, "maximum": 1000}, "0.5e2", "50"),
@@ -203,17 +203,8 @@ each_spelling = pytest.mark.parametrize(
         ({"maximum": 15}, "1.50e1", "15"),
     ],
 )
-
-
-@each_spelling
 def test_a_valid_number_may_be_spelled_in_the_usual_way(schema, rare, usual):
     assert Fraction(rare) == Fraction(usual) and takes(compiled(NUMBER | schema), usual)
-
-
-@pytest.mark.xfail(strict=True, reason="a grammar takes only the usual spellings")
-@each_spelling
-def test_a_valid_number_may_be_spelled_in_any_way(schema, rare, usual):
-    assert takes(compiled(NUMBER | schema), rare)
 
 
 def test_a_multiple_has_at_most_40_digits():

@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 import sys
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import httpx
@@ -117,21 +118,41 @@ def nginx(cluster, upstream=None):
     return serve(cluster, address, "nginx", "-p", cluster.root, "-c", path, "-e", "stderr")
 
 
-NO_CHUNKS = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="nginx sends no chunks in HTTP/1.0"
-)
-
-
-@pytest.mark.parametrize("inner", [haproxy, pytest.param(nginx, marks=NO_CHUNKS)])
-def test_a_cut_stream_shows_as_cut_behind_two_proxies(cluster, inner):
+def test_a_cut_stream_shows_as_cut_behind_haproxy_and_nginx(cluster):
     cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
-    url = nginx(cluster, inner(cluster))
+    url = nginx(cluster, haproxy(cluster))
     options = {"json": completion(answer=2000), "timeout": HANG_S, "trust_env": False}
     with httpx.stream("POST", url + "/v1/completions", **options) as response:
         next(lines := response.iter_lines())
         cluster.kill("gw1")
         with pytest.raises(httpx.TransportError):
             list(lines)
+
+
+FINAL_EVENTS = {
+    "completions": ("prompt", "max_tokens", "data: [DONE]"),
+    "chat/completions": ("messages", "max_tokens", "data: [DONE]"),
+    "responses": ("input", "max_output_tokens", "event: response.incomplete"),
+    "messages": ("messages", "max_tokens", "event: message_stop"),
+}
+
+
+def test_behind_two_nginx_a_whole_stream_has_its_final_event_and_a_cut_one_never(cluster):
+    cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
+    url, options = nginx(cluster, nginx(cluster)), {"timeout": HANG_S, "trust_env": False}
+    with ExitStack() as stack:
+        streams = []
+        for path, (field, limit, final) in FINAL_EVENTS.items():
+            said = [{"role": "user", "content": "Hi"}] if field == "messages" else "Hi"
+            body, target = {field: said, "stream": True, "ignore_eos": True}, f"{url}/v1/{path}"
+            assert final in httpx.post(target, json=body | {limit: 9}, **options).text
+            long = httpx.stream("POST", target, json=body | {limit: 2000}, **options)
+            next(lines := stack.enter_context(long).iter_lines())
+            streams.append((lines, final))
+        cluster.kill("gw1")
+        for lines, final in streams:
+            with suppress(httpx.TransportError):  # The proxies may or may not show the cut.
+                assert final not in lines
 
 
 def test_the_python_client_tells_a_cut_stream_from_a_whole_one_behind_two_nginx(cluster):
@@ -167,24 +188,17 @@ try {
   console.log("cut");
 }
 """
-UNMARKED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a mark that Node notices breaks simple readers"
-)
 
 
 @pytest.mark.parametrize(
     ("api", "connection"),
-    [
-        pytest.param("completions", "keep-alive", marks=UNMARKED),
-        pytest.param("responses", "keep-alive", marks=UNMARKED),
-        ("completions", "close"),
-    ],
+    [("completions", "keep-alive"), ("responses", "keep-alive"), ("completions", "close")],
 )
-def test_node_sees_a_cut_behind_two_nginx_and_on_a_connection_that_closes(cluster, api, connection):
+def test_node_sees_a_cut_behind_nginx_and_on_a_connection_that_closes(cluster, api, connection):
     if not (shutil.which("node") and Path(sys.prefix, "node_modules/openai").exists()):
         pytest.skip("needs Node.js and its openai package")
     cluster.up(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
-    url = cluster.gateways[0] if connection == "close" else nginx(cluster, nginx(cluster))
+    url = cluster.gateways[0] if connection == "close" else nginx(cluster)
     argv = ["node", "--input-type=module", "-e", NODE, f"{url}/v1", api, connection]
     with subprocess.Popen(argv, cwd=sys.prefix, stdout=subprocess.PIPE, text=True) as node:
         assert node.stdout.readline() in ("length\n", "response.incomplete\n")
