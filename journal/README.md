@@ -101,6 +101,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Idempotency keys that outlive the store](decisions/lost-keys.md) | 2027-01-05 | `gateway` | In part: [Births](decisions/births-and-lost-keys.md) replaced the copies |
 | [Births, and keys after a lost store](decisions/births-and-lost-keys.md) | 2027-01-08 | `gateway` | Stands |
 | [Answers as events, and thinking by position](decisions/answer-events.md) | 2027-01-08 | `gateway` | Stands |
+| [Thinking is decided by position, again](decisions/thinking-by-position.md) | 2027-01-10 | `gateway` | Stands |
+| [Unknown keys are refused at every depth](decisions/unknown-keys.md) | 2027-01-10 | `gateway` | Stands |
 | [Which side of a canary a request takes](decisions/canary-sides.md) | 2027-01-08 | `gateway` | Stands |
 | [The keys file is judged by its content](decisions/keys-file.md) | 2027-01-08 | `gateway` | Stands |
 | [Finding a conversation's cache from any gateway](decisions/routing-across-gateways.md) | 2027-01-06 | `gateway` | In part: Turns no longer move because of `drain_s`: see [drains and failover](decisions/drains-and-failover.md) |
@@ -134,7 +136,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | Entry | Date | Package | Status |
 |---|---|---|---|
 | [A real model, bit for bit](decisions/real-model.md) | 2027-01-05 | `backends` | Stands |
-| [Nothing in a folder or a request is passed over](decisions/folders-and-fields.md) | 2027-01-06 | `backends` | Stands |
+| [Nothing in a folder or a request is passed over](decisions/folders-and-fields.md) | 2027-01-06 | `backends` | In part: [unknown keys](decisions/unknown-keys.md) replaced the rule for requests |
 | [Grammars, penalties and tool calls, bit for bit](decisions/sampling-state.md) | 2027-01-06 | `backends` | In part: [schemas](decisions/schemas-as-json-means-them.md) replaced its order of keys and its retries |
 | [A grammar that takes whatever JSON takes](decisions/schemas-as-json-means-them.md) | 2027-01-07 | `backends` | Stands |
 | [Tool calls that are whole, and that can be sent back](decisions/calls-that-go-round.md) | 2027-01-07 | `backends` | Stands |
