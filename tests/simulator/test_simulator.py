@@ -11,7 +11,6 @@ from ringserve.proof.simulator.aims import AIMS, aim_of
 from ringserve.proof.simulator.run import simulate, write_models
 from ringserve.proof.simulator.usage import Usage
 from ringserve.usage.search import Search
-from tests.known.marks import known
 
 pytestmark = pytest.mark.slow
 RUNS_A_TEST = 50
@@ -54,6 +53,7 @@ MUST_BE_REACHED = [
     "usage gap accepted",
     "closed period read again",
     "ledger lost",
+    "ledger rebuilt from the log",
     "cut from the other hosts",
     "large packets dropped",
     "bursts of loss",
@@ -124,7 +124,6 @@ def test_a_load_whose_last_phase_was_fetching_outlives_its_nodes_reports(models)
     assert not simulate(244095251310, models).failure
 
 
-@known("the restored journal has its run as idle")
 @pytest.mark.parametrize("seed", [280879759855, 280879768525])
 def test_a_host_that_lost_power_has_a_gap_though_the_journal_forgot_its_work(models, seed):
     assert not simulate(seed, models).failure

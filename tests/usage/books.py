@@ -5,14 +5,16 @@ from collections import Counter, defaultdict
 
 from msgspec.structs import replace
 
-from ringserve.proof.simulator.books import InMemory
+from ringserve.migrate.ledger import payloads
+from ringserve.proof.simulator.ledger_store import InMemory, UsageStream
 from ringserve.protocol.usage import RESEND_S, Closed, Delivery, Entry, Query, Report, Run
 from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import LOST
+from ringserve.usage.history import History
 from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.log import LENGTH, pack
 from ringserve.usage.search import Collected, Search
-from ringserve.usage.tables import TABLES, transaction
+from ringserve.usage.tables import transaction
 from tests.usage.model import RINGS, part, request_id, ring_id
 
 NOW = 1_800_000_000.0  # On the hour.
@@ -39,7 +41,7 @@ class Books:
         self.positions, self.named = Counter(), ()
         self.generations, self.recovered, self.horizon = {1: ("m", 0)}, 0, 0
         self._logs, self._unsent = defaultdict(list), defaultdict(list)
-        self.delays = defaultdict(tuple)
+        self.stream = UsageStream()
         for node in nodes:
             self.begin(node)
             self.report(node, rings=tuple((ring_id(name), RINGS[name]) for name in RINGS))
@@ -56,13 +58,9 @@ class Books:
 
     def share(self):
         journaled = Journaled(self.journal, self.generations, self.recovered, self.named)
-        on_disk = {
-            (role, node): [each.report.run for each in self._logs[node]]
-            for role, node in self.named
-            if node not in self.silent
-        }
-        for number in self.ledger.follow_journal(journaled, self.now, on_disk):
+        for number in self.ledger.follow_journal(journaled, self.now):
             if number not in self.runs.values():
+                self.stream.save(self.db)
                 del self.journal[number]
 
     def arrival(self, node, *parts, skip=0, **fields):
@@ -79,10 +77,7 @@ class Books:
         self._unsent[node].append(arrival)
         if node not in self.silent:
             unsent = [replace_time(each, self.now) for each in self._unsent.pop(node)]
-            if self.delays[node]:
-                self.ledger.positions([], self.delays[node])
-            for booked in self.ledger.book(unsent):
-                self.delays[node] += booked.delays
+            self.ledger.book(unsent)
 
     def checkpoint(self, later_s=0, running=()):
         """The gateways have these requests under way, and confirm the horizon but for them."""
@@ -130,25 +125,25 @@ class Books:
         )
         self.report(node, through=self.now, closed=closed)
 
-    def lose_ledger(self, copy=None):
-        """An operator recovers, with no ledger or with this image of an older one."""
-        if copy:
-            self.db = self.ledger._db = InMemory(copy)
-        else:
-            with self.db.transaction():
-                for table in TABLES:
-                    self.db.execute(f"DROP TABLE usage_{table}")
-            self.db.tables_seen.clear()  # As in a new loader.
+    def lose_ledger(self, backup=None):
+        """Every copy of the log is lost. An operator recovers, with this backup or with none."""
+        self.stream = UsageStream(backup)
         self.recovered += 1
+        self.change_leader()
+
+    def backup(self):
+        self.stream.save(self.db)
+        return self.stream.records[:]
+
+    def change_leader(self, cache=b""):
+        """What the last one had not logged is gone, and the nodes send it again."""
+        self.db = self.ledger._db = self.stream.new_leader(cache)
         self.share()
-        for node in self.runs.keys() - self.silent:
-            self.ledger.positions([], self.delays[node])
         self.resend()
 
     def lose_logs(self):
         """Every node starts again on an empty disk."""
         self._logs.clear()
-        self.delays.clear()
         for node in list(self.runs):
             self.restart(node)
 
@@ -176,12 +171,10 @@ class Books:
             with self.db.transaction():
                 self.db.execute("DELETE FROM usage_final")
         work = Search(self.db, Query(tuple(by.split()), **fields), Collected(self.now, is_sure))
-        return [line for lines in work.steps() for line in lines], work.answer()
-
-    def witness(self):
-        """The nodes in touch store what goes with an export."""
-        for node in self.runs.keys() - self.silent:
-            self.delays[node] += self.ledger.positions([]).delays
+        found = [line for lines in work.steps() for line in lines]
+        if History(self.db, self.stream.read).has_promise():
+            self.stream.save(self.db)
+        return found, work.answer()
 
     def export(self, by, **fields):
         lines, answer = self.ask(by, **fields)
@@ -221,11 +214,11 @@ class Books:
 
 def in_each_order(books, *facts):
     """Book them on a copy of the ledger for each order, one by one and all at once."""
-    image, positions = books.db.image(), books.positions.copy()
+    image, positions, log = books.db.image(), books.positions.copy(), books.stream.records[:]
     for order in itertools.permutations(facts):
         for is_at_once in False, True:
             books.db = books.ledger._db = InMemory(image)
-            books.positions = positions.copy()
+            books.positions, books.stream = positions.copy(), UsageStream(log)
             arrivals = [books.arrival(node, *parts, deliveries=word) for node, parts, word in order]
             for batch in [arrivals] if is_at_once else [[each] for each in arrivals]:
                 books.ledger.book(batch)
@@ -241,9 +234,30 @@ def role_of(node):
     return "gateway" if node in GATEWAYS else "agent"
 
 
+class OldTables:
+    """What the conversion is given."""
+
+    def __init__(self, db):
+        self.has_table, self.rows = db.has_table, db.execute
+
+
+def converted(old, now=NOW):
+    """Books on the log that this old store becomes."""
+    books = Books(InMemory(), nodes=())
+    books.stream = UsageStream()
+    with old.transaction():
+        for payload in payloads(OldTables(old), now):
+            books.stream.append(payload)
+    books.change_leader()
+    return books
+
+
 def restore(db, folder):
     """Run a dump of a ledger that an earlier release wrote."""
     script = (folder / "ledger.sql").read_text()
+    if not db.path:
+        script = script.replace("X'", "'\\x")
     with db.transaction():
-        for statement in (script if db.path else script.replace("X'", "'\\x")).split(";\n")[1:-2]:
+        for statement in script.split(";\n")[1:-2]:
             db.execute(statement)
+    return db

@@ -3,20 +3,17 @@ from contextlib import closing
 
 import pytest
 
-from ringserve.loader import usage_service as service
 from ringserve.system.sql import Database
 from ringserve.usage import reporter as reporting
+from ringserve.usage import service
 from tests.postgres import postgres  # noqa: F401
 from tests.usage.books import Books
 from tests.usage.world import World
 
 
-@pytest.fixture(params=["sqlite", "postgres"])
-def db(request, tmp_path):
-    place = (
-        tmp_path if request.param == "sqlite" else request.getfixturevalue("postgres").database()
-    )
-    with closing(Database(place, "ledger")) as db:
+@pytest.fixture
+def db(tmp_path):
+    with closing(Database(tmp_path, "usage")) as db:
         yield db
 
 

@@ -12,7 +12,7 @@ from msgspec.structs import astuple, replace
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import Sending
 from ringserve.rows import CHOICE_SHIFT
 from ringserve.usage import tables

@@ -5,13 +5,12 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader import usage_service as service
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import RESEND_S, Closed, Query, Sending
-from ringserve.usage import booking, search
+from ringserve.usage import booking, search, service
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.log import DAY_S
-from tests.usage.books import NOW, Books, ended, in_each_order
+from tests.usage.books import NOW, Books, ended
 from tests.usage.model import part, request_id
 from tests.usage.world import until
 
@@ -228,46 +227,6 @@ def test_a_late_resend_through_a_gateway_that_was_written_off_is_a_gap(books, de
     is_known = details != "gone"
     assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "" if is_known else LATE)
     assert books.ask("tenant", tenant="acme")[0][0]["repeated_rows"] == 10
-
-
-def test_a_full_ledger_deletes_details_that_it_cannot_have_confirmed(quick):
-    books = quick
-    books.send(1)
-    books.checkpoint(3600)
-    books.ledger.keep(1)
-    books.answer(2)
-    books.now += 1
-    books.ledger.advance(books.now, is_full=True)
-    books.ledger.expire()
-    assert books.size("requests") == 1
-    books.send(2, born=NOW)
-    books.checkpoint(1)
-    assert (books.bill(), books.gaps()) == ([(20, 6, 2)], "")
-
-
-@pytest.mark.parametrize("result", ["cancelled", "completed"])
-def test_a_resend_that_awaited_a_full_ledger_is_billed_once_with_no_gap(result):
-    books = Books(InMemory())
-    is_cut = result == "cancelled"
-    books.report("h6", part("solo", 0, (1, 1, 0, 8 if is_cut else 10, NOW)))
-    books.deliver(ended(1, result, tokens=1 if is_cut else 3))
-    books.checkpoint(3600)
-    books.ledger.keep(1)
-    books.answer(2, "other")
-    for _ in range(3):
-        books.now += 1
-        books.ledger.advance(books.now, is_full=True)
-        books.ledger.expire()
-    assert books.size("requests") == 1
-    for _ in in_each_order(
-        books,
-        ("h6", [part("solo", 0, (1, 2, 0, 10, books.now))], ()),
-        ("g", [], (ended(1, "completed", began=books.now, born=NOW),)),
-        ("h1", [], (ended(1, "completed", began=books.now, born=NOW),)),
-    ):
-        assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "")
-    books.expire()
-    assert books.size("spared") == books.size("absences") == 0
 
 
 def test_details_that_expire_while_a_report_reads_them_are_a_gap(books, monkeypatch):

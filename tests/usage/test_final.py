@@ -10,7 +10,7 @@ from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, invariant, rule
 
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import RANGE
 from ringserve.usage import booking
 from ringserve.usage.accounting import RANKED
@@ -31,7 +31,7 @@ class Periods(RuleBasedStateMachine):
         self.few_attempts.start()
         self.books = Books(InMemory(), ["h1", "h3", "h4", "g"])
         self.attempts, self.final, self.copy = {}, {}, (None, {})
-        self.reopened = {}
+        self.reopened, self.cache = {}, b""
 
     def teardown(self):
         self.few_attempts.stop()
@@ -92,7 +92,15 @@ class Periods(RuleBasedStateMachine):
 
     @rule()
     def back_up(self):
-        self.copy = self.books.db.image(), dict(self.final)
+        self.copy = self.books.backup(), dict(self.final)
+
+    @rule()
+    def copy_the_cache(self):
+        self.cache = self.books.db.image()
+
+    @rule(has_old_cache=st.booleans())
+    def change_leader(self, has_old_cache):
+        self.books.change_leader(self.cache * has_old_cache)
 
     @rule(is_restored=st.booleans())
     def rebuild_the_ledger(self, is_restored):
@@ -194,21 +202,3 @@ def test_a_period_that_has_not_begun_is_not_complete():
         books.checkpoint(10)
         assert books.gaps(since=books.now) == ""
         assert books.gaps(since=books.now + 60) == "the period has not ended"
-
-
-def test_a_dump_of_format_7_that_is_restored_in_place_gives_no_lower_export():
-    books = Books(InMemory())
-    books.checkpoint(1)
-    dump = books.db.image()
-    books.send(1)
-    books.checkpoint(10)
-    period = {"by": "tenant", "until": books.now}
-    assert not books.gaps(**period)
-    restored = InMemory(dump)
-    with books.db.transaction(), restored.transaction():
-        restored.execute("UPDATE usage_ledger SET version = 7")
-        for row in books.db.execute("SELECT * FROM usage_final"):  # The dump has no such table.
-            restored.execute(f"INSERT INTO usage_final VALUES ({','.join('?' * len(row))})", row)
-    books.silent = set(books.runs)
-    books.lose_ledger(restored.image())
-    assert books.bill() == [] and books.gaps(**period)

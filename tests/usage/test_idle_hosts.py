@@ -5,7 +5,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import NEVER
 from ringserve.usage.booking import Arrival
 from ringserve.usage.log import Disk

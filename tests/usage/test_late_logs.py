@@ -8,11 +8,14 @@ import httpx
 import pytest
 
 from ringserve.proof.local import wait_for
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
+from ringserve.protocol.lease import LEASE_S
 from ringserve.protocol.usage import Closed
 from tests.usage.bills import RING, ask, assert_billed
 from tests.usage.books import NOW, Books, ended
 from tests.usage.model import part
+
+BACK_WITH_LESS = "host h6 was stopped during the recovery, or lost power or its disk"
 
 
 def write_off_a_machine(books):
@@ -48,13 +51,57 @@ def test_a_log_that_comes_after_its_details_have_expired_is_billed_once(books):
     assert books.size("spared") == books.size("absences") == 0
 
 
-@pytest.mark.parametrize("until", ["no log is that old", "the disk is full"])
-def test_details_are_not_set_aside_for_ever(until):
+def test_details_are_not_set_aside_for_ever():
     write_off_a_machine(books := Books(InMemory()))
-    if until == "the disk is full":
-        books.ledger.advance(books.now, is_full=True)
-    books.pass_days(1 if until == "the disk is full" else 27)
+    books.pass_days(27)
     assert books.size("spared") == 0
+
+
+def drop_from_the_journal(books, node):
+    """The loader does so once a written-off node is out of touch."""
+    del books.journal[books.runs[node]]
+
+
+def test_a_resend_through_a_gateway_that_was_written_off_leaves_no_gap():
+    books = Books(InMemory())
+    books.begin("g2")
+    books.send(1)
+    books.silent.add("g")
+    books.checkpoint(1)
+    books.accept_all()
+    drop_from_the_journal(books, "g")
+    books.checkpoint(LEASE_S - 10)
+    books.send(2, NOW)
+    books.deliver(ended(2, "cancelled", began=(born := books.now), tokens=1), node="g2")
+    books.deliver(ended(2, "completed", began=born + 1, born=born))
+    books.ledger.keep(1)
+    for day in range(30):
+        books.checkpoint(86_400)
+        books.deliver(ended(10 + day, "completed", "other", books.now), node="g2")
+        books.expire()
+    assert books.size("spared") == 2, "only what its lease let it touch"
+    books.silent.clear()
+    books.checkpoint(1)
+    assert (books.bill(), books.gaps()) == ([(10, 6, 2)], "")
+
+
+@pytest.mark.parametrize("node", ["g", "h6"])
+def test_details_stay_for_a_written_off_run_for_as_long_as_it_may_work(node):
+    books = Books(InMemory())
+    books.begin("g2")
+    books.silent.add(node)
+    books.checkpoint(1)
+    books.accept_all()
+    books.checkpoint(3 * LEASE_S)
+    books.report("h1", part("east", 3, (1, 1, 0, 8, born := books.now)))
+    books.deliver(ended(1, "cancelled", began=born, tokens=1), node="g2")
+    books.send(2, born)
+    books.checkpoint(9 * 86_400)
+    books.expire()
+    assert books.head().expired > born
+    books.silent.clear()
+    books.checkpoint(1)
+    assert (books.bill(), books.gaps()) == ([(10, 3, 1)], "")
 
 
 @pytest.mark.parametrize("returns_with", ["its log", "a new process", "an empty disk"])
@@ -75,7 +122,7 @@ def test_a_node_that_was_absent_at_a_recovery_has_a_gap(returns_with):
     if returns_with == "an empty disk":
         books._unsent.clear()
         books.restart("h6")
-        assert "h6 lost power or its disk" in books.gaps(since=since, until=books.now)
+        assert BACK_WITH_LESS in books.gaps(since=since, until=books.now)
         return
     if returns_with == "a new process":
         books.begin("h6")
@@ -83,25 +130,6 @@ def test_a_node_that_was_absent_at_a_recovery_has_a_gap(returns_with):
     books.silent.clear()
     books.checkpoint(10)
     assert (books.bill(since=since), books.gaps(since=since)) == ([(10, 3, 1)], "")
-
-
-@pytest.mark.parametrize("is_journaled", [False, True])
-def test_an_absent_node_whose_gap_is_accepted_is_listed_until_it_returns(books, is_journaled):
-    books.checkpoint(10)
-    books.silent.add("h6")
-    if not is_journaled:
-        del books.journal[books.runs["h6"]]
-    books.named = (("agent", "h6"),)
-    books.lose_ledger()
-    books.checkpoint(10)
-    books.accept_all()
-    books.checkpoint(10)
-    period = {"by": "tenant", "since": books.now - 1, "until": books.now}
-    _, (gap,) = exported = books.export(**period)
-    assert gap.accepted and "h6" in gap.cause
-    books.silent.clear()
-    books.checkpoint(10)
-    assert books.export(**period) == exported and not books.ask(since=books.now - 1)[1].gaps
 
 
 @pytest.mark.parametrize("has_its_disk", [True, False])
@@ -113,17 +141,17 @@ def test_a_run_in_a_backup_does_not_vouch_for_an_absent_node_s_new_disk(has_its_
     del books.journal[books.runs["h6"]]
     books.checkpoint(10)
     books.named = (("agent", "h6"),)
-    books.lose_ledger(books.db.image())
+    books.lose_ledger(books.backup())
     books.checkpoint(10)
     books.accept_loss()
     if not has_its_disk:
         del books._logs["h6"], books._unsent["h6"]
     books.restart("h6")
     books.checkpoint(10)
-    assert ("h6 was stopped" if has_its_disk else "h6 lost power or its disk") in books.gaps()
+    assert BACK_WITH_LESS in books.gaps()
 
 
-@pytest.mark.parametrize("event", ["a recovery", "an upgrade"])
+@pytest.mark.parametrize("event", ["a recovery", "a new leader"])
 def test_a_log_that_was_written_off_is_billed_long_after(books, event):
     books.begin("g2")
     books.checkpoint(10)
@@ -137,10 +165,9 @@ def test_a_log_that_was_written_off_is_billed_long_after(books, event):
     books.deliver(ended(2, "completed", "other", books.now), node="g2")
     books.checkpoint(10)
     books.accept_all()
-    if event == "an upgrade":
-        with books.db.transaction():
-            books.db.execute("DROP TABLE usage_absences")
-            books.db.execute("UPDATE usage_ledger SET version = 7")
+    if event == "a new leader":
+        books.backup()
+        books.change_leader()
     books.checkpoint(8 * 86_400)
     books.expire()
     assert books.head().expired > NOW + 600

@@ -1,5 +1,4 @@
 import itertools
-from contextlib import closing, suppress
 
 import pytest
 from hypothesis import HealthCheck, given, settings
@@ -10,10 +9,9 @@ from ringserve.proof.plans import ring
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import NEVER, Closed
-from ringserve.system.sql import Database, StoreError
+from ringserve.system.sql import StoreError
 from ringserve.usage import booking, search
 from ringserve.usage.log import DAY_S
-from ringserve.usage.tables import put_generations, put_ring, transaction
 from tests.usage.books import NOW, Books, ended, replace_time
 from tests.usage.model import RINGS, counted, expected, histories, part, request_id, ring_id
 
@@ -222,20 +220,9 @@ def test_time_ranges_are_exact_and_paged(books, monkeypatch):
 
 
 def test_a_newer_format_is_refused_by_name(books):
-    with books.db.transaction():
-        books.db.execute("UPDATE usage_ledger SET version = 99")
+    books.stream.append(bytes([99, 3]))
     with pytest.raises(StoreError, match="format 99"):
-        books.report("h1")
-
-
-def test_a_server_that_rounds_its_floats_drops_no_request(request, monkeypatch):
-    """PostgreSQL did so by default before version 12, and may still be told to."""
-    url = request.getfixturevalue("postgres").database()
-    monkeypatch.setenv("PGOPTIONS", "-c extra_float_digits=0")
-    with closing(Database(url, "ledger")) as db:
-        books = Books(db)
-        books.report("h6", part("solo", 0, (1, 1, 0, 5, NOW + 0.1234567)))
-        assert books.rows(since=NOW, until=NOW + 1) == 5
+        books.change_leader()
 
 
 def test_tenants_get_their_names_and_a_resent_request_counts_once(books):
@@ -306,10 +293,10 @@ def test_a_second_loss_of_one_kind_reopens_no_period_between_the_two(books):
         books.accept_all()
 
 
-def test_a_damaged_row_is_a_fault_of_the_store_that_names_its_cure(books):
+def test_a_damaged_row_is_a_fault_of_the_store(books):
     with books.db.transaction():
         books.db.execute("UPDATE usage_accounts SET state = ?", (b"\x93\xc1",))
-    with pytest.raises(StoreError, match=r"damaged row.*restore a backup"):
+    with pytest.raises(StoreError, match="damaged row"):
         books.share()
 
 
@@ -447,22 +434,6 @@ def test_the_journal_drops_a_run_once_no_more_of_its_log_is_awaited(books):
     books.accept_all()
     books.share()
     assert set(books.journal) == set(books.runs.values())
-
-
-@pytest.mark.parametrize("table", ["generations", "rings"])
-def test_a_table_that_a_dump_has_yet_to_index_takes_no_row_twice(postgres, table):
-    def write():
-        with transaction(db) as head:
-            put_generations(db, head, [(1, "m", 0)])
-            put_ring(db, ring_id("solo"), RINGS["solo"])
-
-    with closing(Database(postgres.database(), "ledger")) as db:
-        write()
-        with db.transaction():
-            db.execute(f"ALTER TABLE usage_{table} DROP CONSTRAINT usage_{table}_pkey")
-        with suppress(StoreError):
-            write()
-        assert Books(db, nodes=()).size(table) == 1
 
 
 @pytest.mark.parametrize("period", [{}, {"since": NOW - 1, "until": NOW + 1}])

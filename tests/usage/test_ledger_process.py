@@ -3,26 +3,14 @@
 import asyncio
 import time
 from contextlib import closing
-from functools import partial
 
-from ringserve.loader import usage_service as service
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive, title
+from ringserve.usage import service
 from ringserve.usage.ledger import Ledger
 from tests.faults.scenario import Scenario, completion
 from tests.usage.world import answered
-
-
-def test_the_loader_has_the_count_of_a_commit_before_its_caller_goes_on(story):
-    async def tell(world):
-        async with world.loader() as ledger:
-            before = (await world.head(ledger)).commits
-            for commits in range(before + 1, before + 4):
-                await ledger._call(partial(ledger._ledger.keep, 1000))
-                assert world.journal.counts[-1:] == [commits]
-
-    story(tell)
 
 
 def test_the_answers_to_a_query_are_booked_together_though_one_is_late(story, monkeypatch):
@@ -96,18 +84,17 @@ def test_status_names_a_paused_ledger_which_then_books_what_it_missed(cluster):
         run.assert_exact_usage(layers=2)
 
 
-def test_a_loader_whose_ledger_file_is_deleted_leads_again_and_loses_no_row(cluster):
+def test_a_loader_whose_ledger_file_is_deleted_rebuilds_it_and_loses_no_row(cluster):
     with closing(Scenario(cluster, cluster.plan(ring("east", "h1", 2)))) as run:
         loader = cluster.node("loader")
         assert run.ask(completion()).outcome == "complete"
         cluster.run("usage")
         with cluster.paused(loader):
-            for path in loader.state_dir.glob("ledger.sqlite*"):
+            for path in loader.state_dir.glob("usage.sqlite*"):
                 path.unlink()
         log = loader.state_dir / "node.log"
         wait_for(lambda: "was deleted or replaced" in log.read_text(), "the loader to notice")
         assert not run.crashes()
-        wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
-        cluster.recover()
-        wait_for(lambda: cluster.json("usage")["stages"], "the nodes' logs to be booked again")
-        assert [stage["rows"] for stage in cluster.json("usage")["stages"]] == [run.rows_needed(1)]
+        wait_for(lambda: not cluster.run("usage", check=False).returncode, "a report")
+        assert "halted" not in cluster.problems()
+        run.assert_exact_usage(layers=2)

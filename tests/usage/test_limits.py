@@ -8,7 +8,7 @@ import httpx
 import pytest
 
 from ringserve.proof.local import HANG_S, wait_for
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.usage import log, witness
 from ringserve.usage.record import HEADER_BYTES
 from tests.usage.bills import RING
@@ -73,7 +73,7 @@ def test_a_ledger_that_is_lost_with_no_backup_lacks_what_is_older_than_the_logs_
                     reporter.close(await run_stage(reporter, [(session, 0, 0, 5)]))
                     await world.usage()
             world.lose_ledger()
-            async with world.loader(has_a_past=True):
+            async with world.loader():
                 await world.accept_loss()
                 rows, gaps = await world.usage()
                 assert rows < 25 and "no longer has a part of its log" in gaps

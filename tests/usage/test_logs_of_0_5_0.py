@@ -7,15 +7,16 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from ringserve.migrate import details, runs
-from ringserve.migrate.ledger import GONE_S, OldAccount
-from ringserve.migrate.outcomes import Outcome
-from ringserve.migrate.usage_logs import StoredEntry
-from ringserve.proof.simulator.books import InMemory
+from ringserve.migrate import runs
+from ringserve.migrate.ledger import GONE_S, _Account6
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import NEVER, Report
 from ringserve.usage.booking import Arrival
+from ringserve.usage.earlier import details
+from ringserve.usage.earlier.entries import StoredEntry
+from ringserve.usage.earlier.outcomes import Outcome
 from ringserve.usage.log import LENGTH, pack
-from tests.usage.books import NOW, Books, restore
+from tests.usage.books import NOW, Books, converted, restore
 from tests.usage.model import part, request_id
 
 FIRST = Outcome(request_id(1), 1, "acme", NOW, "unknown", 8, 0, 1, "c", streamed=True, exchange=7)
@@ -130,7 +131,7 @@ def test_a_killed_gateway_of_0_5_0_is_a_gap_unless_its_log_was_booked(log_is_boo
         for (state,) in db.execute("SELECT state FROM usage_runs"):
             changed = msgspec.msgpack.encode([*msgspec.msgpack.decode(state)[:-1], log_is_booked])
             db.execute("UPDATE usage_runs SET state = ? WHERE state = ?", (changed, state))
-    books = Books(db, nodes=())
+    books = converted(db)
     books.now = 2e9
     assert ("gw1" in books.gaps()) != log_is_booked
 
@@ -142,8 +143,8 @@ def migrated_earlier(db, to_format, *, came_back, away_s=5):
     back_at = through + away_s
     ended_at = min(back_at + 0.1, through + GONE_S) if came_back else NEVER
     idle_since = NOW if to_format == 4 else through
-    lost = OldAccount(runs.Run(90, "gateway", "gw1", NOW, idle_since, 0, ended_at), 5, through)
-    following = OldAccount(runs.Run(91, "gateway", "gw1", back_at), whole=True)
+    lost = _Account6(runs.Run(90, "gateway", "gw1", NOW, idle_since, 0, ended_at), 5, through)
+    following = _Account6(runs.Run(91, "gateway", "gw1", back_at), whole=True)
     with db.transaction():
         db.execute("DELETE FROM usage_accounts")
         rows = [(each.run.number, msgspec.msgpack.encode(each)) for each in (lost, following)]
@@ -153,7 +154,7 @@ def migrated_earlier(db, to_format, *, came_back, away_s=5):
             db.execute("DROP TABLE usage_left_out")
             db.execute("DROP INDEX usage_orphans_since")
             db.execute("ALTER TABLE usage_orphans DROP COLUMN resumed_at")
-    books = Books(db, nodes=())
+    books = converted(db)
     books.now = 2e9
     return books
 

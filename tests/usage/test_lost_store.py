@@ -1,18 +1,16 @@
-"""A loss of the store is one gap, from the last closed period, which only an operator ends."""
+"""A loss of every copy of the log is a gap from the last closed period, until it is accepted."""
 
 import shutil
 
 import pytest
 from msgspec.structs import replace
 
-from ringserve.cli.backup import _fetch
 from ringserve.cli.usage import ask
-from ringserve.loader import usage_service as service
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Accept, Query
 from ringserve.system.errors import RingserveError
-from ringserve.usage import log, tables
+from ringserve.usage import log, service
 from ringserve.usage.gaps import LOST
 from ringserve.usage.search import UNSURE
 from tests.usage.books import NOW, Books
@@ -30,7 +28,7 @@ def test_a_restored_ledger_keeps_its_closed_periods_and_has_one_gap_for_the_rest
     books.answer(1)
     books.checkpoint(10)
     closed = books.export("tenant", until=NOW + 10)
-    copy = books.db.image()
+    copy = books.backup()
     books.answer(2)
     books.checkpoint(10)
     lines, _ = books.export("tenant", since=NOW + 10, until=NOW + 20)
@@ -170,44 +168,24 @@ def test_a_loader_that_is_not_sure_closes_nothing(books):
     assert books.head().closed == NOW + 5
 
 
-def test_every_change_raises_the_count_of_commits_and_nothing_else_does(books):
-    def rise(step):
-        before = tables.commits(books.db)
-        step()
-        return tables.commits(books.db) > before
-
-    books.silent.add("h6")
-    assert rise(lambda: books.checkpoint(10)) and rise(lambda: books.begin("h7"))
-    assert not rise(books.ask) and not rise(books.share)
-    assert rise(books.accept_all) and rise(books.ask) and rise(lambda: books.ledger.keep(5))
-
-
-@pytest.mark.parametrize("copy", ["empty", "old", "backup"])
-def test_a_ledger_that_comes_back_with_less_says_so_and_catches_up(story, tmp_path, copy):
+@pytest.mark.parametrize("has_backup", [False, True])
+def test_a_log_that_comes_back_with_less_says_so_and_catches_up(story, tmp_path, has_backup):
     async def tell(world):
         world.disk = log.Disk(segment_bytes=1)
-        (tmp_path / "copy").mkdir()
         async with world.gateway(), world.agent() as reporter, world.loader():
             await run_stage(reporter, [(1, 0, 0, 5)])
             assert await world.usage() == (5, "")
-            if copy == "backup":
-                await _fetch(Identity(world.cluster, "operator", "o"), tmp_path / "copy")
-        if copy == "old":
-            shutil.copytree(tmp_path / "store", tmp_path / "copy", dirs_exist_ok=True)
+        shutil.copytree(tmp_path / "store", tmp_path / "backup")
         async with world.gateway(), world.agent() as reporter, world.loader():
             await run_stage(reporter, [(2, 0, 0, 7)], generation=2)
             reporter.add(answered(1))
             assert await world.usage() == (12, "")
-        counts, world.journal.counts = world.journal.counts, []
-        assert counts == sorted(counts)
-        world.lose_ledger()
-        shutil.copytree(tmp_path / "copy", tmp_path / "store", dirs_exist_ok=True)
-        world.journal.state.halted = "the ledger has gone back"
-        async with world.agent(), world.gateway(), world.loader(has_a_past=True) as ledger:
+        shutil.rmtree(tmp_path / "store")
+        if has_backup:
+            shutil.copytree(tmp_path / "backup", tmp_path / "store")
+        world.journal.state.halted = "the log has gone back"
+        async with world.agent(), world.gateway(), world.loader() as ledger:
             assert UNSURE in (await world.usage())[1]
-            assert world.journal.counts[0] < counts[-1] and (copy == "empty") == (
-                not world.journal.counts[0]
-            )
             world.journal.recover()
             assert await world.usage() == (12, LOST)
             assert [each.kind for each in ledger.problems()] == ["usage_gap"]
@@ -218,21 +196,33 @@ def test_a_ledger_that_comes_back_with_less_says_so_and_catches_up(story, tmp_pa
     story(tell)
 
 
-def test_a_ledger_that_is_missing_is_a_gap_though_no_mark_shows_it(story):
-    async def tell(world):
-        async with world.loader(has_a_past=True), world.agent(), world.gateway():
-            assert await world.usage() == (0, LOST)
-            await world.accept_loss()
-            assert await world.usage() == (0, "")
-
-    story(tell)
+@pytest.mark.parametrize("journal", ["has its run as idle", "lacks its run"])
+def test_a_host_that_lost_power_has_a_gap_though_the_journal_forgot_its_work(quick, journal):
+    books = quick
+    books.leave("h6")
+    books.checkpoint(10)
+    backup = books.backup()
+    books.silent.add("h6")
+    if journal == "lacks its run":
+        backup = None
+        del books.journal[books.runs["h6"]]
+        del books._logs["h6"][1:]  # Its log shows no work either.
+        books.positions[books.runs["h6"]] = books._logs["h6"][0].report.end
+    books.checkpoint(10)
+    books.lose_ledger(backup)
+    books.now += 10
+    books.restart("h6", closing=False)
+    books.checkpoint(10)
+    books.accept_loss()
+    assert "host h6 lost power" in books.gaps(since=NOW + 15, until=NOW + 16)
 
 
 @pytest.mark.parametrize("why", ["halted", "still reading"])
 def test_the_gap_is_not_accepted_too_soon(story, monkeypatch, why):
     async def tell(world):
         operator = Identity(world.cluster, "operator", "o")
-        async with world.loader(has_a_past=True) as ledger, world.agent() as reporter:
+        world.lose_ledger()
+        async with world.loader() as ledger, world.agent() as reporter:
             (gap,) = (await ask(operator, Query()))[1].gaps
             async with reporter._in_round:
                 await until(lambda: reporter._is_all_booked)
@@ -259,7 +249,7 @@ def test_a_node_s_checkpoint_by_a_fast_clock_comes_back_though_the_ledger_forgot
                 for number, run in world.journal.state.runs.items()
             }
             world.lose_ledger()
-            async with world.loader(has_a_past=True):
+            async with world.loader():
                 await world.accept_loss()
                 assert await world.usage() == (5, "")
 
@@ -290,7 +280,7 @@ def test_rows_that_a_dead_run_left_are_counted_through_every_loss_of_the_ledger(
         assert (books.export(**period)[0], books.gaps()) == (lines, "")
 
 
-def test_what_a_dead_run_left_does_not_make_its_gap_longer_after_a_loss_of_the_ledger(quick):
+def test_after_a_recovery_a_dead_run_s_gap_ends_at_its_death(quick):
     books = quick
     books.silent.add("h2")
     books.checkpoint(10)
@@ -305,35 +295,6 @@ def test_what_a_dead_run_left_does_not_make_its_gap_longer_after_a_loss_of_the_l
     books.checkpoint(10)
     books.accept_loss()
     (gap,) = (gap for gap in books.ask()[1].gaps if not gap.accepted)
-    assert (gap.since, gap.until) == (NOW, NOW + 10)
+    assert (gap.since, gap.until) == (NOW, NOW + 30), "the journal's word that it left is in doubt"
     books.accept_all()
     assert (books.rows(**period), books.gaps(**period), books.rows()) == (0, "", 10)
-
-
-def test_a_report_leaves_only_after_a_mark_of_all_that_the_ledger_holds(story):
-    async def tell(world):
-        async with world.loader(), world.agent() as reporter:
-            await run_stage(reporter)
-            for _ in range(3):
-                before = world.journal.counts[-1] if world.journal.counts else 0
-                await world.usage()
-                assert world.journal.announced > before
-
-    story(tell)
-
-
-def test_a_report_fails_if_its_mark_cannot_leave(story, monkeypatch):
-    async def tell(world):
-        async with world.loader(), world.agent() as reporter:
-            await run_stage(reporter)
-            await world.usage()
-
-            def never_leaves():
-                monkeypatch.setattr(service, "JOURNAL_S", 0)
-                return world.journal.announced + 1
-
-            world.journal.announce = never_leaves
-            with pytest.raises(RingserveError, match="cannot tell the nodes"):
-                await world.usage()
-
-    story(tell)

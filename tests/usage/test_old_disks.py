@@ -17,7 +17,7 @@ def test_an_absent_node_keeps_its_gap_if_it_returns_on_an_old_disk(starts_alone)
     books.silent.add("h6")
     del books.journal[books.runs["h6"]]
     books.checkpoint(10)
-    backup, old_disk = books.db.image(), books._logs["h6"][:]
+    backup, old_disk = books.backup(), books._logs["h6"][:]
     books.begin("h6")
     del books.journal[books.runs["h6"]]
     books.named = (("agent", "h6"),)
@@ -38,25 +38,6 @@ def test_an_absent_node_keeps_its_gap_if_it_returns_on_an_old_disk(starts_alone)
     assert not books.gaps(since=books.now - 1)
     books.accept_all()
     assert not books.gaps()
-
-
-def test_an_accepted_absence_stays_listed_up_to_a_return_on_an_old_disk(books):
-    books.checkpoint(10)
-    books.report("h6", closed=(Closed(books.runs["h6"], 0, whole=True),))
-    books.silent.add("h6")
-    del books.journal[books.runs["h6"]]
-    books.checkpoint(10)
-    books.named = (("agent", "h6"),)
-    books.lose_ledger()
-    books.checkpoint(10)
-    books.accept_all()
-    books.checkpoint(10)
-    away = {"since": books.now - 2, "until": books.now - 1}
-    books.restart("h6")
-    books.checkpoint(10)
-    (gap,) = books.ask(**away)[1].gaps
-    assert gap.accepted and "h6" in gap.cause
-    assert not books.ask(since=books.now - 1)[1].gaps
 
 
 def test_a_gateway_that_returns_on_a_copy_from_between_two_runs_has_a_gap(cluster):

@@ -1,20 +1,18 @@
 """Ledgers of every earlier format open whole, and their closed periods keep their bytes."""
 
 import json
-import os
 import shutil
-import signal
-import sqlite3
 from contextlib import closing
-from itertools import count
 from pathlib import Path
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from ringserve.migrate.ledger import payloads
 from ringserve.protocol.usage import Closed
 from ringserve.rows import tenant_id
+from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database
 from ringserve.usage import search
 from ringserve.usage.booking import Arrival
@@ -22,7 +20,7 @@ from ringserve.usage.gaps import LOST
 from ringserve.usage.log import Disk
 from ringserve.usage.record_reader import FIRST, RecordReader
 from ringserve.usage.scribe import Scribe
-from tests.usage.books import NOW, Books, ended, restore
+from tests.usage.books import NODES, NOW, Books, InMemory, OldTables, converted, ended, restore
 from tests.usage.model import part
 
 HERE = Path(__file__)
@@ -30,10 +28,20 @@ EVENTFUL = ["format-6", "format-6-rebuilt"]
 """0.7.0 wrote them. They have resends that were left out, accepted gaps and digests."""
 
 
+@pytest.fixture(params=["sqlite", "postgres"])
+def db(request, tmp_path):
+    """An old store."""
+    is_file = request.param == "sqlite"
+    place = tmp_path if is_file else request.getfixturevalue("postgres").database()
+    with closing(Database(place, "ledger")) as db:
+        yield db
+
+
 def test_files_of_the_first_format_still_open(db, tmp_path):
     kept = shutil.copytree(HERE.with_name("format-1"), tmp_path / "kept")
-    restore(db, kept)
-    books = Books(db)
+    books = converted(restore(db, kept), NOW + 6000)
+    for node in NODES:
+        books.begin(node)
     books.now += 6000
     books.report("h6", *RecordReader(kept / "stage.record").unlogged(FIRST).parts)
     books.checkpoint(1)
@@ -62,10 +70,9 @@ def test_a_ledger_and_logs_of_the_second_format_open_whole(db, tmp_path, ledger_
                 assert line.pop("warming_rows", 0) == 0
                 assert line | {key: old[key] for key in ignored if key in old} == old
 
-    books = Books(db, nodes=())
+    books = converted(restore(db, kept)) if ledger_is == "kept" else Books(InMemory(), nodes=())
     books.now = 2e9
     if ledger_is == "kept":
-        restore(db, kept)
         assert_reports(reports["before"], "attempts")
         assert books.gaps(), "the ends of the logs are not booked"
     for number, node in enumerate(["h1", "h2", "gw1"], 1):
@@ -82,8 +89,7 @@ def test_a_ledger_and_logs_of_the_second_format_open_whole(db, tmp_path, ledger_
 
 def test_a_ledger_of_the_third_format_gives_the_same_exports_and_books_on(db):
     kept = HERE.with_name("format-3")
-    restore(db, kept)
-    books = Books(db, nodes=())
+    books = converted(restore(db, kept))
     books.now += 5000
     for by, until, lines, gaps in json.loads((kept / "reports.json").read_text()):
         again, answer = books.ask(by, since=NOW, until=until)
@@ -97,14 +103,13 @@ def assert_exports(books, kept):
     for by, since, until, lines, gaps in json.loads((kept / "reports.json").read_text()):
         again, answer = books.ask(by, since=since, until=until)
         assert json.dumps([again, msgspec.to_builtins(answer.gaps)]) == json.dumps([lines, gaps])
-        assert not answer.names_models
+        assert answer.names_models == (kept.name == "format-9")
 
 
 @pytest.mark.parametrize("name", EVENTFUL)
 def test_closed_periods_keep_their_bytes_whatever_is_booked_later(db, monkeypatch, name):
     monkeypatch.setattr(search, "PAGE", 7)
-    restore(db, kept := HERE.with_name(name))
-    books = Books(db, nodes=())
+    books = converted(restore(db, kept := HERE.with_name(name)))
     books.now += 10**6
     assert_exports(books, kept)
     assert books.ledger.advance(books.now) >= books.head().expired > NOW
@@ -120,8 +125,7 @@ def test_closed_periods_keep_their_bytes_whatever_is_booked_later(db, monkeypatc
 @pytest.mark.parametrize("rows_come_first", [False, True])
 def test_a_resend_that_0_7_0_left_out_is_not_billed_when_it_comes_again(db, rows_come_first):
     """Request 4 was billed in the first hour, and resent after its details had expired."""
-    restore(db, HERE.with_name("format-6"))
-    books = Books(db, nodes=())
+    books = converted(restore(db, HERE.with_name("format-6")))
     books.now += 18_200
     bill = books.bill()
     books.runs |= {"h6": 98, "g": 99}
@@ -135,41 +139,61 @@ def test_a_resend_that_0_7_0_left_out_is_not_billed_when_it_comes_again(db, rows
         assert books.bill() == bill
 
 
-def test_a_backup_that_an_earlier_release_took_is_a_loss(tmp_path):
-    with closing(Database(tmp_path, "ledger")) as db:
-        restore(db, HERE.with_name("format-6"))
-        with db.transaction():
-            db.execute("CREATE TABLE backup (taken_at DOUBLE PRECISION)")
-        books = Books(db, nodes=())
+@pytest.mark.parametrize("version", [8, 9])
+def test_a_recent_ledger_gives_the_same_exports_and_bills_a_written_off_log(db, version):
+    """0.10.0 wrote it. Request 1 has expired, and is spared for the gateway g and the host h6."""
+    restore(db, kept := HERE.with_name("format-9"))
+    with db.transaction():
+        db.execute("UPDATE usage_ledger SET version = ?", (version,))
+    books = converted(db)
+    books.now += 781_401
+    assert_exports(books, kept)
+    assert books.bill() == [(30, 9, 2)] and books.size("limits") == 1
+    books.runs["g"], books.positions[7] = 7, books.ledger.positions([7]).positions[7]
+    books.deliver(ended(1, "completed"))
+    assert books.bill() == [(30, 11, 3)]
+    assert_exports(books, kept)
+
+
+def test_a_dump_of_format_7_that_was_restored_in_place_keeps_no_later_table(db):
+    restore(db, HERE.with_name("format-9"))
+    with db.transaction():
+        db.execute("UPDATE usage_ledger SET version = 7")
+    books = converted(db)
+    assert (books.size("final"), books.size("spared"), books.size("absences")) == (1, 0, 2)
+
+
+@pytest.mark.parametrize("has_served", [False, True])
+def test_an_old_store_with_no_ledger_has_a_gap_if_it_has_served(db, has_served):
+    books = Books(InMemory(), nodes=())
+    with db.transaction():
+        books.stream.append(*payloads(OldTables(db), NOW))
+    books.generations = {1: ("m", 0)} if has_served else {}
+    books.change_leader()
+    books.generations = {1: ("m", 0)}
+    books.checkpoint(1)
+    assert books.gaps() == LOST * has_served
+
+
+def test_a_conversion_that_is_cut_short_and_run_again_leaves_nothing_of_the_first(db):
+    def conversion(old):
+        with old.transaction():
+            return list(payloads(OldTables(old), NOW))
+
+    first = conversion(restore(InMemory(), HERE.with_name("format-9")))
+    second = conversion(restore(db, kept := HERE.with_name("format-6")))
+    for end in range(len(first) + 1):
+        books = Books(InMemory(), nodes=())
+        for payload in first[:end] + second:
+            books.stream.append(payload)
+        books.change_leader()
         books.now += 10**6
-        assert LOST in books.gaps()
+        assert_exports(books, kept)
 
 
-@pytest.mark.parametrize("name", ["format-1", "format-2", "format-3", "format-6-rebuilt"])
-def test_a_migration_that_is_killed_at_any_statement_loses_nothing(tmp_path, name):
-    def dump():
-        with closing(sqlite3.connect(tmp_path / "ledger.sqlite")) as file:
-            return list(file.iterdump())
-
-    def migrate_until(last):
-        with closing(Database(tmp_path, "ledger")) as db:
-            with db.transaction():
-                db.execute("SELECT 1")
-            seen = count()
-            kill = lambda _: next(seen) == last and os.kill(os.getpid(), signal.SIGKILL)  # noqa: E731
-            db._connection.set_trace_callback(kill)
-            Books(db, nodes=()).head()
-
-    with closing(Database(tmp_path, "ledger")) as db:
-        restore(db, HERE.with_name(name))
-    before = dump()
-    for last in count():
-        if not (child := os.fork()):
-            try:
-                migrate_until(last)
-            finally:
-                os._exit(0)
-        if not os.waitpid(child, 0)[1]:
-            break
-        assert dump() == before
-    assert last > 20 and dump() != before
+def test_an_old_ledger_with_a_damaged_total_is_not_converted(db):
+    restore(db, HERE.with_name("format-9"))
+    with db.transaction():
+        db.execute("UPDATE usage_totals SET amount = amount + 64")
+    with pytest.raises(RingserveError, match="damaged total"):
+        converted(db)

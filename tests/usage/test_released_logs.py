@@ -8,7 +8,7 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import astuple
 
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import Report
 from ringserve.usage.booking import Arrival
 from ringserve.usage.log import _split

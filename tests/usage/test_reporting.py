@@ -13,10 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.cli.usage import ask
-from ringserve.loader import usage_service as service
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Accept, Entry, Query
-from ringserve.usage import log, record, returns
+from ringserve.usage import log, record, returns, service
 from ringserve.usage import reporter as reporting
 from ringserve.usage.record import Record
 from tests.usage.model import RINGS, batch, ring_id
@@ -107,7 +106,7 @@ def test_a_log_levels_off_and_a_lost_ledger_says_what_is_gone(story, monkeypatch
                     assert await world.usage() == (5 * session, "")
             assert len(list(world.folder.glob("h6/usage/log/*/*.segment"))) <= 3
             world.lose_ledger()
-            async with world.loader(has_a_past=True):
+            async with world.loader():
                 assert "no longer has" in (await world.usage())[1]
 
     story(tell)
@@ -150,6 +149,7 @@ def test_stages_start_and_count_on_a_full_disk(story, monkeypatch):
             await world.usage()
         world.lose_ledger()
         async with world.loader(), world.gateway(), world.agent():
+            await world.accept_loss()
             assert await world.usage() == (2 * sum(1000 >> n for n in range(8)), "")
 
     story(tell)
@@ -191,7 +191,7 @@ def test_a_full_disk_is_named_and_a_restored_ledger_has_its_answers_or_a_gap(
                 ]
                 gateway._scribe.log.close()
         world.lose_ledger()
-        async with world.loader(has_a_past=True), world.gateway():
+        async with world.loader(), world.gateway():
             await world.accept_loss()
             count, gaps = await world.completed()
         assert (count, gaps) == (240, "") if reserve == "is enough" else "could not write" in gaps

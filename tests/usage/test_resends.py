@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.usage.log import DAY_S
 from tests.usage.books import NOW, Books, ended, in_each_order
 from tests.usage.model import part
@@ -84,7 +84,7 @@ def test_any_resends_and_losses_of_the_ledger_keep_every_export_and_the_total(se
             period = {"by": "tenant", "since": hour, "until": hour + 3600}
             exports.append((period, books.export(**period)[0]))
         if choose.random() < 0.15:
-            copy = books.db.image()
+            copy = books.backup()
         if choose.random() < 0.15 or session == 24:
             rebuild(books, choose.choice([None, copy]))
             assert [(period, books.export(**period)[0]) for period, _ in exports] == exports

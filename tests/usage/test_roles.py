@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import Closed
 from ringserve.usage.booking import Arrival
 from tests.cli.clients import ask

@@ -1,6 +1,6 @@
 """A run that has worked with no loader is awaited, although the journal has never had it."""
 
-from ringserve.proof.simulator.books import InMemory
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import Run
 from ringserve.usage.booking import Arrival
 from ringserve.usage.ledger import Journaled, Ledger

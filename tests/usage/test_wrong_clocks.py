@@ -46,7 +46,7 @@ def test_a_start_with_a_slow_clock_changes_no_export(books):
 
 def test_a_start_with_a_fast_clock_moves_no_horizon(books):
     for now in NOW, NOW + 8 * 86_400:
-        assert books.ledger.open(now, has_a_past=True) == NOW - RETENTION_S
+        assert books.ledger.open(now) == NOW - RETENTION_S
 
 
 def test_a_period_that_has_all_its_details_is_exact_though_its_hour_has_not(books):

@@ -3,25 +3,28 @@
 import asyncio
 import errno
 import os
+import shutil
 import time
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
 from ringserve.cli.usage import ask
-from ringserve.loader import usage_service as service
-from ringserve.loader.ledger_view import Answers, LoaderView, News
+from ringserve.loader.ledger_view import Answers
+from ringserve.log.reader import Reader
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind, serve
 from ringserve.protocol.usage import Accept, Query, Run
 from ringserve.system import clock
-from ringserve.system.sql import Database
-from ringserve.usage import log
+from ringserve.usage import log, service
+from ringserve.usage.cache import Cache
 from ringserve.usage.gaps import LOST
 from ringserve.usage.record import Record
 from ringserve.usage.reporter import Reporter
 from ringserve.usage.tables import transaction
+from ringserve.usage.view import Append, LoaderView
+from tests.log.stores import one_disk
 from tests.usage.books import ended
 from tests.usage.model import RINGS, assignment, batch, ring_id
 
@@ -30,13 +33,8 @@ class Journal:
     """As much of the loader's core as the ledger uses."""
 
     def __init__(self):
-        self.state = SimpleNamespace(
-            runs={}, live={}, past={}, recoveries=(), halted="", highest_generation=0
-        )
-        self.state.agents = self.state.gateways = {}
-        self.term, self.fleet = 1, SimpleNamespace(nodes={})
-        self.counts = []
-        self.announced = 0
+        self.state = SimpleNamespace(runs={}, live={}, past={}, recoveries=(), halted="")
+        self.dropped = []
         self._ahead_s = time.time() - clock.now()
 
     @property
@@ -50,17 +48,8 @@ class Journal:
     def sure(self):
         return not self.state.halted
 
-    def counted(self, part, commits):
-        self.counts.append(commits)
-
-    def announce(self):
-        """As in the core, the mark leaves with a later commit."""
-        commits = self.counts[-1]
-        asyncio.get_running_loop().call_later(0.03, setattr, self, "announced", commits)
-        return commits
-
     def drop_runs(self, numbers):
-        pass
+        self.dropped += numbers
 
     def recover(self):
         self.state.halted = ""
@@ -88,16 +77,24 @@ class World:
                 assert isinstance(ending, asyncio.CancelledError), ending
 
     @asynccontextmanager
-    async def loader(self, has_a_past=False):
-        self.journal.state.highest_generation = int(has_a_past)
-        answers = Answers(self.journal)
-        soon = asyncio.get_running_loop().call_soon
-        view = LoaderView(answers.to(News()), lambda news: soon(view.hear, answers.to(news)))
-        ledger = service.LedgerService(Database(self.folder / "store", "ledger"), view)
-        links = serve(Identity(self.cluster, "loader", "l"), self.listener, ledger.converse)
-        async with self.running(ledger.run(), links):
-            yield ledger
-        ledger._worker._thread.join()
+    async def loader(self):
+        def send(news):
+            if isinstance(news, Append):
+                answers.append(news, view.hear)
+            else:
+                asyncio.get_running_loop().call_soon(view.hear, answers.to(news))
+
+        async with one_disk(self.folder / "store") as (store, self.writer):
+            answers = Answers(self.journal, self.writer)
+            view = LoaderView(answers.first_word(), send)
+            reader = Reader.beside_loader(store.copy_location, self.cluster.id)
+            ledger = service.LedgerService(cache := Cache(self.folder / "store", reader), view)
+            links = serve(Identity(self.cluster, "loader", "l"), self.listener, ledger.converse)
+            async with self.running(ledger.run(), links):
+                yield ledger
+            await cache.close()
+            reader.copy.close()
+            reader.close()
 
     @asynccontextmanager
     async def agent(self, state="h6", role="agent", name="h6"):
@@ -128,7 +125,7 @@ class World:
 
     def head(self, ledger):
         def read():
-            with transaction(ledger._db) as head:
+            with transaction(ledger._cache.db) as head:
                 return head
 
         return ledger._call(read)
@@ -137,7 +134,12 @@ class World:
         return self.usage("completed", by=("tenant",))
 
     def lose_ledger(self):
-        for path in self.folder.glob("store/*"):
+        """Every copy of the log is lost, and an operator recovers."""
+        shutil.rmtree(self.folder / "store")
+        self.journal.recover()
+
+    def lose_cache(self):
+        for path in self.folder.glob("store/usage.sqlite*"):
             path.unlink()
 
     def records(self):

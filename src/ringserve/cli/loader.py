@@ -10,7 +10,6 @@ from functools import partial
 from pathlib import Path
 
 from ringserve.cli import options
-from ringserve.loader.ledger_process import LedgerProcess
 from ringserve.loader.monitor import tokens
 from ringserve.loader.monitor.server import Monitor
 from ringserve.loader.shell import LoaderNode
@@ -21,6 +20,7 @@ from ringserve.protocol.link import advertised, bind
 from ringserve.protocol.node import run_node
 from ringserve.system import store_url
 from ringserve.system.errors import RingserveError
+from ringserve.usage.process import LedgerProcess
 
 log = logging.getLogger(__name__)
 
@@ -66,7 +66,7 @@ def run(args: argparse.Namespace) -> None:
     sys.setswitchinterval(0.001)  # The store's and the handshakes' threads need the GIL briefly.
     gc.freeze()
     gc.set_threshold(100_000)  # Each full collection visits every link and every status.
-    ledger = LedgerProcess(identity, store)
+    ledger = LedgerProcess(identity, state_dir)
     node = LoaderNode(open_store(identity, store, state_dir), store, state_dir, ledger)
     listener = bind(args.listen)
     page = bind(args.monitor)

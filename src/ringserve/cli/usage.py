@@ -35,7 +35,8 @@ from ringserve.protocol.usage import (
 )
 from ringserve.system.errors import OptionError, RingserveError
 from ringserve.usage.accounting import REPEATED, RESULTS, ROWS, TOKENS, WARMING
-from ringserve.usage.search import CHANGED, utc
+from ringserve.usage.earlier.exports import CHANGED
+from ringserve.usage.search import utc
 
 UNITS_S = {"s": 1, "m": 60, "h": 3600, "d": 86_400}
 LATEST_TIME = 1e11
@@ -130,7 +131,7 @@ def _report(args: argparse.Namespace, query: Query, lines: list[Line], answer: A
     accepted = [_described(gap) for gap in answer.gaps if gap.accepted]
     advice = "`ringserve usage --accept GAP` accepts a gap that will not close"
     if any(gap.cause == CHANGED for gap in answer.gaps):
-        advice = "Use the earlier export, or restore a backup of the ledger"
+        advice = "Use the earlier export"
     if args.require_complete and gaps:
         raise RingserveError(f"the report may lack rows or tokens: {listed(gaps)}. {advice}")
     if args.json:
@@ -266,7 +267,11 @@ def _readable(column: str, cell: int | str) -> str:
 
 
 def _inert(cell: int | str) -> int | str:
-    """Keep a spreadsheet from running a name as a formula, and a terminal from obeying it."""
+    """Keep a spreadsheet from running a name as a formula, and a terminal from obeying it.
+
+    Both marks of an escape are escaped too, so two names never come out alike.
+    """
     if isinstance(cell, int):
         return cell
-    return "'" + plain(cell) if cell.lstrip().startswith(("=", "+", "-", "@")) else plain(cell)
+    is_marked = cell.startswith("'") or cell.lstrip().startswith(("=", "+", "-", "@"))
+    return "'" * is_marked + plain(cell.replace("\\", "\\\\"))

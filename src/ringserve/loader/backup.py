@@ -9,7 +9,6 @@ import os
 import sqlite3
 import tempfile
 import time
-from collections.abc import Callable
 from contextlib import closing
 from pathlib import Path
 from typing import BinaryIO
@@ -19,16 +18,6 @@ import msgspec
 from ringserve.protocol.link import Link
 from ringserve.protocol.usage import Backup, Piece
 from ringserve.system.sql import StoreError
-from ringserve.usage.runs import decode_account
-from ringserve.usage.tables import (
-    STAMP,
-    UNREADABLE,
-    VERSION,
-    decode_repeat,
-    decode_request,
-    decode_ring,
-    decode_tenant,
-)
 
 PIECE_BYTES = 64 << 10
 """The command takes a message that is slow to arrive for silence, so each is small."""
@@ -91,25 +80,3 @@ def _check(copy: sqlite3.Connection) -> None:
     [(verdict,)] = copy.execute("PRAGMA integrity_check(1)")
     if verdict != "ok":
         raise sqlite3.DatabaseError(" ".join(verdict.split()))
-    is_ledger = copy.execute("PRAGMA table_info(usage_ledger)").fetchall()
-    if is_ledger and copy.execute("SELECT version FROM usage_ledger").fetchone() == (VERSION,):
-        if copy.execute(f"SELECT 1 FROM usage_totals AS t WHERE stamp != {STAMP}").fetchone():
-            raise sqlite3.DatabaseError("a total does not match its stamp")
-        _read_rows(copy)
-
-
-def _read_rows(ledger: sqlite3.Connection) -> None:
-    """These have no stamp, so only damage that would stop a report shows."""
-    readers: tuple[tuple[str, str, Callable[..., object]], ...] = (
-        ("accounts", "state", decode_account),
-        ("rings", "stages", decode_ring),
-        ("tenants", "tenant, name", decode_tenant),
-        ("requests", "details", decode_request),
-        ("repeats", "attempt", lambda data: decode_repeat(data, 0)),
-    )
-    for table, column, decode in readers:
-        for row in ledger.execute(f"SELECT {column} FROM usage_{table}"):
-            try:
-                decode(*row)
-            except UNREADABLE as error:
-                raise sqlite3.DatabaseError(f"a row of {table} cannot be read") from error

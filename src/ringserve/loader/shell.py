@@ -19,10 +19,9 @@ from ringserve.loader.core import TICK_S, Loader
 from ringserve.loader.election import Isolation
 from ringserve.loader.instructions import Close, Commit, Destroyed, GiveUp, Send
 from ringserve.loader.keys import KeyService
-from ringserve.loader.ledger_process import LedgerProcess
+from ringserve.loader.ledger_view import Answers
 from ringserve.loader.replay import Replay
 from ringserve.loader.review import listed
-from ringserve.loader.waiting_room import WaitingRoom
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.store import Store
 from ringserve.log.writer import Writer
@@ -38,10 +37,12 @@ from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Hello, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.operator import OperatorToLoader, Status
+from ringserve.protocol.waiting_room import WaitingRoom
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import FileGoneError
 from ringserve.system.worker import Worker
+from ringserve.usage.process import LedgerProcess
 from ringserve.weights.courier import Courier
 
 LOAD_ENDED = "the load ended"
@@ -71,6 +72,8 @@ class Leadership:
     ) -> None:
         self.core = core
         self.has_given_up = False
+        self.answers: Answers | None = None
+        """For the ledger, which works only for a leader that has the log."""
         self._store = store
         self._saver = saver
         self._keys = keys
@@ -212,7 +215,8 @@ class LoaderNode:
             hold=self._waiting_room.hold,
         )
         jobs = links, self._stand(), self._follow_rotations(), self._courier.run()
-        await _until_one_ends(*jobs, self._store.run(), self._ledger.run(), stop.wait())
+        ledger = self._ledger.run(self._store.copy_location)
+        await _until_one_ends(*jobs, self._store.run(), ledger, stop.wait())
 
     def _supply(self, caller: socket.socket) -> None:
         # A node keeps its link, so one that was taken too early would hear "no" until it gave up.
@@ -271,8 +275,7 @@ class LoaderNode:
         self._brief_ledger()
 
     def _brief_ledger(self) -> None:
-        core = self._leadership.core if self._leadership else None
-        self._ledger.follow(core if core and core.has_log else None, self._excuse)
+        self._ledger.follow(self._leadership.answers if self._leadership else None, self._excuse)
 
     async def _stand(self) -> NoReturn:
         store = self._store
@@ -327,7 +330,9 @@ class LoaderNode:
         self._has_given_up = False
         core.repeat(pending)
         saver, keys = ToLog(writer, folder, self._files), KeyService(self._location, core)
-        self._become(leadership := Leadership(core, self._store, saver, keys))
+        leadership = Leadership(core, self._store, saver, keys)
+        leadership.answers = Answers(core, writer)
+        self._become(leadership)
         self._explain(f"leads, in term {core.term}")
         try:
             await _until_one_ends(leadership.run(), writer.ended(), self._offer_when_alone(core))

@@ -1,48 +1,65 @@
-"""Brings a ledger of formats 1 to 8 to today's, inside the transaction that first opens it.
+"""Turns a ledger of formats 1 to 9 into the first records of the log's usage stream.
 
-So a kill at any point leaves the ledger as it was. Totals and details are not touched: `details`
-converts those as they are read. Accepted gaps become fixed records.
+It only reads the old tables, and writes format 10 with no help from today's ledger. Totals and
+details keep their values. Accepted gaps become fixed rows.
 """
 
+import hashlib
 import math
-import time
-from typing import NamedTuple
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
+import pyzstd
 from msgspec.structs import astuple, replace
 
-from ringserve.migrate import runs
-from ringserve.migrate.exports import NEW_LEDGER, RESTORED, UNPROVEN
-from ringserve.migrate.runs import Cut, Run
-from ringserve.protocol.usage import NEVER, Gap
-from ringserve.rows import tenant_id
-from ringserve.system.sql import Database
-from ringserve.usage import final, gaps, spared, tables
-from ringserve.usage.runs import Account, decode_account, make_gap, write_accounts
-from ringserve.usage.tables import TIME, Head
+from ringserve.migrate.runs import Cut, Gap, Run
+from ringserve.system.errors import RingserveError
 
+NEVER = 1e12
+AWAITED_S = 35 * 86_400
+ROWS_AT_ONCE = 20_000
 GONE_S = 600
 """A run of 0.5.0 that had been silent for this long is taken to have ended."""
 CLOSING_S = 60
 """A run closes the earlier ones on its disk within this long of its start."""
+NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
+RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
+UNPROVEN = "the ledger was lost, and cannot show that it gives what was exported of this time"
 MADE_UP = {
     "": "the ledger was lost, with the usage of nodes that stopped long ago",
     "journal": "the journal was lost, and no node that ran all the while can say who else did",
 }
 """By role, the cause of the gap of each run that stood for a loss."""
-KEPT = {
-    "exports": f"digest BIGINT PRIMARY KEY, query TEXT, until {TIME}, at {TIME}",
-    "orphans": f"request BYTEA, generation BIGINT, day BIGINT, since {TIME}, until {TIME}",
-    "left_out": f"generation BIGINT, since {TIME}, until {TIME}, day BIGINT",
-    "unproven": f"gap TEXT, until {TIME}",
-}
-"""The tables that `exports` reads."""
-SINCE_FORMAT = {"final": 8, "absences": 8, "spared": 8, "delays": 9}
-"""These outlive the restore of an older dump, and then speak of counts that the ledger lacks."""
+
+Row = tuple[Any, ...]
+Rows = dict[str, list[Row]]
+
+
+class Tables(Protocol):
+    def has_table(self, name: str) -> bool: ...
+    def rows(self, sql: str) -> Iterable[Row]: ...
 
 
 class _Head(NamedTuple):
-    """Each format added columns to the last one's."""
+    """Of format 10. Formats 7 to 9 had a version and a count of commits before these."""
+
+    requests: int = 0
+    closed: float = 0
+    upgraded: float = 0
+    recovered: float = 0
+    lost_at: float = 0
+    horizon: float = 0
+    confirmed: float = 0
+    confirmed_at: float = 0
+    cleared: float = 0
+    expired: float = 0
+    was_missing: int = 0
+
+
+class _Head6(NamedTuple):
+    """Each format up to 6 added columns to the last one's."""
 
     version: int
     requests: int
@@ -56,7 +73,57 @@ class _Head(NamedTuple):
     """The last loss of the ledger that puts no such period in doubt."""
 
 
-class OldAccount(msgspec.Struct, array_like=True):
+class _Run(NamedTuple):
+    """Of formats 7 to 10."""
+
+    number: int
+    role: str
+    name: str
+    since: float
+    idle_since: float = NEVER
+    revised_at: float = 0
+    rest: tuple[float, float] = (0, 0)
+
+
+class _Account(msgspec.Struct, array_like=True):
+    """Of formats 7 to 10."""
+
+    run: _Run
+    position: int = 0
+    through: float = 0
+    whole: bool = False
+    ended_at: float = NEVER
+    written_off_at: float = 0
+    write_offs: int = 0
+    sealed: float = 0
+    horizon: float = 0
+    stands_in: bool = False
+    doubted_until: float = 0
+    """Before format 10, this place had another meaning."""
+    first_at: float = 0
+
+    @property
+    def is_dead(self) -> bool:
+        return max(self.run.since, self.through) <= self.ended_at < NEVER
+
+    def gap(self, now: float) -> Gap | None:
+        run = self.run
+        since = max(run.since, self.through, self.sealed)
+        until = min(now, run.idle_since, self.ended_at if self.is_dead else NEVER)
+        if since >= run.rest[0]:
+            since = max(since, run.rest[1])
+        elif now <= run.rest[1]:
+            until = min(until, run.rest[0])
+        if self.whole or self.written_off_at or until <= since:
+            return None
+        node = f"{'host' if run.role == 'agent' else 'gateway'} {run.name}"
+        fault = "lost power or its disk, or could not write its log"
+        cause = f"{node} {fault if self.is_dead else 'did not report'}"
+        key = (run.number, self.position, self.write_offs)[: 2 + bool(self.write_offs)]
+        return Gap(_name(key), cause, max(0, since), until)
+
+
+class _Account6(msgspec.Struct, array_like=True):
     run: Run
     position: int = 0
     through: float = 0
@@ -68,10 +135,11 @@ class OldAccount(msgspec.Struct, array_like=True):
         if isinstance(self.left, bool):
             self.left = 0
 
-    def current(self) -> Account:
-        (run,) = runs.current([replace(self.run, role="agent")])
-        run = replace(run, role=self.run.role)
-        return Account(run, self.position, self.through, self.whole, self.run.ended_at)
+    def current(self) -> _Account:
+        old = self.run
+        run = _Run(old.number, old.role, old.name, old.since, old.idle_since, old.revised_at)
+        run = run._replace(rest=old.rest)
+        return _Account(run, self.position, self.through, self.whole, old.ended_at)
 
     def cut(self, lost_at: float) -> Cut | None:
         """The one that stands where its log is booked to."""
@@ -79,121 +147,150 @@ class OldAccount(msgspec.Struct, array_like=True):
         return next((cut for cut in here if cut.resumed_at > lost_at), None)
 
 
-def upgrade(db: Database, version: int) -> Head:
-    row = db.execute("SELECT * FROM usage_ledger")[0]
-    db.execute("DROP TABLE usage_ledger")
-    for name in (name for name, since in SINCE_FORMAT.items() if version < since):
-        db.execute(f"DROP TABLE IF EXISTS usage_{name}")
-        db.tables_seen.discard(f"usage_{name}")
-    if version < tables.SAME_HEAD:
-        _from_before_counts(db, version, _Head(*row))
+def payloads(old: Tables, unix_time: float) -> Iterator[bytes]:
+    """The first makes the ledger start from nothing, so a conversion can be run again."""
+    if not old.has_table("usage_ledger"):
+        yield _payload("ledger", [(1, *_Head(was_missing=1))])
+        return
+    heads = _all(old, "ledger")
+    if len(heads) != 1 or heads[0][0] > 9:
+        raise RingserveError("the old ledger is damaged; restore its backup again")
+    for name, rows in _tables(old, heads[0], unix_time):
+        numbered = ((number, *row) for number, row in enumerate(rows, 1))
+        while page := list(islice(numbered, ROWS_AT_ONCE)):
+            yield _payload(name, page)
+
+
+def _payload(name: str, rows: list[Row]) -> bytes:
+    """The format, the flags of a record's only part, and then its rows."""
+    changes = {"rows": {name: rows}, "is_first": name == "ledger"}
+    return bytes([10, 3]) + pyzstd.compress(msgspec.msgpack.encode(changes), 1)
+
+
+def _read(old: Tables, name: str, columns: str = "*") -> Iterable[Row]:
+    is_there = old.has_table(f"usage_{name}")
+    return old.rows(f"SELECT {columns} FROM usage_{name}") if is_there else ()
+
+
+def _all(old: Tables, name: str, columns: str = "*") -> list[Row]:
+    return list(_read(old, name, columns))
+
+
+def _name(key: object) -> str:
+    return hashlib.blake2b(repr(key).encode(), digest_size=4).hexdigest()
+
+
+def _tables(old: Tables, row: Row, now: float) -> Iterator[tuple[str, Iterable[Row]]]:
+    version = row[0]
+    small: Rows = {name: _all(old, name) for name in ("gaps", "accepted", "limits", "generations")}
+    small["unproven"] = _all(old, "unproven", "gap, until")
+    if version < 7:
+        head, accounts = _from_format_6(old, _Head6(*row), small, now)
     else:
-        tables.create(db, Head(tables.VERSION, *row[1:]))
-    head = tables.lock(db)
+        head, small["losses"] = _Head(*row[2:]), _all(old, "losses")
+        states = _read(old, "accounts", "state")
+        accounts = [msgspec.msgpack.decode(state, type=_Account) for (state,) in states]
+    # A later format's tables outlive the restore of an older dump, and then are not its own.
     if version < 8:
-        final.keep_unknown(db, max(head.closed, head.upgraded))
-        _note_absences(db, head)
-    return head
+        small["final"] = [(max(head.closed, head.upgraded), 0, "", None)]
+        gaps = ((a, replace(a, written_off_at=0).gap(a.written_off_at)) for a in accounts)
+        since = math.nextafter(head.expired, math.inf)
+        absences = [(a.run.number, since, gap.until) for a, gap in gaps if gap and not a.is_dead]
+    else:
+        small["final"], absences = _all(old, "final"), _all(old, "absences")
+    # A full ledger's absence, of run -1, kept only the names of completed requests.
+    small["absences"] = [(*each, each[2] + AWAITED_S) for each in absences if each[0] != -1]
+    small["accounts"] = list(map(_account_row, accounts))
+    small["left_out"] = [
+        *_read(old, "orphans", "day, generation, since, until, 1"),
+        *_read(old, "left_out", "day, generation, since, until, 0"),
+    ]
+    yield "ledger", [head]
+    yield from small.items()
+    yield "exports", _read(old, "exports", "query, digest")
+    yield "rings", _read(old, "rings", "generation, ring, load_id, stages")
+    yield "tenants", _read(old, "tenants", f"tenant, name, {'since' if version >= 3 else '0'}")
+    yield "totals", map(_stamped, _read(old, "totals"))
+    latest = {1: "NULL", 2: "unsure_at"}.get(version, "latest")
+    yield "requests", _read(old, "requests", f"request, generation, began, details, {latest}")
+    yield "repeats", _read(old, "repeats")
+    if version >= 8:
+        yield "spared", (each for each in _read(old, "spared") if each[2])
 
 
-def _note_absences(db: Database, head: Head) -> None:
-    """The log of a run that an earlier release wrote off may still come."""
-    for (state,) in db.execute("SELECT state FROM usage_accounts WHERE settled = 1"):
-        account = decode_account(state)
-        if gap := replace(account, written_off_at=0).gap(account.written_off_at):
-            spared.note_absence(db, head, account, gap)
+def _account_row(account: _Account) -> Row:
+    state = msgspec.msgpack.encode(replace(account, doubted_until=0))
+    return account.run.number, int(account.whole or account.written_off_at > 0), state
 
 
-def _from_before_counts(db: Database, version: int, old: _Head) -> None:
-    _add_columns(db, version)
-    tables.create(db, Head())
-    for name, columns in KEPT.items():
-        if not db.has_table(f"usage_{name}"):
-            db.execute(f"CREATE TABLE usage_{name} ({columns})")
-    accounts = _read_accounts(db, version)
-    sql = "SELECT MAX(until) FROM usage_gaps WHERE cause IN (?, ?)"
-    lost_at = db.execute(sql, (NEW_LEDGER, RESTORED))[0][0] or 0
+def _stamped(total: Row) -> Row:
+    hour, generation, tenant, _, layer, _, amount, *stored = total
+    stamp = amount + hour + generation % 999983 + tenant % 999983 + layer
+    if stored and stored[0] not in (None, stamp):
+        raise RingserveError("the old ledger has a damaged total; restore a backup of it")
+    return *total[:7], stamp
+
+
+def _from_format_6(
+    old: Tables, head: _Head6, small: Rows, now: float
+) -> tuple[_Head, list[_Account]]:
+    """It also fills in or changes the `small` tables."""
+    version, accepted = head.version, {row[0]: row[1] for row in small["accepted"]}
+    if version == 1:
+        small["gaps"] = [
+            (host, f"node {host} {cause}" if host else cause, *middle, min(until, now))
+            for host, cause, *middle, until in small["gaps"]
+        ]
+    accounts = _read_accounts(old, version, accepted)
+    restarts = [row for row in small["gaps"] if row[1] in (NEW_LEDGER, RESTORED)]
+    small["gaps"] = [row for row in small["gaps"] if row not in restarts]
+    lost_at = max((row[-1] for row in restarts), default=0) or 0
     if version < 4:  # Before format 3 no period was closed, and any may have been exported.
         booked = max((each.through for each in accounts), default=0)
-        old = old._replace(unproven=old.closed if version == 3 else booked, old_restart=lost_at)
-    if lost_at != old.old_restart and (until := min(old.unproven, lost_at)):
-        name = make_gap((UNPROVEN, lost_at), "", 0, 0).id
-        db.execute("INSERT INTO usage_unproven VALUES (?, ?)", (name, until))
-    _fix_losses(db, old)
-    _fix_accounts(db, accounts, lost_at)
-    if not db.execute("SELECT 1 FROM usage_orphans UNION ALL SELECT 1 FROM usage_left_out LIMIT 1"):
-        db.execute("DROP TABLE usage_orphans")
-        db.execute("DROP TABLE usage_left_out")
-    exported = db.execute("SELECT MAX(until) FROM usage_exports")[0][0] or 0
-    tables.update(
-        db,
-        requests=old.requests,
-        closed=old.closed,
-        upgraded=max(old.closed, old.unproven, exported),
-        lost_at=lost_at,
-        horizon=old.horizon,
-        expired=old.horizon,
-    )
-    if db.path and db.has_table("backup"):  # No mark can show it, since it has no count.
-        gaps.note_loss(db, tables.lock(db), time.time())
+        head = head._replace(unproven=head.closed if version == 3 else booked, old_restart=lost_at)
+    if lost_at != head.old_restart and (until := min(head.unproven, lost_at)):
+        small["unproven"].append((_name((UNPROVEN, lost_at)), until))
+    losses = {}
+    for host, cause, day, oldest, _, since, until in restarts:
+        # Such a loss ended by itself once a gateway that was older than it had reported.
+        if not head.first_gateway < until <= head.gateways_through:
+            name = _name((host, cause, day, oldest))
+            is_accepted = accepted.get(name, -math.inf) >= min(until, NEVER)
+            losses[name] = Gap(name, cause, max(0, since), until, is_accepted)
+    converted = [_converted(each, lost_at, losses) for each in accounts]
+    small["losses"] = [(*astuple(gap)[:4], int(gap.accepted)) for gap in losses.values()]
+    exported = max((until for (until,) in _read(old, "exports", "until")), default=0)
+    new = _Head(head.requests, head.closed, max(head.closed, head.unproven, exported))
+    new = new._replace(lost_at=lost_at, horizon=head.horizon, expired=head.horizon)
+    return new, [each for each in converted if _is_real(each)]
 
 
-def _add_columns(db: Database, version: int) -> None:
-    if version == 1:
-        db.execute(f"ALTER TABLE usage_requests ADD COLUMN latest {TIME}")
-        db.execute(
-            "CREATE INDEX usage_requests_long ON usage_requests (latest) WHERE latest IS NOT NULL"
-        )
-    if version == 2:
-        db.execute("ALTER TABLE usage_requests RENAME COLUMN unsure_at TO latest")
+def _is_real(account: _Account) -> bool:
+    return account.run.role in ("agent", "gateway")
+
+
+def _converted(old: _Account6, lost_at: float, losses: dict[str, Gap]) -> _Account:
+    new = old.current()
+    gaps = [cut.accepted for cut in old.run.cuts if cut.accepted]
+    # No fact of the rest of its log was dated before it came.
+    resumed = (cut.resumed_at for cut in old.run.cuts if cut.position <= old.position)
+    if not (cut := old.cut(lost_at)) or not cut.accepted:
+        new.sealed = max((at for at in resumed if lost_at < at < NEVER), default=0)
+    else:
+        new.written_off_at = max(cut.accepted.until, old.run.revised_at, old.run.since, 1)
+    new.write_offs = len(old.run.cuts) if gaps else 0
+    if not _is_real(new) and (open_gap := new.gap(NEVER)):
+        gaps.append(replace(open_gap, cause=MADE_UP[old.run.role]))
+    for gap in gaps:
+        losses[gap.id] = replace(losses.get(gap.id, gap), until=gap.until, accepted=gap.accepted)
+    return new
+
+
+def _read_accounts(old: Tables, version: int, accepted: dict[str, float]) -> list[_Account6]:
     if version < 3:
-        db.execute(f"ALTER TABLE usage_tenants ADD COLUMN since {TIME} DEFAULT 0")
-    if version < 4:
-        db.execute("ALTER TABLE usage_totals ADD COLUMN stamp BIGINT")
-
-
-def _fix_losses(db: Database, old: _Head) -> None:
-    """A loss of the ledger ended by itself once a gateway that was older than it had reported."""
-    where = "FROM usage_gaps WHERE cause IN (?, ?)"
-    rows = db.execute(f"SELECT * {where}", (NEW_LEDGER, RESTORED))
-    found = [
-        make_gap((host, cause, day, oldest), cause, since, until)
-        for host, cause, day, oldest, _, since, until in rows
-        if not old.first_gateway < until <= old.gateways_through
-    ]
-    for gap in gaps.judged(db, found, NEVER):
-        gaps.put_loss(db, gap)
-    db.execute(f"DELETE {where}", (NEW_LEDGER, RESTORED))
-
-
-def _fix_accounts(db: Database, accounts: list[OldAccount], lost_at: float) -> None:
-    db.execute("DELETE FROM usage_accounts")
-    for old in accounts:
-        new = old.current()
-        accepted = [Gap(*astuple(cut.accepted)) for cut in old.run.cuts if cut.accepted]
-        for gap in accepted:
-            gaps.put_loss(db, gap)
-        # No fact of the rest of its log was dated before it came.
-        resumed = (cut.resumed_at for cut in old.run.cuts if cut.position <= old.position)
-        if not (cut := old.cut(lost_at)) or not cut.accepted:
-            new.sealed = max((at for at in resumed if lost_at < at < NEVER), default=0)
-        else:
-            new.written_off_at = max(cut.accepted.until, old.run.revised_at, old.run.since, 1)
-        new.write_offs = len(old.run.cuts) if accepted else 0
-        if old.run.is_real:
-            write_accounts(db, [new])
-        elif open_gap := new.gap(NEVER):
-            gaps.put_loss(db, replace(open_gap, cause=MADE_UP[old.run.role]))
-
-
-def _read_accounts(db: Database, version: int) -> list[OldAccount]:
-    if version < 3:
-        accounts = _from_format_1(db) if version == 1 else _from_format_2(db)
-        for table in "hosts", "debts", "gateways", "runs", "duties":
-            db.execute(f"DROP TABLE IF EXISTS usage_{table}")
-        return accounts
-    states = db.execute("SELECT state FROM usage_accounts")
-    accounts = [msgspec.msgpack.decode(state, type=OldAccount) for (state,) in states]
+        return _from_format_1(old) if version == 1 else _from_format_2(old, accepted)
+    states = _read(old, "accounts", "state")
+    accounts = [msgspec.msgpack.decode(state, type=_Account6) for (state,) in states]
     # Earlier migrations took the killed gateways of 0.5.0 for idle, even if their logs never came.
     gateways = [each for each in accounts if each.run.role == "gateway"]
     for each in gateways if version < 6 else ():
@@ -209,23 +306,19 @@ def _has_closed(later: Run, run: Run) -> bool:
     return is_next and later.since <= run.ended_at <= later.since + CLOSING_S
 
 
-def _from_format_1(db: Database) -> list[OldAccount]:
+def _from_format_1(old: Tables) -> list[_Account6]:
     """All that a host had done counts as one run, whose log has a length of 1."""
-    now = time.time()
-    db.execute("UPDATE usage_gaps SET until = ? WHERE until > ?", (now, now))
-    db.execute("UPDATE usage_gaps SET cause = 'node ' || host || ' ' || cause WHERE host != ''")
-    debtors = {host for (host,) in db.execute("SELECT host FROM usage_debts")}
+    debtors = {host for (host,) in _read(old, "debts", "host")}
     accounts = []
-    for host, state in db.execute("SELECT host, state FROM usage_hosts"):
+    for host, state in _read(old, "hosts", "host, state"):
         at = msgspec.msgpack.decode(state)["caught_up_at"]
-        run = Run(tenant_id(host), "agent", host, 0)
-        accounts.append(OldAccount(run, 1, at, host not in debtors))
+        number = int.from_bytes(hashlib.blake2b(host.encode(), digest_size=8).digest(), "little")
+        accounts.append(_Account6(Run(number >> 1, "agent", host, 0), 1, at, host not in debtors))
     return accounts
 
 
-def _from_format_2(db: Database) -> list[OldAccount]:
-    accepted = {gap for (gap,) in db.execute("SELECT gap FROM usage_accepted")}
-    rows = {n: msgspec.msgpack.decode(state) for n, state in db.execute("SELECT * FROM usage_runs")}
+def _from_format_2(old: Tables, accepted: dict[str, float]) -> list[_Account6]:
+    rows = {number: msgspec.msgpack.decode(state) for number, state in _read(old, "runs")}
     last_seen = max((fields[3] for fields in rows.values()), default=0)
     accounts = []
     for number, fields in rows.items():
@@ -238,9 +331,8 @@ def _from_format_2(db: Database) -> list[OldAccount]:
         is_idle = any(fields[12:13]) if role == "gateway" else is_unused
         idle_since = max(since, through) if is_idle else NEVER
         run = Run(number, role, host, since, idle_since, ended_at=ended_at)
-        accounts.append(account := OldAccount(run, position, through, whole))
+        accounts.append(account := _Account6(run, position, through, whole))
         gap = account.current().gap(last_seen + 1)
-        if gap and make_gap(number, "", 0, 0).id in accepted and ended_at < NEVER:
-            cut = Cut(position, accepted=runs.Gap(*astuple(replace(gap, accepted=True))))
-            account.run = replace(run, cuts=(cut,))
+        if gap and _name(number) in accepted and ended_at < NEVER:
+            account.run = replace(run, cuts=(Cut(position, accepted=replace(gap, accepted=True)),))
     return accounts

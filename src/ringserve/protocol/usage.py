@@ -155,10 +155,6 @@ class Closed(Struct, frozen=True, array_like=True):
 Rings = tuple[tuple[RingId, Ring], ...]
 
 
-Export = tuple[Number, Number]
-"""Hashes of a final period's query, and of its lines."""
-
-
 class Entry(Struct, frozen=True, omit_defaults=True):
     at: Time
     """On the loader's clock, or 0 before the node has heard from one."""
@@ -181,32 +177,12 @@ class Entry(Struct, frozen=True, omit_defaults=True):
     """The name of the model of each generation in `rings`."""
     gateways: tuple[tuple[Number, Name, Time], ...] = ()
     """The run, name and start of each `Unjournaled` gateway, before it has a session here."""
-    exports: tuple[Export, ...] = ()
-    """For a ledger that is rebuilt from the logs to check itself against."""
-
-
-class Delay(Struct, frozen=True, array_like=True):
-    """The entries that begin in this stretch of a run's log are dated no earlier than `to`."""
-
-    run: Number
-    start: Number
-    end: Number
-    to: Time
-    since: Time = 0
-    """A fact with an earlier date keeps it."""
-
-
-LOG_END = 2**63 - 1
-"""As a `Delay.end`, it also covers what the run has left for the next one to log."""
-MAX_DELAYS = 1000
-Delays = Annotated[tuple[Delay, ...], Meta(max_length=MAX_DELAYS)]
 
 
 class Offer(Struct, frozen=True, tag=True):
     """A link's first message: the runs whose logs the node has. Answered with `Booked`."""
 
     runs: tuple[Number, ...]
-    delays: Delays = ()
 
 
 class Report(Struct, frozen=True, tag=True):
@@ -230,9 +206,7 @@ class Report(Struct, frozen=True, tag=True):
 
 class Booked(Struct, frozen=True, tag=True):
     positions: dict[int, int]
-    """How much of each run's log the ledger holds durably."""
-    delays: Delays = ()
-    """For the node to keep."""
+    """How much of each run's log the ledger has. A new leader may have less, and asks again."""
 
 
 class Collect(Struct, frozen=True, tag=True):
@@ -245,16 +219,6 @@ class Collect(Struct, frozen=True, tag=True):
     """An earlier loader's clock was ahead of it."""
     horizon: float | None = None
     """A gateway admits no resend that was born before this. None until the ledger is open."""
-
-
-class Witness(Struct, frozen=True, tag=True):
-    """A node sends it back once its disk has a mark with so many of the ledger's commits."""
-
-    term: int
-    commits: int
-    export: Export
-    delays: Delays = ()
-    """The node stores these two first."""
 
 
 class Trouble(Struct, frozen=True, tag=True):
@@ -321,7 +285,7 @@ class Unanswerable(Struct, frozen=True, tag=True):
     reason: str
 
 
-NodeToLedger = Offer | Report | Trouble | Witness
-OperatorToLedger = Query | Keep | Accept | Backup
+NodeToLedger = Offer | Report | Trouble
+OperatorToLedger = Query | Keep | Accept
 LedgerToNode = Booked | Collect
 LedgerToOperator = Lines | Answer | Piece | Unanswerable

@@ -1,8 +1,8 @@
 """Books stretches of logs in one transaction, together with the positions that they reach.
 
-- A position moves in the same commit as the counts, so no entry is skipped, whatever fails.
+- A position moves in the same record as the counts, so each entry is booked once, whatever fails.
 - A fact is dated when its request arrived, or at its run's last checkpoint if that is later, and
-  never in a closed period. For those that a lost ledger had closed, see `delays`.
+  never in a closed period.
 - A request's details are read back and its old count taken back, so a repeat changes nothing.
 - Details outlast every run that could repeat them (see `expiry`), unless that run was written off.
   They are then `spared`. Without details a repeat cannot be told from news, so such a fact
@@ -12,11 +12,9 @@
 import math
 import zlib
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from dataclasses import dataclass
-from itertools import accumulate, starmap
-from operator import attrgetter
-from typing import TYPE_CHECKING
+from itertools import starmap
 
 import msgspec
 import numpy as np
@@ -25,13 +23,11 @@ from msgspec.structs import replace
 
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import (
-    LOG_END,
     NEVER,
     RANGE,
     SKEW_S,
     Booked,
     Closed,
-    Delay,
     Delivery,
     Entry,
     Part,
@@ -39,8 +35,9 @@ from ringserve.protocol.usage import (
 )
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage import delays, final, spared
+from ringserve.usage import spared
 from ringserve.usage.accounting import Claim, Counts, Request, Settlement, claim_of
+from ringserve.usage.earlier.entries import OldEntries
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.gaps import add_gap
 from ringserve.usage.log import LENGTH
@@ -50,7 +47,6 @@ from ringserve.usage.tables import (
     HOUR_S,
     LARGEST,
     LONG_S,
-    STAMP,
     Head,
     decode_request,
     encode,
@@ -61,9 +57,6 @@ from ringserve.usage.tables import (
     stamp,
     update,
 )
-
-if TYPE_CHECKING:
-    from ringserve.migrate.usage_logs import OldEntries
 
 AHEAD_S = 60
 """A date that is further ahead of the loader's clock than this is replaced by that clock's."""
@@ -78,9 +71,8 @@ _FIRST_ARRAY_BYTE = 0x90
 """An entry of format 1 is an array in MessagePack, and a later one a map."""
 
 _Ranges = npt.NDArray[np.void]
-_Dating = tuple[float, float, Sequence[Delay]]
-"""The earliest and the latest date that an entry's facts may have, and the delays that apply only
-to some of them, in the order of time."""
+_Dating = tuple[float, float]
+"""The earliest date that an entry's facts may have, and the present time."""
 _decode_entry = msgspec.msgpack.Decoder(Entry).decode
 
 
@@ -119,11 +111,6 @@ class Booking:
         self._expired = min(head.expired or -math.inf, now - LONG_S)
         self._requests = head.requests
         self._accounts: dict[int, Account] = {}
-        self._delays: defaultdict[int, list[Delay]] = defaultdict(list)
-        for delay in delays.read(db):
-            self._delays[delay.run].append(delay)
-        self._delayed: dict[int, Delay] = {}
-        """By run, the stretch that this transaction has dated late."""
         self._parts: defaultdict[RingId, list[tuple[Part, _Dating]]] = defaultdict(list)
         self._names: dict[RingId, str] = {}
         self._rings: list[tuple[int, str]] = []
@@ -132,7 +119,7 @@ class Booking:
         self._datings: list[_Dating] = []
         """One for each delivery."""
         self._news: dict[Key, _News] = {}
-        self._older: OldEntries | None = None
+        self._older = OldEntries(db)
         self._tenants: dict[str, tuple[int, float]] = {}
         self._totals: defaultdict[tuple[int, int, int], Counts] = defaultdict(lambda: Counts(int))
         """Changes, by hour, generation and tenant."""
@@ -149,13 +136,12 @@ class Booking:
             position = report.start
             for packed in report.entries:
                 if position >= account.position:
-                    has_hole = self._take_packed(arrival, account, position, packed, has_hole)
+                    has_hole = self._take_packed(arrival, account, packed, has_hole)
                 position += LENGTH.size + len(packed)
             if has_hole:
                 self._note_hole(account, arrival.at)
             account.position = report.end
-        delay = self._delayed.get(report.run)
-        return Booked({report.run: account.position}, (delay,) if delay else ())
+        return Booked({report.run: account.position})
 
     def _account(self, arrival: Arrival, number: int) -> Account:
         """The journal may have lost or dropped a run, or never have been reached by it."""
@@ -173,13 +159,13 @@ class Booking:
         add_gap(self._db, account.run.name, cause, None, since, max(since, until))
 
     def _take_packed(
-        self, arrival: Arrival, account: Account, position: int, packed: bytes, has_hole: bool
+        self, arrival: Arrival, account: Account, packed: bytes, has_hole: bool
     ) -> bool:
         """Return whether a hole remains to be noted."""
         try:
             data = zlib.decompressobj().decompress(packed, MAX_ENTRY_BYTES)
             is_old = data[0] >= _FIRST_ARRAY_BYTE
-            entry = self._old_entries().decode(data) if is_old else _decode_entry(data)
+            entry = self._older.decode(data) if is_old else _decode_entry(data)
         except (zlib.error, msgspec.DecodeError, IndexError):
             return True
         now = arrival.at
@@ -195,24 +181,19 @@ class Booking:
             account.note_work(entry.at)
         if author is not account:
             author.note_work()
-            author.may_send_more = False
         earliest = 0 if is_old else author.through
         # Safeguard: nothing is booked into a closed period
         earliest = max(earliest, self._head.closed)
-        delayed = self._delays_of(account, position, author, now) if has_facts else []
-        earliest = max([earliest, *(each.to for each in delayed if not each.since)])
-        dating = earliest, now, [each for each in delayed if each.to > earliest]
+        dating = earliest, now
         for ring_id, ring in entry.rings:
             put_ring(self._db, ring_id, ring)
         for number, name, since in entry.gateways if arrival.role == "agent" else ():
             gateway = self._account(Arrival("gateway", name, now, arrival.report), number)
             gateway.run = replace(gateway.run, since=min(gateway.run.since, since, now))
-        for export in entry.exports:
-            final.note_export(self._db, export)
         if entry.models:
             put_generations(self._db, self._head, [(*each, 0) for each in entry.models])
         if is_old or not all(part.has_outcomes for part in entry.parts):
-            self._old_entries().take(entry, lambda began: _date(_possible(began, now), dating))
+            self._older.take(entry, lambda began: max(_possible(began, now), earliest))
         self._deliveries += entry.deliveries
         self._datings += [dating] * len(entry.deliveries)
         for part in entry.parts:
@@ -231,30 +212,6 @@ class Booking:
         for closed in entry.closed:
             self._close(arrival, closed, min(entry.at or now, now))
         return False
-
-    def _delays_of(
-        self, account: Account, position: int, author: Account, now: float
-    ) -> list[Delay]:
-        """Return how any ledger has delayed this entry, and note it if this one does."""
-        run = account.run.number
-        known = [each for each in self._delays[run] if each.start <= position < each.end]
-        own = max((each.to for each in self._delays[run] if each.end == LOG_END), default=0)
-        known += (each for each in self._delays[delays.other_runs(account)] if each.to > own)
-        if author.run.number != run:
-            known += (each for each in self._delays[author.run.number] if each.end == LOG_END)
-        if (closed := self._head.closed) > author.booked_through:
-            so_far = [self._delayed[run]] if run in self._delayed else self._delays[run]
-            alike = (each for each in so_far if each.to == closed and not each.since)
-            start = min([position, *(each.start for each in alike)])
-            self._delayed[run] = Delay(run, start, position + 1, closed)
-        # A node's word must not put usage off to a time that no bill reaches.
-        return sorted((e for e in known if e.to <= now + SKEW_S), key=attrgetter("since"))
-
-    def _old_entries(self) -> "OldEntries":
-        from ringserve.migrate.usage_logs import OldEntries
-
-        self._older = self._older or OldEntries(self._db)
-        return self._older
 
     def _within_role(self, arrival: Arrival, entry: Entry) -> Entry:
         """A link's role is proven by its credential. Only a host runs rows."""
@@ -283,13 +240,17 @@ class Booking:
             account.whole = True
         elif closed.whole and account.position == closed.length:
             account.whole = True
+        if self._head.lost_at and account.run.since == NEVER and not account.whole:
+            # Only the lost journal could say whether it had work.
+            account.note_work(at)
+            account.run = replace(account.run, idle_since=self._head.lost_at)
         if account.whole or closed.dead:
             account.ended_at = min(account.ended_at, at)
 
     def _take_delivery(self, delivery: Delivery, dating: _Dating) -> None:
-        now = dating[1]
+        earliest, now = dating
         began = _possible(delivery.began, now)
-        at = _date(began, dating)
+        at = max(began, earliest)
         tenant, named_at = self._tenants.get(delivery.tenant) or (tenant_id(delivery.tenant), NEVER)
         if at < named_at:
             self._tenants[delivery.tenant] = tenant, at
@@ -319,14 +280,11 @@ class Booking:
         parts.sort(key=lambda each: -each[0].layer)
         ranges = np.frombuffer(b"".join(part.ranges for part, _ in parts), RANGE)
         sizes = [len(part.ranges) // RANGE.itemsize for part, _ in parts]
-        facts = [(part.layer, earliest, now) for part, (earliest, now, _) in parts]
+        facts = [(part.layer, earliest, now) for part, (earliest, now) in parts]
         layers, earliest, now = np.repeat(np.array(facts), sizes, axis=0).T
         began = ranges["began"]
         began = np.where((began > 0) & (began < now + AHEAD_S), began, now)
         dates = np.maximum(began, earliest)
-        for (_, dating), size, end in zip(parts, sizes, accumulate(sizes), strict=True):
-            if dating[2]:
-                dates[end - size : end] = [_date(at, dating) for at in dates[end - size : end]]
         order = np.lexsort((dates, ranges["session"]))
         halves = ranges.view("<u8")[:: RANGE.itemsize // 8]  # Of the requests' ids.
         is_first = np.zeros(len(order), bool)
@@ -371,8 +329,6 @@ class Booking:
             [(tenant, name.encode(), at) for name, (tenant, at) in self._tenants.items()],
         )
         write_accounts(self._db, self._accounts.values())
-        if self._delayed:
-            delays.add(self._db, self._delayed.values())
         update(self._db, requests=self._requests)
 
     def _write_requests(self) -> None:
@@ -380,9 +336,9 @@ class Booking:
         sql = "SELECT request, generation, details, began, latest FROM usage_requests WHERE request"
         stored = {row[:2]: row for row in db.among(sql, (request for request, _ in keys))}
         aged = [key for key in keys if self._news[key].born <= self._expired]
-        spared_since = spared.since(db)
+        absences = spared.absences(db)
         # A row does not say when its request was born.
-        aside = spared.read(db, keys if spared_since <= self._expired else aged)
+        aside = spared.read(db, keys if absences else aged)
         filed: list[tuple[object, ...]] = []
         grown: list[tuple[object, ...]] = []
         for key in keys:
@@ -392,11 +348,11 @@ class Booking:
             request = decode_request(details) if details else Request(news.tenant, NEVER, 0)
             if request.has_shed:
                 read_repeats(db, key, request, {each[0] for each in news.ranges})
-            is_paid = aside.get(key) == spared.COMPLETED
-            if is_aged := news.born <= self._expired:
-                is_aged = is_paid or news.born < spared_since or bool(row and key in aside)
-            if is_aged and not self._drop_aged(key, request, news, is_paid):
-                continue
+            if news.born <= self._expired:
+                is_kept = any(since <= news.born <= bound for since, bound in absences)
+                is_aged = not is_kept or (row and key in aside)
+                if is_aged and not self._drop_aged(key, request, news):
+                    continue
             if details and not row:
                 db.execute("DELETE FROM usage_spared WHERE request = ? AND generation = ?", key)
             request = self._apply(key, request, news)
@@ -424,7 +380,7 @@ class Booking:
             [(*change, stamp(*change)) for change in changes],
             "(hour, generation, tenant, ring, layer, measure) "
             "DO UPDATE SET amount = t.amount + excluded.amount, "
-            f"stamp = COALESCE(t.stamp, {STAMP}) + excluded.amount",
+            "stamp = t.stamp + excluded.amount",
         )
         self._db.execute_many(
             "DELETE FROM usage_totals WHERE hour = ? AND generation = ? AND tenant = ? "
@@ -432,7 +388,7 @@ class Booking:
             {change[:3] for change in changes if change[-1] < 0},
         )
 
-    def _drop_aged(self, key: Key, request: Request, news: _News, is_paid: bool) -> bool:
+    def _drop_aged(self, key: Key, request: Request, news: _News) -> bool:
         """Keep only what can be told from a repeat. Return whether anything is left."""
         ranges, claims = len(news.ranges), len(news.claims)
         # Details that have been here since an attempt began have all that was booked of it.
@@ -443,7 +399,7 @@ class Booking:
         if request.outlived_at or (news.born <= kept_since and lacks_first):
             news.claims, news.settlements = [], []
             news.has_outlived = True
-        if len(news.ranges) < ranges or (len(news.claims) < claims and not is_paid):
+        if len(news.ranges) < ranges or len(news.claims) < claims:
             cause = "a node reported requests after their details had expired"
             add_gap(self._db, "", cause, key[1], news.first, news.latest)
         return is_resend or bool(news.claims)
@@ -462,8 +418,7 @@ class Booking:
             request.claim(claim)
         for settlement in news.settlements:
             request.settle(settlement)
-        if self._older:
-            request = self._older.apply(key, request, news.first, news.latest)
+        request = self._older.apply(key, request, news.first, news.latest)
         request.completion_id = request.completion_id or news.completion_id
         request.id_ending = min(request.id_ending, news.id_ending)
         self._count(request, key[1], news.first, 1)
@@ -489,15 +444,6 @@ class Booking:
 
 def _possible(began: float, now: float) -> float:
     return began if 0 < began < now + AHEAD_S else now
-
-
-def _date(began: float, dating: _Dating) -> float:
-    earliest, _, delayed = dating
-    at = began if began > earliest else earliest
-    for delay in delayed:
-        if delay.since <= at < delay.to:
-            at = delay.to
-    return at
 
 
 def _batches(ids: bytes) -> list[npt.NDArray[np.intp]]:

@@ -5,9 +5,10 @@ A time passes through three steps before the details of earlier requests go.
 1. `horizon`: it is published, and a gateway that has heard it admits no resend born before it.
 2. `confirmed`: every gateway has logged that it has no such request under way, and will have none.
 3. `cleared`: every run is booked through the time of that, so the hosts' rows are in as well.
+
+A ledger whose disk is full can book no such step, so it waits for room.
 """
 
-import math
 from collections.abc import Collection
 
 from ringserve.protocol.usage import NEVER, RESEND_S, SKEW_S
@@ -28,21 +29,15 @@ MAX_STEP = 5_000_000
 AT_ONCE = 2000
 
 
-def advance(
-    db: Database, head: Head, now: float, *, is_full: bool = False, running_since: float = NEVER
-) -> float:
+def advance(db: Database, head: Head, now: float, running_since: float = NEVER) -> float:
     """Take each step that can be taken, and return the horizon.
-
-    A full store can book no confirmation until details have gone. Until it has, what a resend
-    could need of them is `spared`.
 
     A stream that has been `running_since` must stay open to resuming, whatever the excess.
     """
     was = head
-    spared.end_absences(db, head, math.inf if is_full else now - AWAITED_S)
+    spared.end_absences(db, head, now - AWAITED_S)
     if head.confirmed_at > now + SKEW_S or head.horizon > max(now, head.expired):
         head = head._replace(horizon=0, confirmed=0, confirmed_at=0, cleared=0)  # A faster clock's.
-        spared.end_unconfirmed(db, NEVER)
     # A dead run's whole log is booked: the next run on its disk sends it before it says so.
     accounts = [a for a in awaited(db) if not a.is_dead and a.booked_through > now - AWAITED_S]
     silences = [gap for each in accounts if (gap := each.gap(now))]
@@ -50,7 +45,6 @@ def advance(
     heard = min((gap.since for gap in silences), default=now)
     if heard >= head.confirmed_at:
         confirmed = [each.horizon for each in accounts if each.run.role == "gateway"]
-        spared.end_unconfirmed(db, head.confirmed)
         head = head._replace(
             cleared=max(head.cleared, head.confirmed),
             confirmed=min(head.horizon, now - RESEND_S, *confirmed),
@@ -59,10 +53,7 @@ def advance(
     horizon = max(head.horizon, head.expired, now - RETENTION_S)
     if (latest := heard - RESEND_S) > horizon:
         horizon = max(horizon, min(latest, running_since, _past_the_excess(db, head)))
-    cleared = max(head.cleared, min(horizon, latest)) if is_full else head.cleared
-    if cleared > head.cleared:
-        spared.note_unconfirmed(db, head, cleared)
-    head = head._replace(horizon=horizon, cleared=cleared)
+    head = head._replace(horizon=horizon)
     update(db, **{name: new for name, new in head._asdict().items() if new != getattr(was, name)})
     return horizon
 
@@ -97,7 +88,6 @@ def delete(db: Database, head: Head, most: int) -> bool:
     if needless := spared.needless(db, most - len(oldest)):
         _delete(db, "spared", needless)
         _delete(db, "repeats", needless)
-        update(db)
     return len(oldest) + len(needless) == most
 
 

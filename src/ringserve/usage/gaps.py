@@ -11,13 +11,14 @@ from msgspec.structs import replace
 
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.system.sql import Database
-from ringserve.usage import absent, final, spared
+from ringserve.usage import final, spared
 from ringserve.usage.runs import Account, awaited, make_gap, write_accounts
-from ringserve.usage.tables import DAY_S, LARGEST, Head, update
+from ringserve.usage.tables import DAY_S, LARGEST, Head, promise, update
 
 NO_OUTCOMES = "tokens and results were lost with the gateways' memory, before nodes kept logs"
 CLOCK = "the loader's clock went back, so usage of this time may be dated in another period"
 LOST = "the store was lost or restored, and the nodes' logs may not give all that it had"
+ORPHANS = "requests were resent whose first sending the ledger no longer has, and are not counted"
 DAYS = 10**6
 """A gap's `day` has this added for each earlier gap of its kind on that day."""
 
@@ -35,11 +36,7 @@ def touching(
     """The gaps of a period that has ended, accepted or not."""
     of_runs, lost = [gap for _, gap in behind(db, until)], losses(db)
     found = [*of_runs, *lost, *judged(db, _logged(db, generation), until)]
-    found += absent.accepted(db, until)
-    if db.has_table("usage_orphans"):
-        from ringserve.migrate import exports
-
-        found += exports.left_out(db, generation, since, until)
+    found += _left_out(db, generation, since, until)
     # A log that the lost store had would be billed again, if it came after a later period closed.
     holding = [gap for gap in lost if not gap.accepted]
     holding += (gap for gap in of_runs if gap.since < head.lost_at)
@@ -55,6 +52,19 @@ def _logged(db: Database, generation: int | None) -> Iterator[Gap]:
     for host, cause, day, oldest, newest, since, until in rows:
         if generation is None or oldest <= generation <= newest:
             yield make_gap((host, cause, day, oldest), cause, since, until)
+
+
+def _left_out(db: Database, generation: int | None, start: float, end: float) -> Iterator[Gap]:
+    """The resends that releases up to 0.7.0 did not count."""
+    for day, number, since, until, is_own in db.execute(
+        "SELECT day, generation, MIN(since), MAX(until), MAX(is_own) FROM usage_left_out "
+        "WHERE until >= ? AND since < ? GROUP BY day, generation",
+        (start, end),
+    ):
+        if generation in (None, number):
+            gap = make_gap(("", ORPHANS, day, number), ORPHANS, since, until)
+            # A still earlier ledger left a note only once its gap was accepted.
+            yield from judged(db, [gap], end) if is_own else [replace(gap, accepted=True)]
 
 
 def judged(db: Database, gaps: Iterable[Gap], end: float) -> Iterator[Gap]:
@@ -128,7 +138,7 @@ def rewinds_about(db: Database, since: float | None, until: float | None) -> lis
 
 
 def accept(db: Database, head: Head, name: str, now: float) -> None:
-    update(db)
+    promise(db)
     for account, gap in behind(db, now):
         if gap.id == name:
             listed = {(each.cause, each.since, each.until) for each in losses(db)}

@@ -1,15 +1,11 @@
-"""What is done to the ledger in the store. Every method blocks, and is one transaction.
+"""What is done to the ledger. Every method blocks, and is one transaction on its cache."""
 
-Nothing is cached between transactions, so a commit of unknown outcome, or a loader that was
-replaced while it was paused, cannot make a count wrong.
-"""
-
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 
-from ringserve.protocol.usage import NEVER, Booked, Delay, Gap, Run
+from ringserve.protocol.usage import NEVER, Booked, Gap, Run
 from ringserve.system.sql import Database
-from ringserve.usage import absent, delays, expiry, gaps, rewind, tables
+from ringserve.usage import expiry, gaps, recovery, rewind, spared, tables
 from ringserve.usage.booking import Arrival, Booking
 from ringserve.usage.runs import Account, new_account, read_accounts, write_accounts
 from ringserve.usage.tables import transaction, update
@@ -24,23 +20,18 @@ class Journaled:
     """The name of each one's model, and when it was saved."""
     recovered: float = 0
     """The time of the last recovery."""
-    named: tuple[absent.Node, ...] = ()
-    """The nodes that it named."""
+    named: tuple[recovery.Node, ...] = ()
+    """The role and name of each node that it named."""
 
 
 class Ledger:
     def __init__(self, db: Database) -> None:
         self._db = db
 
-    def open(self, now: float, *, has_a_past: bool) -> float:
-        """Return the horizon. A cluster that has served and has no ledger has lost it."""
-        db = self._db
-        with tables.naming_damage(), db.transaction():
-            is_missing = not db.has_table("usage_ledger")
-            head = tables.lock(db)
-            if is_missing and has_a_past:
-                gaps.note_loss(db, head, now)
-            return expiry.at_start(db, head, now)
+    def open(self, now: float) -> float:
+        """Return the horizon."""
+        with transaction(self._db) as head:
+            return expiry.at_start(self._db, head, now)
 
     def follow_clock(self, now: Callable[[], float]) -> tuple[float, list[Gap]]:
         """Return the latest time that a run is booked through, and the gaps that `status` names.
@@ -51,18 +42,10 @@ class Ledger:
         with transaction(db) as head:
             return rewind.follow(db, head, now()), gaps.rewinds(db) + gaps.open_losses(db)
 
-    def follow_journal(
-        self,
-        journaled: Journaled,
-        now: float,
-        on_disk: Mapping[absent.Node, Sequence[int]] | None = None,
-    ) -> list[int]:
-        """Return the runs that the journal may drop. `on_disk` has each node's last offer."""
+    def follow_journal(self, journaled: Journaled, now: float) -> list[int]:
+        """Return the runs that the journal may drop, once this state is in the log."""
         db = self._db
         with transaction(db) as head:
-            if is_recovery := journaled.recovered not in (0, head.recovered):
-                gaps.note_loss(db, head, now)
-                update(db, recovered=journaled.recovered)
             accounts = read_accounts(db, journaled.runs)
             closed = min(head.closed, now)
             changed = []
@@ -70,24 +53,19 @@ class Ledger:
                 account = accounts.setdefault(number, new_account(number))
                 if self._follow(account, run, closed):
                     changed.append(account)
+            write_accounts(db, changed)
             known = {number for (number,) in db.execute("SELECT generation FROM usage_generations")}
             new = [(n, *facts) for n, facts in journaled.generations.items() if n not in known]
-            if changed or new:
-                write_accounts(db, changed)
-                tables.put_generations(db, head, new)
-                update(db)
-            if is_recovery:
-                absent.stand_in(db, journaled.named, journaled.runs.values(), now)
-            if journaled.named:
-                self._note_returns(on_disk or {}, closed)
-        return [number for number, account in accounts.items() if account.is_settled]
-
-    def _note_returns(self, on_disk: Mapping[absent.Node, Sequence[int]], closed: float) -> None:
-        for name, gap in absent.note_returns(self._db, on_disk):
-            if gap.accepted:
-                gaps.put_loss(self._db, gap)
-            elif closed < gap.until:
-                gaps.add_gap(self._db, name, gap.cause, None, max(gap.since, closed), gap.until)
+            tables.put_generations(db, head, new)
+            is_recovery = journaled.recovered not in (0, head.recovered)
+            if is_recovery or (head.was_missing and journaled.generations):
+                recovery.begin(db, head, journaled.named, now)
+            if is_recovery or head.was_missing:
+                update(db, recovered=journaled.recovered, was_missing=0)
+            if head.lost_at:
+                recovery.note_returns(db)
+            spared.extend_absences(db, head, accounts, now)
+        return [number for number, account in accounts.items() if account.is_finished]
 
     def _follow(self, account: Account, run: Run, closed: float) -> bool:
         earlier = account.gap(closed)
@@ -101,13 +79,10 @@ class Ledger:
             account.sealed = closed
         return True
 
-    def positions(self, runs: Sequence[int], offered: Iterable[Delay] = ()) -> Booked:
-        db = self._db
-        with transaction(db):
-            if delays.add(db, offered):
-                update(db)
-            known, delayed = read_accounts(db, runs), delays.for_nodes(db)
-        return Booked({run: known[run].position if run in known else 0 for run in runs}, delayed)
+    def positions(self, runs: Sequence[int]) -> Booked:
+        with transaction(self._db):
+            known = read_accounts(self._db, runs)
+        return Booked({run: known[run].position if run in known else 0 for run in runs})
 
     def book(self, arrivals: Sequence[Arrival]) -> list[Booked]:
         with transaction(self._db) as head:
@@ -130,12 +105,12 @@ class Ledger:
         with transaction(db):
             db.execute("DELETE FROM usage_limits")
             db.execute("INSERT INTO usage_limits VALUES (?)", (requests,))
-            update(db)
+            tables.promise(db)
 
-    def advance(self, now: float, *, is_full: bool = False, running_since: float = NEVER) -> float:
+    def advance(self, now: float, running_since: float = NEVER) -> float:
         """Move the horizon, and return it."""
         with transaction(self._db) as head:
-            return expiry.advance(self._db, head, now, is_full=is_full, running_since=running_since)
+            return expiry.advance(self._db, head, now, running_since)
 
     def expire(self, most: int = expiry.AT_ONCE) -> bool:
         """Delete some details. Return whether more may go."""

@@ -31,6 +31,7 @@ from pathlib import Path
 import msgspec
 
 from ringserve.protocol.usage import Closed, Entry, Report
+from ringserve.rows import tenant_id
 from ringserve.system import in_place
 from ringserve.system.errors import RingserveError
 
@@ -50,6 +51,8 @@ SEGMENT_NAME = "[0-9]" * 20 + ".segment"
 HARMLESS = {"reserve", "room", "inherit", "leftovers", "map", "read"}
 """What may fail, and be tried again, with nothing lost."""
 LENGTH = struct.Struct("<I")
+OLD_STATE = struct.Struct("<40x?36s")
+"""Before 0.5.0: whether the agent synced its records as it stopped, and its `page_cache_id`."""
 
 
 def page_cache_id(folder: Path) -> bytes:
@@ -175,10 +178,8 @@ class Log:
                     return  # Its records cannot be told from theirs, and it reports their logs.
                 self._identify()
                 if (state := self._folder.with_name("state")).exists():
-                    from ringserve.migrate.usage_logs import run_before_logs
-
                     page_cache = self._disk.page_cache_id(self._folder)
-                    self.unclosed |= run_before_logs(state, self._host, page_cache)
+                    self.unclosed |= _run_before_logs(state, self._host, page_cache)
                 self._unread = others
             errors = []
             for path in list(self._unread):
@@ -425,6 +426,15 @@ class Log:
         for descriptor in filter(None, (self._file, self._lock)):
             os.close(descriptor)
         self._file = self._lock = None
+
+
+def _run_before_logs(state: Path, host: str, page_cache: bytes) -> dict[Path, Closed]:
+    """All that the host had done counts as one run, whose log has a length of 1."""
+    data = state.read_bytes()
+    if len(data) != OLD_STATE.size:
+        return {}
+    is_synced, written_in = OLD_STATE.unpack(data)
+    return {state: Closed(tenant_id(host), 1, is_synced or written_in == page_cache, dead=True)}
 
 
 def _runs_in(folder: Path) -> list[Path]:

@@ -8,7 +8,7 @@
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -32,7 +32,6 @@ from ringserve.protocol.usage import (
     LedgerToNode,
     Offer,
     Trouble,
-    Witness,
 )
 from ringserve.system import clock
 from ringserve.system.worker import Worker
@@ -55,7 +54,7 @@ RESUMED_S = 24 * 3600
 MAX_WAITING = 200_000
 """Deliveries that may wait for a stalled disk. Any more are lost, and the ledger names a gap."""
 REAL_DISK = Disk()
-DECODER = msgspec.msgpack.Decoder(LedgerToNode | Witness)
+DECODER = msgspec.msgpack.Decoder(LedgerToNode)
 
 log = logging.getLogger(__name__)
 
@@ -66,8 +65,6 @@ class Reporter:
         """Gives what a gateway has passed on so far, for each request that is under way."""
         self.heard_horizon: Callable[[float], None] = lambda horizon: None
         """From this call on, a gateway opens no session for a resend born before that time."""
-        self.store_mark: Callable[[int, int], Awaitable[None]] = lambda *mark: asyncio.sleep(0)
-        """See `StateFile.store_mark`."""
         self._identity = identity
         self._scribe = Scribe(state_dir, identity.role, identity.name, identity.incarnation, disk)
         self.streams = Streams(path_of(disk.memory, identity.incarnation))
@@ -236,17 +233,12 @@ class Reporter:
     async def _converse(self, link: Link) -> None:
         replies: asyncio.Queue[Booked] = asyncio.Queue()
         runs = *self._scribe.log.ends, self._identity.incarnation
-        link.send(Offer(runs, self._scribe.delays_file.delays))
+        link.send(Offer(runs))
         self._link = link
         sending = asyncio.create_task(self._send(link, replies))
-        witnessing: set[asyncio.Task[None]] = set()
         try:
             while True:
                 message = await link.receive(DECODER)
-                if isinstance(message, Witness):
-                    witnessing.add(task := asyncio.create_task(self._witness(link, message)))
-                    task.add_done_callback(witnessing.discard)
-                    continue
                 if not isinstance(message, Collect):
                     replies.put_nowait(message)
                     continue
@@ -263,14 +255,7 @@ class Reporter:
             self._asked = 0
             # The next loader's clock may be behind, and this would pass for an answer to it.
             self._writer.begin(partial(setattr, self._scribe, "collected", 0.0))
-            for task in sending, *witnessing:
-                task.cancel()
-
-    async def _witness(self, link: Link, asked: Witness) -> None:
-        await self._writer.call(partial(self._scribe.witness, asked.export))
-        await self._writer.call(partial(self._scribe.delays_file.add, asked.delays))
-        await self.store_mark(asked.term, asked.commits)
-        link.send(asked)
+            sending.cancel()
 
     async def _send(self, link: Link, replies: asyncio.Queue[Booked]) -> NoReturn:
         """One report is under way at a time."""

@@ -32,6 +32,7 @@ def follow(db: Database, head: Head, now: float) -> float:
             run = replace(run, rest=(min(run.rest[0], now), now), revised_at=revised_at)
         account.run = replace(run, since=min(run.since, now))
         account.through, account.sealed = min(account.through, now), min(account.sealed, now)
+        account.doubted_until = min(account.doubted_until, now)
     write_accounts(db, accounts)
     update(db, lost_at=min(head.lost_at, now))
     for table in "gaps", "losses":

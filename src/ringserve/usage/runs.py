@@ -35,13 +35,11 @@ class Account(msgspec.Struct, array_like=True):
     horizon: float = 0
     """A gateway has logged all that it ever will of the requests that were born before this."""
     stands_in: bool = False
-    """See `absent`."""
-    named_at: float = 0
-    """When a recovery last named its node."""
+    """It stands for a node that a recovery named, whose runs were lost with the journal."""
+    doubted_until: float = 0
+    """A recovered journal may be wrong that it had no ring before this time."""
     first_at: float = 0
     """If the journal lacks it, the time of the first work that its log shows."""
-    may_send_more: bool = False
-    """It is known that no later run has yet logged what this one left."""
 
     def note_work(self, at: float = 0) -> None:
         """After a loss of the journal, a run's log is older than the journal's word of it."""
@@ -72,6 +70,12 @@ class Account(msgspec.Struct, array_like=True):
         return self.whole or self.written_off_at > 0
 
     @property
+    def is_finished(self) -> bool:
+        """The journal need not follow it. A written-off host may work until it leaves its rings."""
+        is_in_ring = self.run.role == "agent" and self.run.idle_since == NEVER and not self.is_dead
+        return self.whole or (self.is_settled and not is_in_ring)
+
+    @property
     def booked_through(self) -> float:
         return max(self.run.since, self.through)
 
@@ -84,19 +88,27 @@ class Account(msgspec.Struct, array_like=True):
     def node(self) -> str:
         return f"{'host' if self.run.role == 'agent' else 'gateway'} {self.run.name}"
 
+    @property
+    def _rest(self) -> tuple[float, float]:
+        began, ended = self.run.rest
+        return (max(began, self.doubted_until), ended) if ended > self.doubted_until else (0, 0)
+
     def gap(self, now: float, *, is_replaced: bool = False) -> Gap | None:
         """What may be missing up to `now`."""
         run = self.run
         since = max(self.booked_through, self.sealed)
-        until = min(now, run.idle_since, self.ended_at if self.is_dead else NEVER)
-        rest_began, rest_ended = run.rest
+        idle_since = max(run.idle_since, self.doubted_until)
+        until = min(now, idle_since, self.ended_at if self.is_dead else NEVER)
+        rest_began, rest_ended = self._rest
         if since >= rest_began:
             since = max(since, rest_ended)
         elif now <= rest_ended:
             until = min(until, rest_began)
         if self.is_settled or until <= since:
             return None
-        if self.is_dead or is_replaced:
+        if self.stands_in and self.is_dead:
+            cause = f"{self.node} was stopped during the recovery, or lost power or its disk"
+        elif self.is_dead or is_replaced:
             cause = f"{self.node} lost power or its disk, or could not write its log"
         else:
             cause = f"{self.node} did not report"
@@ -105,7 +117,7 @@ class Account(msgspec.Struct, array_like=True):
 
     def spells(self, gap: Gap) -> list[Gap]:
         """Its gap as it is to be stored. A period may have closed while the run had no ring."""
-        rest_began, rest_ended = self.run.rest
+        rest_began, rest_ended = self._rest
         if gap.since < rest_began and rest_ended < gap.until:
             before = make_gap((gap.id, rest_began), gap.cause, gap.since, rest_began)
             return [before, replace(gap, since=rest_ended)]
@@ -113,7 +125,7 @@ class Account(msgspec.Struct, array_like=True):
 
 
 def new_account(number: int, role: str = "", name: str = "") -> Account:
-    return Account(Run(number, role, name, NEVER), may_send_more=True)
+    return Account(Run(number, role, name, NEVER))
 
 
 def make_gap(key: object, cause: str, since: float, until: float) -> Gap:

@@ -31,13 +31,11 @@ from ringserve.protocol.usage import (
     Closed,
     Delivery,
     Entry,
-    Export,
     Report,
     Rings,
     Trouble,
 )
 from ringserve.usage import record, returns, streams, witness
-from ringserve.usage.delays_file import DelaysFile
 from ringserve.usage.log import HARMLESS, Disk, Log
 from ringserve.usage.record import Label
 from ringserve.usage.record_reader import Ranges, RecordReader
@@ -73,7 +71,6 @@ class Scribe:
         self._run = run
         self._folder = state_dir / "usage"
         self.log = Log(self._folder / "log", name, run, disk)
-        self.delays_file = DelaysFile(self._folder / "delays.json")
         self._memory = disk.memory
         self._spares = Spares(self._folder, disk.fsync)
         self._records: dict[Path, RecordReader] = {}
@@ -213,9 +210,6 @@ class Scribe:
     def serves(self, run: int, name: str, since: float) -> None:
         """Have the ledger await a gateway's run. The one before it may have closed its own log."""
         self._append(Entry(0, gateways=((run, name, since),)))
-
-    def witness(self, export: Export) -> None:
-        self._append(Entry(0, exports=(export,)))
 
     def assigned(self, assignment: Assignment) -> None:
         """Describe each placement that may have rows here, for the ledger to name their hosts."""
@@ -414,7 +408,6 @@ class Scribe:
             reader.close()
 
     def take(self, booked: Booked) -> None:
-        self.delays_file.add(booked.delays)
         self.booked.update(booked.positions)
 
     def report(self) -> Report:

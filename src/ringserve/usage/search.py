@@ -13,15 +13,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import UTC, datetime
 
-import msgspec
-from xxhash import xxh3_64, xxh3_64_intdigest
-
 from ringserve.protocol.control import OWN_TENANT
 from ringserve.protocol.fence import written_name
-from ringserve.protocol.usage import Answer, Export, Gap, Line, Query
+from ringserve.protocol.usage import Answer, Gap, Line, Query
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage import delays, final, gaps
+from ringserve.usage import final, gaps
 from ringserve.usage.accounting import (
     RANKED,
     REPEATED,
@@ -34,6 +31,7 @@ from ringserve.usage.accounting import (
     Request,
     by_stage,
 )
+from ringserve.usage.earlier.exports import OldExport
 from ringserve.usage.runs import make_gap
 from ringserve.usage.tables import (
     DAY_S,
@@ -44,6 +42,7 @@ from ringserve.usage.tables import (
     decode_request,
     decode_ring,
     decode_tenant,
+    promise,
     read_repeats,
     transaction,
     update,
@@ -55,8 +54,6 @@ HOURS_AT_ONCE = 24 * 7
 FOR_EVER = 3600.0 * 2**29
 
 UNSURE = "the loader cannot tell whether its store has lost anything; see `ringserve status`"
-CHANGED = "this was once reported complete with other counts, which the ledger no longer has"
-"""Only in a ledger that was lost. It cannot be accepted."""
 
 _OWN = tenant_id(OWN_TENANT)
 _Group = tuple[int, int, str, int]
@@ -86,7 +83,6 @@ class Search:
         self._gaps: list[Gap] = []
         self._models: dict[int, str] = {}
         self._names_models = True
-        self._hash = xxh3_64()
         self._details_since = FOR_EVER
         """The earliest time that is counted from details, and not from totals."""
 
@@ -103,8 +99,6 @@ class Search:
         self._names_models = query.until is None or query.until > head.upgraded
         older = None
         if head.upgraded and (query.every_gap or not self._names_models):
-            from ringserve.migrate.exports import OldExport
-
             older = OldExport(query)
         for is_page in self._read(is_by_request=is_by_request):
             lines = []
@@ -113,8 +107,6 @@ class Search:
                     sql = "SELECT tenant, name FROM usage_tenants WHERE since < ?"
                     self._names = dict(db.execute(sql, (self._until,)))
                     lines = self._lines()
-                if query.until is not None:
-                    self._hash.update(b"".join(map(msgspec.msgpack.encode, lines)))
                 if older:
                     older.add(lines, self.answer())
             yield lines
@@ -122,16 +114,8 @@ class Search:
             if head.expired and self._details_since <= head.expired:
                 cause = "the requests' details have expired"
                 self._gaps.append(make_gap("expired", cause, 0, head.expired))
-            is_rebuilt = any(gap.cause == gaps.LOST for gap in self._gaps)
-            is_whole = all(gap.accepted for gap in self._gaps)
-            if is_rebuilt and is_whole and final.has_changed(db, self.export()):
-                self._gaps.append(make_gap(self.export(), CHANGED, self._since, self._until))
             if older:
                 self._gaps = older.conclude(db, self._gaps)
-
-    def export(self) -> Export:
-        asked = xxh3_64_intdigest(msgspec.msgpack.encode(self._query))
-        return asked >> 1, self._hash.intdigest() >> 1
 
     def answer(self) -> Answer:
         since = None if self._query.since is None else self._since
@@ -197,13 +181,13 @@ class Search:
         # No gap touches an empty period, so that shows nothing about the time before it.
         if max(since, head.closed) < until and all(gap.accepted for gap in self._gaps):
             update(db, closed=until)
+            promise(db)
             is_closed = query.until is not None
         if query.every_gap:
             self._gaps += gaps.rewinds(db)
         elif listed is None:
             self._gaps += gaps.rewinds_about(db, query.since, query.until)
             if is_closed and self._collected.is_sure and all(gap.accepted for gap in self._gaps):
-                delays.note_export(db, until, head.lost_at)
                 final.keep(db, query, self._gaps)
 
     def _read_range(self) -> Iterator[bool]:
@@ -250,7 +234,7 @@ class Search:
         wanted = {name: value for name, value in filters.items() if value is not None}
         day = "hour / 24" if "day" in by else "0"
         tenant = "tenant" if "tenant" in by else f"CASE WHEN tenant = {_OWN} THEN tenant ELSE 0 END"
-        place = "ring, layer" if "stage" in by else "CAST('' AS TEXT), 0"
+        place = "ring, layer" if "stage" in by else "'', 0"
         with transaction(self._db):
             for *group, ring, layer, measure, amount, damaged in self._db.execute(
                 f"SELECT {day}, {tenant}, generation, {place}, measure, SUM(amount), "

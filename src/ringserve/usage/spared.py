@@ -1,67 +1,64 @@
 """Sets aside the expired details that a written-off run's log may yet speak of.
 
-Accepting a run's gap does not show that it has stopped. So that begins an *absence*: until its log
-has come, or is too old to, the ledger forgets no request. A late fact is then either added to its
-request's details, or is the first of a request.
-
-A full store cannot wait for the gateways to confirm a horizon, so it counts them all as absent
-until they have. It makes room by keeping only the names of completed requests, to which no resend
-can add. Use this inside a `transaction`.
+Accepting a run's gap does not show that it has stopped, so it begins an *absence*. A host can work
+until it has left its rings, and a gateway until its lease ends. Requests born before then keep
+their details until its log has come, or is too old to. A late fact is thus either added to its
+request's details, or is the first of a request. Use this inside a `transaction`.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
+from ringserve.protocol.lease import LEASE_S
 from ringserve.protocol.usage import NEVER, Gap
 from ringserve.system.sql import Database
 from ringserve.usage.runs import Account, read_accounts
-from ringserve.usage.tables import Head, decode_request
+from ringserve.usage.tables import LONG_S, Head, decode_request
 
 Key = tuple[bytes, int]
 """Request and generation."""
-COMPLETED = b""
-"""Stands for the details of a request that has been billed in full."""
-UNCONFIRMED = -1
-"""Stands for the run in a full store's absence."""
 
 
 def note_absence(db: Database, head: Head, account: Account, gap: Gap) -> None:
     if not account.is_dead:  # Otherwise the next run on its disk has sent all that there was.
-        row = account.run.number, math.nextafter(head.expired, math.inf), gap.until
-        db.execute("INSERT INTO usage_absences VALUES (?, ?, ?)", row)
+        since = math.nextafter(head.expired, math.inf)
+        row = account.run.number, since, gap.until, _bound(account, gap.until)
+        db.execute("INSERT INTO usage_absences VALUES (?, ?, ?, ?)", row)
 
 
-def note_unconfirmed(db: Database, head: Head, until: float) -> None:
-    began = min(since(db), math.nextafter(head.expired, math.inf))
-    end_unconfirmed(db, until)
-    db.execute("INSERT INTO usage_absences VALUES (?, ?, ?)", (UNCONFIRMED, began, until))
+def _bound(account: Account, until: float) -> float:
+    """The latest birth of a request that it can touch, if the journal follows it until then."""
+    return until + LONG_S + LEASE_S * (account.run.role == "gateway" or account.stands_in)
 
 
-def end_unconfirmed(db: Database, confirmed: float) -> None:
-    db.execute("DELETE FROM usage_absences WHERE run = ? AND until <= ?", (UNCONFIRMED, confirmed))
+def extend_absences(db: Database, head: Head, journaled: Mapping[int, Account], now: float) -> None:
+    """A run that is still in the journal may be working, though its usage does not come."""
+    for row, run, bound in db.execute("SELECT rowid, run, bound FROM usage_absences"):
+        account = journaled.get(run)
+        if account and account.written_off_at and head.expired < bound:
+            later = _bound(account, min(now, account.run.idle_since))
+            if later > bound + LONG_S:
+                db.execute("UPDATE usage_absences SET bound = ? WHERE rowid = ?", (later, row))
 
 
-def since(db: Database) -> float:
-    """No request that was born from this time on has been forgotten."""
-    return min((row[0] for row in db.execute("SELECT since FROM usage_absences")), default=NEVER)
+def absences(db: Database) -> list[tuple[float, float]]:
+    """No request that was born within one of these spans has been forgotten."""
+    return [(row[0], row[1]) for row in db.execute("SELECT since, bound FROM usage_absences")]
 
 
 def set_aside(db: Database, expiring: dict[Key, float]) -> set[Key]:
     """Each comes with a time after its last fact. Return those that are kept."""
-    needed = since(db)
+    spans, kept = absences(db), []
     sql = "SELECT request, generation, details FROM usage_requests WHERE request"
-    ends = {key: float(end) for key, end in expiring.items() if end >= needed}
-    rows = db.among(sql, (key[0] for key in ends))
-    if db.execute("SELECT DISTINCT run FROM usage_absences") == [(UNCONFIRMED,)]:
-        rows = [(*row[:2], _least(row[2])) for row in rows]
-    kept = [(*row, ends[row[:2]]) for row in rows if row[:2] in ends]
+    for request, generation, details in db.among(sql, (key[0] for key in expiring if spans)):
+        if (end := expiring.get((request, generation))) is not None:
+            known = decode_request(details)
+            born = min(known.born, known.first) if known.claims else 0  # Only gateways know it.
+            if any(since <= end and born <= bound for since, bound in spans):
+                kept.append((request, generation, details, float(end)))
     # Only a resend that outlived its details can be here twice, and it has added to no bill.
     db.insert("usage_spared", "bytea int8 bytea float8", kept, "DO NOTHING")
-    return set(ends)
-
-
-def _least(details: bytes) -> bytes:
-    return COMPLETED if decode_request(details).result(NEVER) == "completed" else details
+    return {row[:2] for row in kept}
 
 
 def read(db: Database, keys: Iterable[Key]) -> dict[Key, bytes]:
@@ -70,7 +67,7 @@ def read(db: Database, keys: Iterable[Key]) -> dict[Key, bytes]:
 
 
 def end_absences(db: Database, head: Head, too_old: float) -> None:
-    rows = db.execute("SELECT run, until FROM usage_absences WHERE run != ?", (UNCONFIRMED,))
+    rows = db.execute("SELECT run, until FROM usage_absences")
     accounts = read_accounts(db, (run for run, _ in rows))
     for run, until in rows:
         account = accounts[run]
@@ -80,5 +77,6 @@ def end_absences(db: Database, head: Head, too_old: float) -> None:
 
 
 def needless(db: Database, most: int) -> list[Key]:
+    since = min((span[0] for span in absences(db)), default=NEVER)
     sql = "SELECT request, generation FROM usage_spared WHERE latest < ? LIMIT ?"
-    return [(row[0], row[1]) for row in db.execute(sql, (since(db), most))]
+    return [(row[0], row[1]) for row in db.execute(sql, (since, most))]

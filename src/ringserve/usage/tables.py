@@ -1,4 +1,7 @@
-"""The ledger's tables, and the transaction in which they are used."""
+"""The ledger's tables, and the transaction in which they are used.
+
+They are a cache of the log. Triggers note each row that changes, for `history` to log.
+"""
 
 from collections.abc import Collection, Iterable, Iterator
 from contextlib import contextmanager
@@ -11,10 +14,8 @@ from ringserve.protocol.plan.schema import Ring
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database, StoreError
 from ringserve.usage.accounting import Attempt, Request
+from ringserve.usage.earlier import details as earlier
 
-VERSION = 9
-SAME_HEAD = 7
-"""The first format that counts its commits."""
 HOUR_S = 3600
 DAY_S = 24 * HOUR_S
 LONG_S = 300
@@ -23,17 +24,14 @@ CACHE_KIB = 64 << 10
 LARGEST = 2**63 - 1
 TIME = "DOUBLE PRECISION"
 STAMP = "t.amount + t.hour + t.generation % 999983 + t.tenant % 999983 + t.layer"
-"""A total's `stamp`, which shows a flipped bit. One that an older release wrote last has none."""
+"""A total's `stamp`, which shows a flipped bit."""
 UNREADABLE = msgspec.DecodeError, ArithmeticError, LookupError, TypeError, ValueError
 """What the use of a damaged row may raise."""
 
 
 class Head(NamedTuple):
-    """The one row of `usage_ledger`. Every transaction locks it."""
+    """The one row of `usage_ledger`."""
 
-    version: int = VERSION
-    commits: int = 0
-    """Counts the transactions that changed anything, for the loader's marks."""
     requests: int = 0
     """How many have details."""
     closed: float = 0
@@ -51,6 +49,8 @@ class Head(NamedTuple):
     """See `expiry` for these four."""
     expired: float = 0
     """Details of requests that were dated up to this time may be gone."""
+    was_missing: int = 0
+    """The store that an upgrade converted had no ledger. That is a loss if it has ever served."""
 
 
 _HEAD = (f"{n} {TIME if kind is float else 'BIGINT'}" for n, kind in Head.__annotations__.items())
@@ -78,17 +78,30 @@ TABLES = {
     "repeats": """request BYTEA, generation BIGINT, session BYTEA, attempt BYTEA,
         PRIMARY KEY (request, generation, session)""",
     # These two are `spared`'s.
-    "absences": f"run BIGINT, since {TIME}, until {TIME}",
+    "absences": f"run BIGINT, since {TIME}, until {TIME}, bound {TIME}",
     "spared": f"""request BYTEA, generation BIGINT, details BYTEA, latest {TIME},
         PRIMARY KEY (request, generation)""",
-    # And these two are `final`'s.
-    "digests": "query BIGINT, lines BIGINT, is_witnessed BIGINT, PRIMARY KEY (query, lines)",
     "final": f"until {TIME}, since {TIME}, scope TEXT, gaps BYTEA, "
     "PRIMARY KEY (until, since, scope)",
-    "delays": f"run BIGINT, since_byte BIGINT, until_byte BIGINT, dated {TIME}, since {TIME}",
     # The operator's limit, if there is one.
     "limits": "requests BIGINT",
+    # Only releases up to 0.7.0 wrote these: exports' digests, resends that they left out, and
+    # doubts about their exports.
+    "exports": "query TEXT, digest BIGINT",
+    "left_out": f"day BIGINT, generation BIGINT, since {TIME}, until {TIME}, is_own BIGINT",
+    "unproven": f"gap TEXT, until {TIME}",
 }
+"""The log's records hold rows of these by position, so any change here is a new format."""
+LOCAL = (
+    "CREATE TABLE usage_changes (name TEXT, id INTEGER)",
+    "CREATE TABLE usage_records (number INTEGER PRIMARY KEY, first INT, digest BLOB, size INT)",
+    "CREATE INDEX usage_requests_began ON usage_requests (began)",
+    "CREATE INDEX usage_requests_long ON usage_requests (latest) WHERE latest IS NOT NULL",
+    "CREATE INDEX usage_spared_latest ON usage_spared (latest)",
+    "CREATE INDEX usage_exports_query ON usage_exports (query)",
+    "CREATE INDEX usage_promises ON usage_changes (id) WHERE name IS NULL",
+)
+"""What is not logged: the rows that changed since the last record, and the records still kept."""
 
 _encode = msgspec.msgpack.Encoder().encode
 _decode_request = msgspec.msgpack.Decoder(Request).decode
@@ -108,20 +121,15 @@ def encode(details: Request | Attempt) -> bytes:
 
 
 def decode_request(data: bytes) -> Request:
-    """Earlier formats are converted as they are read. There are too many to convert at once."""
     if data.startswith(Request.FORMAT):
         return _decode_request(data[1:])
-    from ringserve.migrate import details
-
-    return details.request(data)
+    return earlier.request(data)
 
 
 def decode_repeat(data: bytes, first: float) -> Attempt:
     if data.startswith(Attempt.FORMAT):
         return msgspec.msgpack.decode(data[1:], type=Attempt)
-    from ringserve.migrate import details
-
-    return details.repeat(data, first)
+    return earlier.repeat(data, first)
 
 
 def decode_tenant(tenant: int, name: bytes) -> str:
@@ -148,55 +156,24 @@ def read_repeats(
 
 @contextmanager
 def transaction(db: Database) -> Iterator[Head]:
-    """A transaction that excludes any other loader's. One that changes anything calls `update`."""
     with naming_damage(), db.transaction():
-        yield lock(db)
-
-
-def lock(db: Database) -> Head:
-    """Make the ledger or bring it to the present format, if need be."""
-    if not db.has_table("usage_ledger"):
-        if not db.path and "usage_ledger" in db.tables_seen:
-            _await_restore(db)
-        create(db, Head())
-        db.execute("CREATE INDEX usage_requests_began ON usage_requests (began)")
-        db.execute(
-            "CREATE INDEX usage_requests_long ON usage_requests (latest) WHERE latest IS NOT NULL"
-        )
-    if db.path:
+        if not db.has_table("usage_ledger"):
+            _create(db)
         db.execute(f"PRAGMA cache_size = -{CACHE_KIB}")
-    rows = db.execute("SELECT * FROM usage_ledger" + ("" if db.path else " FOR UPDATE"))
-    if len(rows) != 1:
-        raise DamageError(
-            f"usage_ledger has {len(rows)} rows, as when a dump is restored under a running "
-            "loader; stop the loaders, and restore it again"
-        )
-    if (version := rows[0][0]) > VERSION:
-        raise StoreError(f"the ledger has format {version}, which needs a newer ringserve")
-    if version < VERSION:
-        from ringserve.migrate import ledger
-
-        return ledger.upgrade(db, version)
-    return Head(*rows[0])
+        [row] = db.execute("SELECT * FROM usage_ledger")
+        yield Head(*row)
 
 
 def update(db: Database, **changes: float) -> None:
-    """Count a commit, and change these fields of the `Head`."""
-    fields = "".join(f", {name} = ?" for name in changes)
-    db.execute(f"UPDATE usage_ledger SET commits = commits + 1{fields}", [*changes.values()])
+    """Change these fields of the `Head`."""
+    if changes:
+        fields = ", ".join(f"{name} = ?" for name in changes)
+        db.execute(f"UPDATE usage_ledger SET {fields}", [*changes.values()])
 
 
-def commits(db: Database) -> int:
-    """It changes nothing, so a ledger that is missing or of an earlier format has none."""
-    with db.transaction():
-        rows = db.execute("SELECT * FROM usage_ledger") if db.has_table("usage_ledger") else []
-    return max((row[1] for row in rows if row[0] >= SAME_HEAD), default=0)
-
-
-def _await_restore(db: Database) -> None:
-    """A dump drops the journal's key before these tables, and makes it after their rows."""
-    if not db.execute("SELECT 1 FROM pg_index WHERE indrelid = to_regclass('journal')"):
-        raise StoreError("the ledger's tables have gone; let the restore finish")
+def promise(db: Database) -> None:
+    """Note that this transaction closes a period or accepts a gap. See `history.has_promise`."""
+    db.execute("INSERT INTO usage_changes VALUES (NULL, 0)")
 
 
 @contextmanager
@@ -204,18 +181,21 @@ def naming_damage() -> Iterator[None]:
     try:
         yield
     except UNREADABLE as error:
-        raise DamageError(
-            f"the ledger has a damaged row ({error!r}); restore a backup of it, or remove it, "
-            "and after `ringserve recover` it catches up from the nodes' logs"
-        ) from error
+        raise DamageError(f"the ledger has a damaged row ({error!r})") from error
 
 
-def create(db: Database, head: Head) -> None:
+def _create(db: Database) -> None:
     for name, columns in TABLES.items():
-        if not db.has_table(f"usage_{name}"):
-            db.execute(f"CREATE TABLE usage_{name} ({columns})")
-    db.execute("CREATE INDEX IF NOT EXISTS usage_spared_latest ON usage_spared (latest)")
-    db.execute(f"INSERT INTO usage_ledger VALUES ({', '.join('?' * len(head))})", head)
+        db.execute(f"CREATE TABLE usage_{name} ({columns})")
+    db.execute(f"INSERT INTO usage_ledger VALUES ({', '.join('?' * len(Head()))})", Head())
+    for sql in LOCAL:
+        db.execute(sql)
+    for name in TABLES:
+        for event, row in ("INSERT", "new"), ("UPDATE", "new"), ("DELETE", "old"):
+            db.execute(
+                f"CREATE TRIGGER {name}_{event} AFTER {event} ON usage_{name} "
+                f"BEGIN INSERT INTO usage_changes VALUES ('{name}', {row}.rowid); END"
+            )
 
 
 def find_rings(db: Database, ring_ids: Collection[RingId]) -> dict[RingId, str]:

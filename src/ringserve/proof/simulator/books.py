@@ -1,13 +1,12 @@
 """Real records, logs and scribes in a scratch folder, and the real ledger in memory.
 
-The ledger is lost, or put back from an old copy, at random, and asked at random times. A report
-that calls itself complete must have exactly the rows that have run and the tokens that were sent.
-A period that was complete once must read the same ever after, unless it was not closed in the copy
-that came back. Then it must list that loss.
+At random, the ledger's cache is emptied or put back, every copy of the log is lost, or a report is
+asked for. One that calls itself complete must have exactly the rows that have run and the tokens
+that were sent. A period that was complete once must read the same ever after, unless the log was
+lost and its backup had not closed that period. Then it must list that loss.
 """
 
 import shutil
-import sqlite3
 from collections import Counter
 from dataclasses import dataclass, field
 from functools import partial
@@ -26,6 +25,7 @@ from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.agent import Agent
 from ringserve.proof.simulator.gateway import Gateway
+from ringserve.proof.simulator.ledger_store import InMemory, UsageStream
 from ringserve.proof.simulator.loader import Loader, Store
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.world import EPOCH_S, Process
@@ -33,9 +33,9 @@ from ringserve.protocol.control import Assignment
 from ringserve.protocol.handshake import Hello
 from ringserve.protocol.usage import NEVER, Delivery, Gap, Grouping, Line, Query, Sending
 from ringserve.rows import Table
-from ringserve.system.sql import Database
 from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import LOST
+from ringserve.usage.history import History
 from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.log import Disk
 from ringserve.usage.record import Label, Record
@@ -45,26 +45,12 @@ from ringserve.usage.search import Collected, Search
 from ringserve.usage.streams import Streams, path_of
 
 TICK_S = 0.5
-LEDGER_LOSS_CHANCE = 0.02
-"""At each tick. Half of the losses leave an old copy."""
+LOSS_CHANCE = 0.02
+"""At each tick, of the cache and likewise of the log. Half of the losses leave an old copy."""
+SAVE_CHANCE = 0.3
 ACCEPT_CHANCE = 0.1
 SEGMENT_BYTES = 4096
 GROUPINGS: tuple[tuple[Grouping, ...], ...] = (("stage",), ("day", "tenant"), ("request",))
-
-
-class InMemory(Database):
-    def __init__(self, image: bytes = b"") -> None:
-        super().__init__(Path(), "ledger")
-        self._image = image
-
-    def _open_file(self, path: Path) -> sqlite3.Connection:
-        connection = sqlite3.connect(":memory:", isolation_level=None)
-        if self._image:
-            connection.deserialize(self._image)
-        return connection
-
-    def image(self) -> bytes:
-        return bytes(self._connection.serialize())
 
 
 @dataclass
@@ -100,9 +86,11 @@ class Books:
     _now: float = EPOCH_S
     """On the leading loader's clock."""
     _copy: bytes = b""
+    _stream: UsageStream = field(default_factory=UsageStream)
+    _backup: UsageStream = field(default_factory=UsageStream)
     _has_booked: bool = False
     _lost_at: float = 0
-    """When the ledger was last lost. That stands for the recovery which marks would ask for."""
+    """When the usage stream was last lost. That stands for the recovery which must follow."""
     _final_in_copy: dict[Query, tuple[list[Line], list[Gap]]] = field(default_factory=dict)
     _reopened: dict[Query, list[Line]] = field(default_factory=dict)
     """Exports that a lost ledger made."""
@@ -110,8 +98,6 @@ class Books:
     """Those that have a usage log."""
     _may_lack: bool = False
     """A log is gone that no run is left to speak for."""
-    _written_off: bool = False
-    """A node's gap was accepted. If a power loss had taken those rows, no log has them."""
     _sent: dict[tuple[int, int], Delivery] = field(default_factory=dict)
     """By gateway's run and client."""
 
@@ -223,18 +209,23 @@ class Books:
         scribe.confirm(scribe.log.sync())
 
     def _tick(self) -> None:
-        if self._has_booked and self._random.random() < LEDGER_LOSS_CHANCE:
+        draw, is_old = self._random.random() / LOSS_CHANCE, self._random.random() < 0.5
+        if self._has_booked and draw < 1:
             self._world.reached["ledger lost"] += 1
-            copy = self._random.choice([b"", self._copy])
-            self._db = InMemory(copy)
-            self._has_booked, self._lost_at = False, self._now
-            kept = self._final_in_copy if copy else {}
+            self._stream = UsageStream(self._backup.records if is_old else [])
+            self._lost_at = self._now
+            kept = self._final_in_copy if is_old else {}
             self._reopened |= {q: each[0] for q, each in self._final.items() if q not in kept}
             self._final = dict(kept)
+        if self._has_booked and draw < 2:
+            self._world.reached["ledger rebuilt from the log"] += draw >= 1
+            self._db = self._stream.new_leader(self._copy if is_old else b"")
+            self._has_booked = False
             for run in self._runs.values():
                 run.is_stale = True
-        elif self._has_booked and self._random.random() < LEDGER_LOSS_CHANCE * 5:
+        elif self._has_booked and draw < 7:
             self._copy, self._final_in_copy = self._db.image(), dict(self._final)
+            self._backup = UsageStream(self._stream.records)
         self.tick(ask=self._random.random() < 0.2)
 
     def tick(self, *, ask: bool) -> None:
@@ -274,13 +265,17 @@ class Books:
         state = core.state
         recovered = self._lost_at + sum(each.at for each in state.recoveries[-1:])
         journaled = Journaled(dict(state.runs), runs.generations(state), recovered)
-        core.drop_runs(Ledger(self._db).follow_journal(journaled, self._now))
+        finished = Ledger(self._db).follow_journal(journaled, self._now)
+        has_promise = History(self._db, self._stream.read).has_promise()
+        if has_promise or self._random.random() < SAVE_CHANCE:
+            self._stream.save(self._db)
+            core.drop_runs(finished)
 
     def _report(self, run: _Run) -> None:
         ledger = Ledger(self._db)
         scribe = run.scribe
         if run.is_stale:
-            scribe.take(ledger.positions([*scribe.log.ends, run.number], scribe.delays_file.delays))
+            scribe.take(ledger.positions([*scribe.log.ends, run.number]))
             run.is_stale = False
         while scribe.log.owed(scribe.booked):
             (booked,) = ledger.book([Arrival(run.role, run.name, self._now, scribe.report())])
@@ -302,16 +297,13 @@ class Books:
         world.reached["usage incomplete" if gaps else "usage complete"] += 1
         # Once every log has been read again, a loss of the store has cost nothing.
         is_rebuilt = are_all_back and not self._may_lack and all(g.cause == LOST for g in gaps)
-        if gaps and is_rebuilt and self._written_off and self._boots:
-            self._check_rows(lines, may_lack=True)
-        elif not gaps or is_rebuilt:
+        if not gaps or is_rebuilt:
             world.reached["usage rebuilt from the logs"] += bool(gaps)
             self._check_rows(lines)
             self._check_tokens()
         for gap in gaps:
             if not gap.accepted and self._random.random() < ACCEPT_CHANCE:
                 world.reached["usage gap accepted"] += 1
-                self._written_off |= gap.cause != LOST
                 Ledger(self._db).accept(gap.id, self._now)
         since = self._now - self._random.choice([1, 3, 10, 1000])
         until = self._random.uniform(since, self._now)
@@ -329,7 +321,7 @@ class Books:
                     world.reached["export changed by a loss"] += 1
                     world.require(bool(gaps), f"{query} has changed, and lists no gap")
 
-    def _check_rows(self, lines: list[Line], *, may_lack: bool = False) -> None:
+    def _check_rows(self, lines: list[Line]) -> None:
         report = UsageReport(0, 0, True, msgspec.convert(lines, tuple[StageUsage, ...]))
         every = (replace(each, rows=each.rows + each.repeated_rows) for each in report.stages)
         with_repeats, usage = replace(report, stages=tuple(every)), self.site.usage
@@ -346,8 +338,7 @@ class Books:
                 generation, layer
             )
             self._world.require(
-                booked <= rows
-                and (may_lack or (is_whole and booked >= rows - recomputed[generation])),
+                is_whole and rows - recomputed[generation] <= booked <= rows,
                 f"usage has {booked} of the {rows} rows of generation {generation}, layer {layer}",
             )
         hosts = {(line["generation"], line["host"]) for line in lines if line["rows"]}

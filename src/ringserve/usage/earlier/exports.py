@@ -1,11 +1,11 @@
 """Gives a period that a release up to 0.7.0 closed the gaps with which it was exported.
 
-Those releases left late resends out, and kept a digest of each export. Their tables stay as they
-were, and nothing is added to them. Use it inside a `transaction`.
+Those releases kept a digest of each export, and no list of its gaps.
+Use it inside a `transaction`.
 """
 
 import hashlib
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from itertools import combinations, islice
 
 import msgspec
@@ -15,29 +15,14 @@ from ringserve.protocol.usage import Answer, Gap, Line, Query
 from ringserve.system.sql import Database
 from ringserve.usage.gaps import judged
 from ringserve.usage.runs import make_gap
-from ringserve.usage.search import CHANGED
 
-ORPHANS = "requests were resent whose first sending the ledger no longer has, and are not counted"
+CHANGED = "this was once reported complete with other counts, which the ledger no longer has"
+"""It cannot be accepted."""
 NEW_LEDGER = "the ledger was lost, and the logs have not shown that they reach back to its start"
-RESTORED = "the ledger is a restored backup, and not every gateway has reported since"
 UNPROVEN = "the ledger was lost, and cannot show that it gives what was exported of this time"
 RELISTED = "this was once reported with the same counts and other accepted gaps, which were lost"
 MAX_CHOICES = 5000
 """Of gaps, that are tried in search of those that an export listed."""
-
-
-def left_out(db: Database, generation: int | None, start: float, end: float) -> Iterator[Gap]:
-    for day, number, since, until, is_own in db.execute(
-        "SELECT day, generation, MIN(since), MAX(until), MAX(is_own) FROM ("
-        "SELECT day, generation, since, until, 1 AS is_own FROM usage_orphans UNION ALL "
-        "SELECT day, generation, since, until, 0 FROM usage_left_out) AS resends "
-        "WHERE until >= ? AND since < ? GROUP BY day, generation",
-        (start, end),
-    ):
-        if generation in (None, number):
-            gap = make_gap(("", ORPHANS, day, number), ORPHANS, since, until)
-            # A still earlier ledger left a note only once its gap was accepted.
-            yield from judged(db, [gap], end) if is_own else [replace(gap, accepted=True)]
 
 
 class OldExport:

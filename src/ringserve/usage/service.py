@@ -1,10 +1,9 @@
-"""The ledger's links, and the one thread that uses its store. `ledger_process` runs it.
+"""The leading ledger's links with nodes and operators. `process` runs it.
 
 - A node is heard only once its run is in the journal, so the ledger knows which runs it lacks.
-- The loader hears the ledger's count of commits before anyone hears what was committed.
 - A node's link is not read while its report waits to be booked, so each has one waiting at most.
-- A store that fails may come back as an older copy, so every node is then made to ask again where
-  the ledger stands.
+- Booking runs ahead of the log, since a new leader can ask the nodes again. But nobody hears of a
+  closed period or an accepted gap, and the journal drops no run, until the log has confirmed it.
 """
 
 import asyncio
@@ -13,30 +12,29 @@ import math
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
-from contextlib import nullcontext, suppress
+from contextlib import suppress
 from dataclasses import dataclass
 from functools import partial
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
-from ringserve.loader.backup import send_backup
-from ringserve.loader.ledger_view import LoaderView, Word
-from ringserve.log import reserve
 from ringserve.protocol import usage as wire
 from ringserve.protocol.handshake import LinkError
 from ringserve.protocol.link import Link
 from ringserve.protocol.operator import Problem
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
-from ringserve.system.sql import Database, StoreError
-from ringserve.system.sql_worker import SharedWorker
-from ringserve.usage import final, gaps, tables
+from ringserve.system.sql import StoreError
+from ringserve.usage import gaps
 from ringserve.usage.booking import Arrival
-from ringserve.usage.delays_file import merged
+from ringserve.usage.cache import Cache
+from ringserve.usage.history import MAX_CHANGES, RECORD_CHANGES
 from ringserve.usage.ledger import Journaled, Ledger
+from ringserve.usage.runs import make_gap
 from ringserve.usage.search import UNSURE, Collected, Search
-from ringserve.usage.tables import DamageError
+from ringserve.usage.view import LoaderView, Word
 
 GATHER_S = 0.25
 """Reports wait this long to share a commit, unless a backlog waits or all of them have come."""
@@ -65,9 +63,11 @@ CATCH_UP_S = 60.0
 EXPIRE_AFTER_S = 600.0
 """Nothing expires for this long after a start, so a wrong clock can be set before it costs any."""
 EXPIRE_S = 30.0
-RELIEF_AT_ONCE = 250
-"""The details that go in one transaction on a full disk, whose log must fit in the reserve."""
-RELIEF_ROUNDS = 40
+RECORD_S = 10.0
+"""How often the ledger's changes are logged, if no report asks for that."""
+CONFIRM_S = 15.0
+"""How long a command waits for the log to confirm them."""
+UNCONFIRMED = "the log has not confirmed this yet; see `ringserve status`"
 LINES_AT_ONCE = 250
 """The command takes a message that is slow to arrive for silence, so each is small."""
 CLOCK_OFF_S = 5.0
@@ -86,7 +86,6 @@ class _Node:
     told_at: float = 0
     asked: float = 0
     collected: float = 0
-    witnessed: tuple[int, int] = (0, 0)
     has_backlog: bool = True
     free_since: float = -math.inf
     """When its last message was answered. Until then it can send no other."""
@@ -98,23 +97,18 @@ class _Node:
 
 
 class LedgerService:
-    def __init__(self, database: Database, loader: LoaderView) -> None:
-        self._db = database
+    def __init__(self, cache: Cache, loader: LoaderView) -> None:
+        self._cache = cache
         self._loader = loader
-        self._has_a_past = loader.word.has_a_past
-        self._ledger = Ledger(database)
-        self._worker = SharedWorker(database)
-        self._reserve = database.path and database.path.with_suffix(".reserve")
-        self._is_open = self._stopped = False
+        self._ledger = Ledger(cache.db)
+        self._stopped = False
+        self._opening = asyncio.Lock()
         self._awake_since = clock.now()
         self._expire_at = self._awake_since + EXPIRE_AFTER_S
         self._nodes: dict[int, _Node] = {}
         """By run."""
         self._waiting: list[_Waiting] = []
         self._offers: list[dict[int, int]] = []
-        self._offered_delays: wire.Delays = ()
-        self._on_disk: dict[tuple[str, str], tuple[int, ...]] = {}
-        """The runs that each node last offered."""
         self._answering_offers = asyncio.Lock()
         self._work = asyncio.Event()
         self._hurry = asyncio.Event()
@@ -132,20 +126,20 @@ class LedgerService:
         """The times that come twice, since a loader's clock went back."""
         self._losses: list[wire.Gap] = []
         """Of the store, until they are accepted."""
-        self._unawaited: list[wire.Gap] = []
-        """Those at an operator's last `--accept`, which says that no more nodes are coming."""
-        self._has_relieved = False
-        """Since booking last worked, a small transaction has."""
-        self._damage = ""
-        """What a report has met. Booking may never read that row."""
+        self._finished: list[int] = []
+        """The runs that the journal may drop after the next record."""
+        self._log_now = asyncio.Event()
+        self._next_record = asyncio.Event()
+        """It is set once a record that is drafted from now on has been confirmed."""
+        self._log_problem = ""
         self.problem = ""
         """Why nothing can be booked at present."""
         loader.troubles = lambda: (self.problem, self.problems())
 
     def problems(self) -> list[Problem]:
         problems = []
-        if self._damage and not self.problem:
-            problems.append(Problem("ledger_down", f"{self._damage}; then restart the loader"))
+        if self._log_problem and not self.problem:
+            problems.append(Problem("ledger_down", f"usage cannot be saved: {self._log_problem}"))
         if abs(off_s := time.time() - self._now()) > CLOCK_OFF_S:
             text = (
                 f"the loader's clock has moved by {off_s:.0f} s, and usage is still dated as "
@@ -165,8 +159,6 @@ class LedgerService:
                 "no period of usage can close since the store was lost or restored; once every "
                 f"node is back, run `ringserve usage --accept {gap.id}`"
             )
-            if not self._may_read(self._loader.word):
-                text += "; no log is read until most nodes join, or you accept an absent one's gap"
             problems.append(Problem("usage_gap", text))
         for node in self._nodes.values():
             if node.trouble and node.trouble.kind:
@@ -190,34 +182,64 @@ class LedgerService:
         node.link.send(wire.Collect(node.asked, now, went_back, self._horizon))
 
     async def run(self) -> None:
-        beating = asyncio.create_task(self._show_life())
         try:
-            while True:
-                await _until(self._work, TICK_S)
-                await _until(self._hurry, self._gather_s if self._waiting else 0)
-                try:
-                    await self._book()
-                    await self._expire()
-                except StoreError as error:
-                    if not self.problem:
-                        log.warning("the ledger cannot book usage: %s", error)
-                    self.problem = str(error)
-                    self._share_at = 0
-                    await self._relieve()
-                    await asyncio.sleep(TICK_S)
-                else:
-                    if self.problem:
-                        self._hang_up()
-                    self.problem, self._has_relieved = "", False
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(self._show_life())
+                tasks.create_task(self._keep_logging())
+                await self._keep_booking()
         finally:
             self._stopped = True
-            beating.cancel()
-            self._worker.close()
             self._hang_up()
 
-    async def closed(self) -> None:
-        """After `run`, wait until the store is closed."""
-        await asyncio.to_thread(self._worker.join)
+    async def _keep_booking(self) -> NoReturn:
+        while True:
+            await _until(self._work, TICK_S)
+            await _until(self._hurry, self._gather_s if self._waiting else 0)
+            try:
+                await self._book()
+                await self._expire()
+            except StoreError as error:
+                if not self.problem:
+                    log.warning("the ledger cannot book usage: %s", error)
+                self.problem = str(error)
+                self._share_at = 0
+                await asyncio.sleep(TICK_S)
+            else:
+                self.problem = ""
+
+    async def _keep_logging(self) -> NoReturn:
+        history, call = self._cache.history, self._call
+        while True:
+            await _until(self._log_now, RECORD_S)
+            done, self._next_record, finished = self._next_record, asyncio.Event(), self._finished
+            if draft := await self._insist(partial(call, history.draft)):
+                append = self._loader.append
+                parts = [await self._insist(partial(append, *part)) for part in draft.parts()]
+                self._cache.reader.confirmed = parts[-1].index
+                at = parts[0].index, parts[-1].index, parts[-1].digest
+                await self._insist(partial(call, partial(history.confirm, draft, *at)))
+            self._loader.drop_runs(finished)
+            done.set()
+
+    async def _insist(self, step: Callable[[], Awaitable[T]]) -> T:
+        while True:
+            try:
+                result = await step()
+            except StoreError as error:
+                self._log_problem = str(error)
+                await asyncio.sleep(TICK_S)
+            else:
+                self._log_problem = ""
+                return result
+
+    async def _confirm(self) -> None:
+        """Return once the log has every closed period and accepted gap, or raise `StoreError`."""
+        if await self._call(self._cache.history.has_promise):
+            self._log_now.set()
+            try:
+                await asyncio.wait_for(self._next_record.wait(), CONFIRM_S)
+            except TimeoutError:
+                raise StoreError(UNCONFIRMED) from None
 
     @property
     def _may_expire(self) -> bool:
@@ -236,7 +258,7 @@ class LedgerService:
                 return
 
     def _advance(self, running_since: float) -> float:
-        return self._ledger.advance(self._now(), running_since=running_since)
+        return self._ledger.advance(self._now(), running_since)
 
     def _running_since(self, heard: float = wire.NEVER) -> float:
         """The least that was heard lately. A dead gateway's clients need time to come back."""
@@ -247,20 +269,6 @@ class LedgerService:
         while running[0][0] < running[-1][0] - GONE_S:
             running.popleft()
         return running[0][1]
-
-    async def _relieve(self) -> None:
-        """A ledger is full if booking fails after its reserve has let a small change through."""
-        advance = partial(self._ledger.advance, self._now(), is_full=self._has_relieved)
-        with suppress(StoreError):
-            if self._may_expire:
-                self._horizon = await self._call(advance, lend=True)
-                was_full, self._has_relieved = self._has_relieved, True
-                for _ in range(RELIEF_ROUNDS):
-                    if not await self._call(
-                        partial(self._ledger.expire, RELIEF_AT_ONCE), lend=True
-                    ):
-                        self._expire_at = clock.now() + EXPIRE_S * was_full
-                        break
 
     def _hang_up(self) -> None:
         for node in self._nodes.values():
@@ -308,16 +316,10 @@ class LedgerService:
         if isinstance(message, wire.Trouble):
             node.trouble = message
             return
-        if isinstance(message, wire.Witness):
-            node.witnessed = max(node.witnessed, (message.term, message.commits))
-            return
         node.free_since = math.inf
         if isinstance(message, wire.Offer):
-            self._on_disk[node.name] = message.runs
-            self._offered_delays = merged({*self._offered_delays, *message.delays})
             booked = await self._positions(message.runs)
             self._send_collect(node)  # The ledger is open now, so this one has the horizon.
-            await self._await_delays(node, message.runs)
         elif self._stopped:
             raise LinkError("this loader no longer leads")
         else:
@@ -343,32 +345,6 @@ class LedgerService:
         node.link.send(booked)
         node.free_since = clock.now()
 
-    def _may_read(self, word: Word) -> bool:
-        """After a loss, no log is read until a witness of each export has offered its delays.
-
-        Until `recover`, a restored ledger knows of no loss. But its loader is not sure of it.
-        """
-        is_current = self._shared and self._shared.recovered == self._loader.journaled.recovered
-        if word.sure and is_current and self._losses in ([], self._unawaited):
-            return True
-        # With no backup, only a gateway can tell the recovery how many nodes there are.
-        has_gateway = any(role == "gateway" for role, _ in self._on_disk)
-        has_roster = self._has_a_past or (word.sure and has_gateway)
-        return has_roster and 2 * len(self._on_disk) > word.enrolled
-
-    async def _await_delays(self, node: _Node, runs: tuple[int, ...]) -> None:
-        is_told = False
-        node.free_since = clock.now()  # Or each query would wait for its backlog.
-        while not await self._wait_for(self._may_read):
-            if self._stopped or node not in self._nodes.values():
-                raise LinkError("the ledger has hung up")
-            if not is_told:
-                log.warning("the ledger reads no log of %s %s until most nodes join", *node.name)
-            is_told = True
-        node.free_since = math.inf
-        if self._offered_delays:  # The last offers may not be in the store yet.
-            await self._positions(runs)
-
     async def _positions(self, runs: tuple[int, ...]) -> wire.Booked:
         """All nodes ask at once after a change of leader, so they share transactions."""
         self._offers.append(offer := dict.fromkeys(runs, -1))
@@ -376,49 +352,35 @@ class LedgerService:
             if -1 in offer.values():
                 offers, self._offers = [offer, *self._offers], []
                 wanted = [run for each in offers for run in each]
-                found = await self._call(
-                    partial(self._ledger.positions, wanted, self._offered_delays)
-                )
+                found = await self._call(partial(self._ledger.positions, wanted))
                 for each in offers:
                     each.update({run: found.positions[run] for run in each})
         return wire.Booked(offer)
 
-    async def _call(self, work: Callable[[], T], *, lend: bool = False) -> T:
+    async def _call(self, work: Callable[[], T]) -> T:
+        """The first call waits while the cache catches up with the log."""
+        if self._horizon is None:
+            async with self._opening:
+                await self._open()
         if self._stopped:
             raise LinkError("this loader no longer leads")
-        loop = asyncio.get_running_loop()
+        return await self._cache.call(work)
 
-        def count() -> None:
-            loop.call_soon_threadsafe(self._loader.counted, tables.commits(self._db))
-
-        def job() -> T:
-            room = lend and self._reserve and reserve.lending(self._reserve, reserve.RESERVE_BYTES)
-            with room or nullcontext():
-                return self._open_and(work, count)
-
-        result = await self._worker.call(job)
-        await self._loader.ask()
-        return result
-
-    def _open_and(self, work: Callable[[], T], count: Callable[[], object]) -> T:
-        """After an error the store may be another copy, so it is opened again."""
-        is_open, self._is_open = self._is_open, False
-        if not is_open:
-            count()
-        if self._horizon is None:
-            self._horizon = self._ledger.open(self._now(), has_a_past=self._has_a_past)
-            if self._reserve:
-                reserve.refill(self._reserve)
-        result = work()
-        count()
-        self._is_open = True
-        return result
+    async def _open(self) -> None:
+        if self._horizon is None and not self._stopped:
+            if not await self._wait_for(lambda word: not word.is_appending):
+                raise StoreError("the log has yet to confirm the last ledger's records")
+            self._cache.reader.confirmed = self._loader.word.confirmed
+            await self._cache.catch_up()
+            self._horizon = await self._cache.call(partial(self._ledger.open, self._now()))
 
     async def _share(self) -> None:
         await self._loader.ask()
         journaled = self._loader.journaled
-        follow = partial(self._ledger.follow_journal, journaled, self._now(), dict(self._on_disk))
-        self._loader.drop_runs(await self._call(follow))
+        finished = await self._call(partial(self._ledger.follow_journal, journaled, self._now()))
+        if not set(finished) <= set(self._finished):  # Their nodes may never start again.
+            self._log_now.set()
+        self._finished = finished
         self._latest, found = await self._call(partial(self._ledger.follow_clock, self._now))
         self._rewinds = [gap for gap in found if gap.cause == gaps.CLOCK]
         self._losses = [gap for gap in found if gap.cause != gaps.CLOCK]
@@ -429,6 +391,11 @@ class LedgerService:
         await self._loader.ask()
         if self._shared is not self._loader.journaled or clock.now() >= self._share_at:
             await self._share()
+        unlogged = await self._call(self._cache.history.unlogged)
+        if unlogged >= RECORD_CHANGES:
+            self._log_now.set()
+        if unlogged >= MAX_CHANGES:
+            raise StoreError("it waits for the log to confirm what it has booked")
         began = clock.now()
         self._hurry.clear()
         awaits_answers = any(
@@ -462,8 +429,6 @@ class LedgerService:
         except LinkError:
             raise
         except RingserveError as error:
-            if isinstance(error, DamageError):
-                self._damage = str(error)
             link.send(wire.Unanswerable(f"the store cannot do that: {error}"))
         finally:
             work.cancel()
@@ -473,32 +438,33 @@ class LedgerService:
     ) -> Awaitable[wire.Answer | None]:
         match message:
             case wire.Keep(requests):
-                return self._call(partial(self._ledger.keep, requests), lend=bool(self.problem))
+                return self._keep(requests)
             case wire.Accept(gap):
                 return self._accept(gap)
-            case wire.Backup():
-                return send_backup(link, self._db.path)
             case _:
                 return self._search(link, message)
+
+    async def _keep(self, requests: int) -> None:
+        await self._call(partial(self._ledger.keep, requests))
+        await self._confirm()
 
     async def _accept(self, gap: str) -> None:
         if not await self._wait_for(lambda word: word.sure):
             raise StoreError(UNSURE)
         await self._share()
-        reads_first = not self._may_read(self._loader.word)
-        self._unawaited = self._losses
         # What is read after a period has closed is dated too late.
-        reads_first |= any(gap == each.id for each in self._losses)
+        reads_first = any(gap == each.id for each in self._losses)
         if reads_first and not await self._wait_for(
             lambda _: not any(node.has_backlog for node in self._nodes.values())
         ):
             raise StoreError("it is still reading the nodes' logs; accept this gap afterwards")
         await self._call(partial(self._ledger.accept, gap, self._now()))
+        await self._confirm()
         await self._share()
 
     async def _search(self, link: Link, query: wire.Query) -> wire.Answer:
         collected = await self._collect(query.until)
-        search = Search(self._db, query, collected)
+        search = Search(self._cache.db, query, collected)
         steps = search.steps()
         while (lines := await self._call(lambda: next(steps, None))) is not None:
             for at in range(0, len(lines), LINES_AT_ONCE):
@@ -508,47 +474,14 @@ class LedgerService:
                 except TimeoutError:
                     raise LinkError("the command has stopped reading") from None
         answer = search.answer()
-        if collected.is_sure:  # Otherwise no period closes.
-            commits = await self._announce()
-            if query.until is not None and all(gap.accepted for gap in answer.gaps):
-                mark = self._loader.word.term, commits
-                await self._await_witnesses(mark, search.export(), final.period_of(query))
+        try:
+            # Safeguard: a final period is confirmed before it is reported
+            await self._confirm()
+        except StoreError:
+            doubt = make_gap("unconfirmed", UNCONFIRMED, 0, collected.through)
+            unaccepted = (replace(gap, accepted=False) for gap in answer.gaps)
+            return replace(answer, gaps=[*unaccepted, doubt])
         return answer
-
-    async def _await_witnesses(
-        self, mark: tuple[int, int], export: wire.Export, period: wire.Export
-    ) -> None:
-        is_repeat = await self._call(partial(final.is_witnessed, self._db, export))
-        is_final = await self._call(partial(final.is_witnessed, self._db, period))
-        delayed = (await self._call(partial(self._ledger.positions, ()))).delays
-        asked: set[_Node] = set()
-
-        def is_stored(word: Word) -> bool:
-            for node in set(self._nodes.values()) - asked:
-                node.link.send(wire.Witness(*mark, export, delayed))
-                asked.add(node)
-            stored = {node.name for node in asked if node.witnessed >= mark}
-            # Half have a final period's mark already, so a new hash needs only those in touch.
-            needed = min(word.witnesses, len(self._nodes)) if is_final else word.witnesses
-            return is_repeat or len(stored) >= needed
-
-        if not await self._wait_for(is_stored):
-            raise StoreError(
-                "too few nodes can note that this is final, which takes half of them; see "
-                "`ringserve status`, and start those that are off, or `unload` and `forget` them"
-            )
-        if not is_repeat and self._loader.word.witnesses:
-            with suppress(StoreError):  # Then a repeat waits for the nodes again.
-                await self._call(partial(final.note_witnessed, self._db, export, period))
-
-    async def _announce(self) -> int:
-        """Otherwise a ledger from before a period closed could be put back with no halt."""
-        loader = self._loader
-        commits = await loader.announce()
-        await self._wait_for(lambda word: word.announced >= commits or not word.sure)
-        if loader.word.announced < commits:
-            raise StoreError("it cannot tell the nodes of this report; see `ringserve status`")
-        return commits
 
     async def _is_sure(self, through: float) -> bool:
         """Whether the journal has every run that began before that time, and has lost nothing."""

@@ -8,15 +8,12 @@ import pytest
 
 from ringserve.cli import usage
 from ringserve.protocol.usage import Answer, Query
-from tests.known.marks import given, known
 
 
-@known("a name that already looks escaped is written as it is")
 @pytest.mark.parametrize("names", [("=1+1", "'=1+1"), ("a\N{NO-BREAK SPACE}b", r"a\xa0b")])
 def test_two_tenants_never_share_a_name_in_csv(capsys, names):
     query = Query(("tenant",))
     lines = [dict.fromkeys(usage._columns(query.by), 1) | {"tenant": name} for name in names]
     usage._report(Namespace(csv=True, json=False, require_complete=False), query, lines, Answer())
     written = [row["tenant"] for row in csv.DictReader(io.StringIO(capsys.readouterr().out))]
-    given(len(written) == 2)
-    assert written[0] != written[1]
+    assert len(set(written)) == len(written) == 2

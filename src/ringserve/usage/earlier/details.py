@@ -5,9 +5,9 @@ from typing import Any, ClassVar, NamedTuple
 
 import msgspec
 
-from ringserve.migrate.outcomes import Outcome, Outcomes
 from ringserve.protocol.usage import NEVER
 from ringserve.usage.accounting import RANKED, Attempt, Claim, Counts, Request, claim_of
+from ringserve.usage.earlier.outcomes import Outcome, Outcomes
 
 
 class Orphan(msgspec.Struct, array_like=True, gc=False):

@@ -1,26 +1,20 @@
-"""Reads usage logs of format 1, which 0.5.0 wrote, and what nodes kept before they had logs."""
+"""Reads usage logs of format 1, which 0.5.0 wrote."""
 
-import struct
 from collections import defaultdict
 from collections.abc import Callable
-from pathlib import Path
 from typing import Any
 
 import msgspec
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from ringserve.migrate.details import Earlier
-from ringserve.migrate.outcomes import Outcome, Outcomes
 from ringserve.protocol.usage import RANGE, Closed, Entry, Part, Rings
-from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
 from ringserve.usage.accounting import Request
+from ringserve.usage.earlier.details import Earlier
+from ringserve.usage.earlier.outcomes import Outcome, Outcomes
 from ringserve.usage.gaps import NO_OUTCOMES, add_gap
 from ringserve.usage.tables import decode_ring
-
-STATE = struct.Struct("<40x?36s")
-"""Whether the agent synced its records as it stopped, and its `page_cache_id`."""
 
 
 class StoredEntry(msgspec.Struct, array_like=True):
@@ -87,12 +81,3 @@ class OldEntries:
         earlier.outcomes = earlier.outcomes or Outcomes()
         earlier.outcomes.learn(self._outcomes.pop(key))
         return earlier
-
-
-def run_before_logs(state: Path, host: str, page_cache: bytes) -> dict[Path, Closed]:
-    """All that the host had done counts as one run, whose log has a length of 1."""
-    data = state.read_bytes()
-    if len(data) != STATE.size:
-        return {}
-    is_synced, written_in = STATE.unpack(data)
-    return {state: Closed(tenant_id(host), 1, is_synced or written_in == page_cache, dead=True)}

@@ -1,7 +1,8 @@
 """The ledger's own process, so that booking shares no interpreter with the loader's decisions.
 
-A loader forks it, hands it every connection for usage, and tells it when to lead. It ends with the
-loader, which starts another if it dies first. So to an operator they are one node.
+A loader forks it, hands it every connection for usage, and tells it when to lead. Otherwise it
+follows the log. It ends with the loader, which starts another if it dies first or loses its cache.
+So to an operator they are one node.
 """
 
 import asyncio
@@ -11,8 +12,8 @@ import signal
 import socket
 import subprocess
 import sys
-from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -20,16 +21,16 @@ from msgspec import Struct
 from msgspec.msgpack import Decoder, encode
 from setproctitle import setproctitle
 
-from ringserve.loader.core import Loader
-from ringserve.loader.ledger_view import Answers, LoaderView, News, Word
-from ringserve.loader.usage_service import LedgerService
-from ringserve.loader.waiting_room import WaitingRoom
+from ringserve.log.reader import Reader
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Hello, Identity, LinkError
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.node import run_node
+from ringserve.protocol.waiting_room import WaitingRoom
 from ringserve.system.linux import die_with
-from ringserve.system.sql import PATIENT_MS, Database, FileGoneError
+from ringserve.usage.cache import Cache
+from ringserve.usage.service import LedgerService
+from ringserve.usage.view import Append, Appended, Leader, LoaderView, News, Word
 
 CLOSE_S = 1.0
 """How long a loader that stops gives its ledger to close its store."""
@@ -51,42 +52,43 @@ class Turn(Struct, frozen=True, tag=True):
 
 
 class _Heir(Struct, frozen=True):
-    """What a process that was not forked must be told. A URL may hold a password."""
+    """What a process that was not forked must be told."""
 
     parent: int
     cluster: bytes
     name: str
     incarnation: int
-    url: str
-    folder: bytes
+    state_dir: bytes
     channel: int
     door: int
 
 
-_FROM_LOADER = Decoder(Turn | Word)
-_FROM_LEDGER = Decoder(tuple[int, News | str])
-"""A turn's number, with its news or with the reason that it cannot go on."""
+_LOCATION = Decoder(tuple[str, bytes])
+"""The loader's first message: the URL or the folder of its copy of the log."""
+_FROM_LOADER = Decoder(Turn | Word | Appended)
+_FROM_LEDGER = Decoder(tuple[int, News | Append])
+"""Each comes after its turn's number."""
 
 
 class LedgerProcess:
     """The loader's end. Making one forks, so do that before any thread starts."""
 
-    def __init__(self, identity: Identity, location: str | Path) -> None:
-        self._identity, self._location = identity, location
+    def __init__(self, identity: Identity, state_dir: Path) -> None:
+        self._identity, self._state_dir = identity, state_dir
         self._heir: subprocess.Popen[bytes] | None = None
         channel, door = self._make_sockets()
         parent, self._pid = os.getpid(), os.fork()
         if not self._pid:
             self._channel.close()
-            _main(parent, identity, location, channel, _Door(fileno=door.detach()))
+            ledger = _Ledger(identity, state_dir)
+            _main(parent, ledger, channel, _Door(fileno=door.detach()))
         channel.close()
         door.close()
         self._callers: asyncio.Queue[socket.socket] = asyncio.Queue(MAX_CALLERS)
         self._link: Link | None = None
-        self._answers: Answers | None = None
+        self._leader: Leader | None = None
         self._turn = Turn(0, "is waiting for its store")
         self._silent_s = 0
-        self._gone: asyncio.Queue[str] = asyncio.Queue()
 
     def _make_sockets(self) -> tuple[socket.socket, socket.socket]:
         """Return the ledger's ends."""
@@ -97,41 +99,35 @@ class LedgerProcess:
     def take(self, caller: socket.socket) -> None:
         caller.close() if self._callers.full() else self._callers.put_nowait(caller)
 
-    def follow(self, core: Loader | None, excuse: str) -> None:
-        if self._answers and self._answers.core is core:
-            return
-        self._answers = Answers(core) if core else None
-        self._gone = asyncio.Queue()
-        first = self._answers.to(News()) if self._answers else None
-        self._turn = Turn(self._turn.number + 1, excuse, first)
+    def follow(self, leader: Leader | None, excuse: str) -> None:
+        if not leader or leader is not self._leader:
+            self._begin_turn(leader, excuse)
+
+    def _begin_turn(self, leader: Leader | None, excuse: str) -> None:
+        self._leader = leader
+        self._turn = Turn(self._turn.number + 1, excuse, leader.first_word() if leader else None)
         if self._link:
             self._link.send(self._turn)
 
-    async def watch_file(self) -> NoReturn:
-        """Raise once this lead's ledger has lost its file, so that the lead begins again."""
-        raise FileGoneError(await self._gone.get())
-
-    async def run(self) -> NoReturn:
+    async def run(self, location: str | Path) -> NoReturn:
+        """`location` is that of the loader's copy of the log."""
         while True:
-            await self._converse()
+            await self._converse(location)
             log.error("the ledger's process has ended, so another starts")
-            if self._answers:
-                self._answers.core.ledger_problem = "its process has ended, and is starting again"
+            if self._leader:
+                self._leader.note_problem("its process has ended, and is starting again")
             await asyncio.sleep(RESTART_S)
             self._start_heir()
-            answers, self._answers = self._answers, None
-            self.follow(answers.core if answers else None, self._turn.excuse)
+            self._begin_turn(self._leader, self._turn.excuse)
 
     def _start_heir(self) -> None:
         """A fresh interpreter, since the loader has threads by now."""
         self._channel.close()
         self._door.close()
         channel, door = self._make_sockets()
-        who, at, ends = self._identity, self._location, (channel.fileno(), door.fileno())
-        store = (at, b"") if isinstance(at, str) else ("", bytes(at))
-        told = _Heir(
-            os.getpid(), bytes(who.cluster.folder), who.name, who.incarnation, *store, *ends
-        )
+        who, ends = self._identity, (channel.fileno(), door.fileno())
+        named = os.getpid(), bytes(who.cluster.folder), who.name, who.incarnation
+        told = _Heir(*named, bytes(self._state_dir), *ends)
         argv = [sys.executable, "-P", "-m", __name__]
         with channel, door:
             self._heir = subprocess.Popen(argv, stdin=subprocess.PIPE, pass_fds=ends)
@@ -140,9 +136,10 @@ class LedgerProcess:
         with suppress(BrokenPipeError), self._heir.stdin as pipe:
             pipe.write(encode(told))
 
-    async def _converse(self) -> None:
+    async def _converse(self, location: str | Path) -> None:
         """Return once the process has ended."""
         link = self._link = Link(*await asyncio.open_connection(sock=self._channel.dup()))
+        link.send((location, b"") if isinstance(location, str) else ("", bytes(location)))
         link.send(self._turn)
         passing = asyncio.create_task(self._pass_callers())
         watching = asyncio.create_task(self._watch())
@@ -150,12 +147,12 @@ class LedgerProcess:
             while True:
                 turn, news = await link.receive(_FROM_LEDGER)
                 self._silent_s = 0
-                if not self._answers or turn != self._turn.number:
+                if not self._leader or turn != self._turn.number:
                     continue
-                if isinstance(news, str):
-                    self._gone.put_nowait(news)
+                if isinstance(news, Append):
+                    self._leader.append(news, partial(self._tell, turn))
                 else:
-                    link.send(self._answers.to(news))
+                    link.send(self._leader.to(news))
         except LinkError:
             os.kill(self._pid, signal.SIGKILL)  # Or it could keep its file from the next one.
         finally:
@@ -169,6 +166,10 @@ class LedgerProcess:
                     while not self._has_ended():
                         await asyncio.sleep(0.005)
 
+    def _tell(self, turn: int, appended: Appended) -> None:
+        if self._link and turn == self._turn.number:
+            self._link.send(appended)
+
     def _has_ended(self) -> bool:
         if self._heir:
             return self._heir.poll() is not None
@@ -178,9 +179,9 @@ class LedgerProcess:
         """This counts its own sleeps, so that a pause of the loader is not the ledger's silence."""
         while True:
             await asyncio.sleep(1)
-            self._silent_s = self._silent_s + 1 if self._answers else 0
-            if self._answers and self._silent_s >= SILENT_S:
-                self._answers.core.ledger_problem = (
+            self._silent_s = self._silent_s + 1 if self._leader else 0
+            if self._leader and self._silent_s >= SILENT_S:
+                self._leader.note_problem(
                     f"its process (pid {self._pid}) has been silent for {self._silent_s} s; "
                     "restart the loader"
                 )
@@ -193,7 +194,7 @@ class LedgerProcess:
                     await asyncio.sleep(0.01)
 
     def _has_passed(self, caller: socket.socket) -> bool:
-        if self._answers and self._answers.core.listening:
+        if self._leader and self._leader.is_listening():
             return False  # The handshakes for control go first, since commands wait for those.
         with suppress(BlockingIOError):
             return bool(socket.send_fds(self._door, [b"+"], [caller.fileno()]))
@@ -210,30 +211,14 @@ class _Door(socket.socket):
         return socket.socket(fileno=descriptors[0]), None
 
 
-def service_on(location: str | Path, view: LoaderView) -> LedgerService:
-    return LedgerService(Database(location, "ledger", PATIENT_MS), view)
-
-
 class _Spell:
     """One spell of the loader's lead. It ends with all its links."""
 
-    def __init__(
-        self,
-        location: str | Path,
-        view: LoaderView,
-        tasks: asyncio.TaskGroup,
-        gone: Callable[[str], None],
-    ) -> None:
+    def __init__(self, cache: Cache, view: LoaderView, tasks: asyncio.TaskGroup) -> None:
         self.view = view
-        self.service = service_on(location, view)
-        self._running = tasks.create_task(self._run(gone))
+        self.service = LedgerService(cache, view)
+        self._running = tasks.create_task(self.service.run())
         self._links: set[Link] = set()
-
-    async def _run(self, gone: Callable[[str], None]) -> None:
-        try:
-            await self.service.run()
-        except FileGoneError as error:
-            gone(str(error))
 
     async def converse(self, link: Link) -> None:
         self._links.add(link)
@@ -255,60 +240,68 @@ class _Spell:
 
 
 class _Ledger:
-    def __init__(self, identity: Identity, location: str | Path) -> None:
-        self._identity, self._location = identity, location
+    def __init__(self, identity: Identity, state_dir: Path) -> None:
+        self.identity, self._state_dir = identity, state_dir
         self._spell: _Spell | None = None
+        self._following: asyncio.Task[NoReturn] | None = None
         self._excuse = "is starting"
 
     async def run(self, channel: socket.socket, door: _Door) -> NoReturn:
         loader, room = Link(*await asyncio.open_connection(sock=channel)), WaitingRoom()
-        links = serve(self._identity, door, self._converse, objection=self._object, hold=room.hold)
+        links = serve(self.identity, door, self._converse, objection=self._object, hold=room.hold)
+        url, folder = await loader.receive(_LOCATION)
+        reader = Reader.beside_loader(url or Path(os.fsdecode(folder)), self.identity.cluster.id)
+        cache = Cache(self._state_dir, reader)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(links)
+            tasks.create_task(cache.is_lost.wait()).add_done_callback(lambda _: loader.abort())
             with suppress(LinkError):
                 while True:
                     said = await loader.receive(_FROM_LOADER)
                     if isinstance(said, Turn):
-                        await self._take_turn(said, loader, tasks)
+                        await self._end_turn()
+                        self._begin_turn(said, cache, loader, tasks)
                         room.follow(leads=bool(self._spell))
+                        await asyncio.sleep(0)  # A task that never began would clean nothing up.
                     elif self._spell:
                         self._spell.view.hear(said)
-            if self._spell:
-                await self._spell.end()
-                await self._spell.service.closed()
+            await self._end_turn()
+            await cache.close()
             logging.shutdown()
             os._exit(0)
 
-    async def _take_turn(self, turn: Turn, loader: Link, tasks: asyncio.TaskGroup) -> None:
-        ended, self._spell, self._excuse = self._spell, None, turn.excuse
+    async def _end_turn(self) -> None:
+        if self._following:
+            self._following.cancel()
+        ended, self._spell = self._spell, None
         if ended:
             await ended.end()
 
-        def tell(news: News | str) -> None:
-            loader.send((turn.number, news))
-
+    def _begin_turn(self, turn: Turn, cache: Cache, loader: Link, tasks: asyncio.TaskGroup) -> None:
+        self._excuse = turn.excuse
         if turn.first:
-            self._spell = _Spell(self._location, LoaderView(turn.first, tell), tasks, tell)
-            await asyncio.sleep(0)  # A task that is cancelled before it begins cleans nothing up.
+            view = LoaderView(turn.first, lambda news: loader.send((turn.number, news)))
+            self._spell = _Spell(cache, view, tasks)
+        else:
+            cache.reader.confirmed = 0  # The next log may be another.
+            self._following = tasks.create_task(cache.follow())
 
     def _object(self, hello: Hello) -> str | None:
         if hello.purpose != "usage":
             return "this connection is for usage"
-        return None if self._spell else f"loader {self._identity.name} {self._excuse}"
+        return None if self._spell else f"loader {self.identity.name} {self._excuse}"
 
     async def _converse(self, link: Link) -> None:
         if self._spell:
             await self._spell.converse(link)
 
 
-def _main(
-    parent: int, identity: Identity, location: str | Path, channel: socket.socket, door: _Door
-) -> NoReturn:
+def _main(parent: int, ledger: _Ledger, channel: socket.socket, door: _Door) -> NoReturn:
     try:
         die_with(parent)
         setproctitle("ringserve ledger")
         # A signal to stop is for the loader, whose nodes may still be sending their last usage.
-        run_node(identity, lambda stop: _Ledger(identity, location).run(channel, door))
+        run_node(ledger.identity, lambda stop: ledger.run(channel, door))
     except Exception:
         log.exception("the ledger's process has failed")
     finally:
@@ -321,7 +314,7 @@ def _main_of_heir() -> NoReturn:
     cluster = Cluster(Path(os.fsdecode(told.cluster)))
     identity = Identity(cluster, "loader", told.name, told.incarnation)
     ends = socket.socket(fileno=told.channel), _Door(fileno=told.door)
-    _main(told.parent, identity, told.url or Path(os.fsdecode(told.folder)), *ends)
+    _main(told.parent, _Ledger(identity, Path(os.fsdecode(told.state_dir))), *ends)
 
 
 if __name__ == "__main__":

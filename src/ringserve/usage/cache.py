@@ -1,0 +1,74 @@
+"""A loader's file of the ledger, and the one thread that uses it."""
+
+import asyncio
+import logging
+import sqlite3
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import NoReturn, TypeVar
+
+from ringserve.log.reader import Reader
+from ringserve.system.sql import Database, FileGoneError, StoreError
+from ringserve.system.sql_worker import SharedWorker
+from ringserve.usage.history import History
+from ringserve.usage.tables import DamageError
+
+NAME = "usage"
+FOLLOW_S = 1.0
+
+T = TypeVar("T")
+log = logging.getLogger(__name__)
+
+
+class CacheLostError(StoreError):
+    """The file was damaged or deleted. A new `Cache` rebuilds it from the log."""
+
+
+class Cache:
+    def __init__(self, folder: Path, reader: Reader) -> None:
+        self.db = Database(folder, NAME)
+        self.reader = reader
+        self.history = History(self.db, partial(reader.read_blocking, "usage"))
+        self.is_lost = asyncio.Event()
+        self._folder = folder
+        self._worker = SharedWorker(self.db)
+        self._loss = ""
+
+    async def call(self, job: Callable[[], T]) -> T:
+        try:
+            return await self._worker.call(partial(self._run, job))
+        except CacheLostError:
+            self.is_lost.set()
+            raise
+
+    def _run(self, job: Callable[[], T]) -> T:
+        if not self._loss:
+            try:
+                return job()
+            except (StoreError, FileGoneError) as error:
+                is_malformed = type(error.__cause__) is sqlite3.DatabaseError
+                if not (is_malformed or isinstance(error, DamageError | FileGoneError)):
+                    raise
+                self._loss = f"{error}, so the ledger is being rebuilt from the log"
+                log.error("%s", self._loss)
+                self.db.close()
+                for path in self._folder.glob(f"{NAME}.sqlite*"):
+                    path.unlink()
+        raise CacheLostError(self._loss)
+
+    async def catch_up(self, *, leads: bool = True) -> None:
+        while await self.call(partial(self.history.follow, leads=leads)):
+            pass
+
+    async def follow(self) -> NoReturn:
+        """For a loader that does not lead, so that its takeover is quick."""
+        while True:
+            with suppress(StoreError):  # It is tried again, and named once this loader leads.
+                await self.catch_up(leads=False)
+            await asyncio.sleep(FOLLOW_S)
+
+    async def close(self) -> None:
+        self._worker.close()
+        await asyncio.to_thread(self._worker.join)
