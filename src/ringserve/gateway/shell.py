@@ -47,6 +47,7 @@ from ringserve.gateway.trials import trial_prompt
 from ringserve.gateway.web.connection import Connection
 from ringserve.gateway.web.listener import Listener
 from ringserve.gateway.web.output import Flusher
+from ringserve.log.holder import Holder
 from ringserve.protocol.control import (
     SILENT_S,
     Assignment,
@@ -148,6 +149,7 @@ class Shell:
             settings.access_log.add,
         )
         self._keeper = KeyKeeper(settings.key_log)
+        self._holder = Holder(identity, settings.state_dir)
         self._loader: Link | None = None
         self._assigned = asyncio.Event()
         self._heads: dict[str, Link] = {}
@@ -174,6 +176,7 @@ class Shell:
         self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
         self._start(self._keeper.run(self._from_loader))
         self._start(self._reporter.run())
+        self._start(self._holder.run())
         self._start(settings.courier.run())
         self._start(self._site.parse_pool.run())
         self._start(self._keep_time())
@@ -227,7 +230,7 @@ class Shell:
         self._act()
         self._site.leave()
         self._loader = None
-        await self._reporter.flush()
+        await asyncio.gather(self._reporter.flush(), self._holder.hand_over())
         with suppress(TimeoutError):
             async with asyncio.timeout(FLUSH_S):
                 await asyncio.sleep(TICK_S / 5)

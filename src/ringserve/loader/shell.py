@@ -245,7 +245,7 @@ class LoaderNode:
 
     def _objection(self, hello: Hello) -> str | None:
         if hello.purpose == "copy":
-            return None
+            return self._store.objection(hello)
         core = self._leadership.core if self._leadership else None
         # This one may be cut off, and only nodes could carry its unloads to the next leader.
         if core and (core.has_log or hello.role != "operator" or not self._is_alone(core)):

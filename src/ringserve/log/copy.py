@@ -2,7 +2,7 @@
 
 import shutil
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager, nullcontext
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -10,11 +10,11 @@ from msgspec.structs import replace
 from xxhash import xxh3_64_digest
 
 from ringserve.log import reserve
-from ringserve.log.disk import Extent, every_row
-from ringserve.log.errors import DamagedError
-from ringserve.log.records import PAGE_BYTES, STREAMS, Outline, Record, Row, Stream
+from ringserve.log.disk import Extent, Room, every_row
+from ringserve.log.errors import DamagedError, StoreError
+from ringserve.log.records import PAGE_BYTES, STREAMS, Indexes, Outline, Record, Row, Stream
 from ringserve.system.errors import RingserveError
-from ringserve.system.sql import Database
+from ringserve.system.sql import Database, FileGoneError
 
 FORMAT = 1
 TABLES = (
@@ -28,9 +28,7 @@ UNFINISHED = "SELECT 1 FROM pg_class WHERE NOT relhasindex AND oid = to_regclass
 """A dump's indexes are made last, so its restore is still under way."""
 PAGE_ROWS = 1024
 TRIM_ROWS = 64
-"""Each write drops this many released rows of a stream, and twice as many as it adds."""
-BULK_FREE_BYTES = 1 << 20
-"""Keys and usage must leave this much of the disk free."""
+CORRUPT = "SQLITE_CORRUPT", "SQLITE_NOTADB"
 
 
 class Copy:
@@ -42,42 +40,87 @@ class Copy:
         path = self.database.path
         self._where = path or "the database"
         self._cluster_id = cluster_id
-        self._reserve = path.with_suffix(".reserve") if path else None
+        self._reserve = path.with_suffix(".reserve") if path and not read_only else None
         self._inner_bytes = 0
         """The room inside SQLite's own files, at the least."""
-        self._read_only = read_only
         self._is_writing = False
         self._is_absent = False
         """There is no file, and a transaction that only reads makes none."""
+        self.is_damaged = False
 
     @contextmanager
     def transaction(self, writing_bytes: int | None = None) -> Iterator[None]:
         database = self.database
         self._is_writing = writing_bytes is not None
         self._is_absent = not (self._is_writing or database.is_open or database.exists())
-        if self._is_absent:
-            yield
-            return
-        may_write = self._reserve and not self._read_only
-        if may_write and database.is_open and self._is_writing:
-            self._hold_room(writing_bytes or 0)
-        is_cramped = not database.is_open or (
-            self._is_writing and self._inner_bytes < reserve.INNER_BYTES // 4
-        )
-        room = nullcontext()
-        if self._reserve and may_write and is_cramped:
-            room = reserve.lending(self._reserve, writing_bytes or 0)  # type: ignore[assignment]
-        with room, database.transaction():
-            yield
+        try:
+            with ExitStack() as stack:
+                if self._reserve and not self._is_absent and self._needs_reserve(writing_bytes):
+                    stack.enter_context(reserve.lending(self._reserve, writing_bytes or 0))
+                if not self._is_absent:
+                    stack.enter_context(database.transaction())
+                yield
+        except FileGoneError as error:
+            database.begin_again()
+            raise StoreError(str(error)) from error
+        except StoreError as error:
+            self._inner_bytes = 0
+            cause = getattr(error.__cause__, "sqlite_errorname", "")
+            self.is_damaged |= isinstance(error, DamagedError) or cause.startswith(CORRUPT)
+            raise
 
-    def _hold_room(self, writing_bytes: int) -> None:
-        if self._inner_bytes < reserve.INNER_BYTES // 2 and self.free_bytes() < reserve.LOW_BYTES:
+    def _needs_reserve(self, writing_bytes: int | None) -> bool:
+        """Opening a file writes too. A commit first uses the room inside SQLite's own files."""
+        if writing_bytes is None or not self.database.is_open:
+            return not self.database.is_open
+        if self._inner_bytes < reserve.INNER_BYTES // 2:
             self._inner_bytes = self.database.hold_room(reserve.INNER_BYTES)
         self._inner_bytes -= reserve.STEP_BYTES + 2 * writing_bytes
+        return self._inner_bytes < reserve.INNER_BYTES // 4
 
-    def free_bytes(self) -> int:
+    def room(self) -> Room:
+        if not (path := self.database.path):
+            return Room()
+        free = shutil.disk_usage(path.parent).free if path.parent.exists() else 0
+        if self._is_absent:
+            return Room(0, free)
+        [(size, unused)] = self.database.execute(
+            "SELECT page_count * page_size, freelist_count * page_size"
+            " FROM pragma_page_count, pragma_freelist_count, pragma_page_size"
+        )
+        return Room(size - unused, free + max(0, unused - reserve.INNER_BYTES))
+
+    def shortage(self) -> str:
+        """Take back room that has become free, and tell of a full disk."""
+        if not (self._reserve and self.database.is_open):
+            return ""
+        if self.database.let_others_in():
+            self._inner_bytes = 0
+        return reserve.shortage(self._reserve)
+
+    def shrink(self) -> None:
+        """Give the disk back the room of rows that are gone."""
+        self.database.vacuum()
+        self.close()
+        for end in "reserve", "spare":
+            if self._reserve:
+                self._reserve.with_suffix(f".{end}").unlink(missing_ok=True)
+        self._inner_bytes = 0
+
+    def set_aside(self) -> Path:
+        """Make this an empty disk. A file is kept under another name, which is returned."""
+        self.database.begin_again()
         path = self.database.path
-        return shutil.disk_usage(path.parent).free if path else reserve.LOW_BYTES
+        if not path:
+            raise DamagedError(
+                "the log in the database is damaged; drop the tables log_extent and log_rows, "
+                "and the loader copies it from its holders"
+            )
+        for end in "-wal", "-shm", "":
+            with suppress(FileNotFoundError):
+                path.with_suffix(f".sqlite{end}").replace(path.with_suffix(f".damaged{end}"))
+        self.is_damaged, self._inner_bytes = False, 0
+        return path.with_suffix(".damaged")
 
     def extent(self) -> Extent:
         database = self.database
@@ -86,8 +129,8 @@ class Copy:
         lock = " FOR UPDATE" if self._is_writing and not database.path else ""
         rows = database.execute(f"SELECT * FROM log_extent{lock}")
         if not database.path and (not rows or database.execute(UNFINISHED)):
-            raise DamagedError("the log's tables are incomplete; let the restore finish")
-        [(version, cluster_id, extent, checksum)] = rows
+            raise StoreError("the log's tables are incomplete; let the restore finish")
+        [(version, cluster_id, extent, checksum)] = rows or [(0, self._cluster_id, None, None)]
         if version > FORMAT:
             raise RingserveError(
                 f"the log in {self._where} has format {version}, and this release reads up to "
@@ -128,12 +171,14 @@ class Copy:
             "INSERT INTO log_rows VALUES (?, ?, ?, ?, ?)",
             ((r.index, r.stream, len(r.body), _sum(r.index, r.body), r.body) for r in rows),
         )
-        for stream, floor in zip(STREAMS, extent.floors, strict=True):
+
+    def trim(self, floors: Indexes, more: int) -> None:
+        for stream, floor in zip(STREAMS, floors, strict=True):
             if floor:
-                database.execute(
+                self.database.execute(
                     "DELETE FROM log_rows WHERE number IN (SELECT number FROM log_rows"
                     " WHERE stream = ? AND number < ? ORDER BY number LIMIT ?)",
-                    (stream, floor, TRIM_ROWS + 2 * len(rows)),
+                    (stream, floor, TRIM_ROWS + more),
                 )
 
     def _checked(self, index: int, data: object, checksum: object) -> bytes:
@@ -159,6 +204,7 @@ class Copy:
             extent, last = self.extent(), records[-1]
             extent = replace(extent, last=last.index, confirmed=last.index, floors=last.floors)
             self.write(replace(extent, is_whole=True), records[0].index - 1, rows)
+            self.trim(last.floors, 2 * len(rows))
 
     def close(self) -> None:
         self.database.close()

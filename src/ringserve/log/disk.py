@@ -1,4 +1,8 @@
-"""What one disk holds of the log. `Copy` keeps it in SQL, and the simulator in memory."""
+"""What one disk holds of the log, and how it answers a loader.
+
+A disk decides nothing. It takes a write only if it is exactly as the loader last saw it, so one
+that has promised a later term, gone back or been emptied refuses, and says how it stands.
+"""
 
 from collections.abc import Sequence
 from contextlib import AbstractContextManager
@@ -7,6 +11,7 @@ from typing import Protocol
 from msgspec import Struct
 
 from ringserve.log.records import ZEROS, Indexes, Row, Stream
+from ringserve.protocol.position import Position
 
 
 class Extent(Struct, frozen=True, array_like=True):
@@ -20,11 +25,17 @@ class Extent(Struct, frozen=True, array_like=True):
     is_whole: bool = False
     """An empty disk's copy counts only once it has been filled."""
     promised: int = 0
-    """It refuses earlier terms."""
-    ticket: bytes = b""
-    """A loader's seal on `promised`."""
-    note: bytes = b""
-    """A loader's seal on the last confirmed position. A former holder keeps it."""
+    """No loader of an earlier term writes here."""
+    witness: Position = Position()
+    """The newest confirmed record that it was told of. A former holder keeps this."""
+    seal: bytes = b""
+    """A loader's, on all the rest."""
+
+
+class Room(Struct, frozen=True, array_like=True):
+    used: int = 0
+    """The copy's bytes."""
+    free: int = 1 << 60
 
 
 class Disk(Protocol):
@@ -35,11 +46,77 @@ class Disk(Protocol):
 
     def extent(self) -> Extent: ...
 
+    def room(self) -> Room: ...
+
     def page(self, after: int, upto: int, stream: Stream | None = None) -> list[Row]:
         """The next rows, for about `PAGE_BYTES`."""
 
     def write(self, extent: Extent, after: int, rows: Sequence[Row]) -> None:
-        """Put these rows in place of all after that index, and drop some that are released."""
+        """Put these rows in place of all after that index."""
+
+    def trim(self, floors: Indexes, more: int) -> None:
+        """Drop some released rows: a fixed number, and this many more."""
+
+
+class Ask(Struct, frozen=True, tag=True):
+    """Answered by `Holding`."""
+
+
+class Write(Struct, frozen=True, tag=True):
+    """Answered by `Stored`, or else by `Holding`. One that changes nothing is a heartbeat."""
+
+    expected: Extent
+    extent: Extent
+    after: int
+    rows: list[Row]
+
+
+class Fetch(Struct, frozen=True, tag=True):
+    """Answered by `Page`."""
+
+    after: int
+
+
+class Holding(Struct, frozen=True, tag=True):
+    extent: Extent
+    own: list[Row]
+    """All rows of the stream `log`."""
+    room: Room
+
+
+class Stored(Struct, frozen=True, tag=True):
+    room: Room
+
+
+class Page(Struct, frozen=True, tag=True):
+    rows: list[Row]
+
+
+class Failed(Struct, frozen=True, tag=True):
+    """A shell's answer to any request that raised an error."""
+
+    why: str
+
+
+Request = Ask | Write | Fetch
+Answer = Holding | Stored | Page | Failed
+
+
+def answer(disk: Disk, request: Request) -> Answer:
+    writing_bytes = None
+    if isinstance(request, Write) and (request.rows or request.extent != request.expected):
+        writing_bytes = sum(len(row.body) for row in request.rows)
+    with disk.transaction(writing_bytes):
+        extent = disk.extent()
+        if isinstance(request, Fetch):
+            return Page(disk.page(request.after, extent.last))
+        # Safeguard: a disk takes a write only as the loader last saw it
+        if isinstance(request, Write) and request.expected == extent:
+            if writing_bytes is not None:
+                disk.write(request.extent, request.after, request.rows)
+            disk.trim(request.extent.floors, 2 * len(request.rows))
+            return Stored(disk.room())
+        return Holding(extent, every_row(disk, "log", extent.last), disk.room())
 
 
 def every_row(disk: Disk, stream: Stream, upto: int) -> list[Row]:

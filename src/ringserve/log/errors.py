@@ -1,6 +1,6 @@
 """Why a store did not do what was asked."""
 
-from ringserve.system.sql import StoreError
+from ringserve.system.errors import StoreError
 
 __all__ = ["DamagedError", "DeposedError", "FullError", "StoreError"]
 

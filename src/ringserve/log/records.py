@@ -3,6 +3,8 @@
 import hashlib
 from bisect import bisect_right
 from collections.abc import Iterable
+from itertools import pairwise
+from random import Random
 from typing import Literal, get_args
 
 import msgspec
@@ -18,6 +20,8 @@ MAX_PAYLOAD_BYTES = 48 << 20
 PAGE_BYTES = 1 << 20
 """A page or a commit ends with the record that takes it past this size."""
 DIGEST_BYTES = 16
+TERM_STEP = 1 << 32
+"""Below this, a term's bits are random. So even a loader on an old disk repeats none."""
 
 Indexes = tuple[int, ...]
 """One index for each of `STREAMS`."""
@@ -110,6 +114,13 @@ class Outline:
         """Whether a confirmed record is missing that no operator has declared lost."""
         return position.era >= self.own[-1].era and not self.has(position)
 
+    def is_chained(self) -> bool:
+        return all(before.index == record.lasts[0] for before, record in pairwise(self.own))
+
+    def fits(self, record: Record) -> bool:
+        own = self.at(record.index)
+        return self.has(record.position) and (record.stream != "log" or record == own)
+
     def shared_with(self, other: "Outline") -> int:
         """The last index up to which both logs are the same."""
         ends = zip(self.own, other.own, self._ends(), other._ends(), strict=False)
@@ -117,6 +128,15 @@ class Outline:
 
     def _ends(self) -> list[int]:
         return [*(record.index - 1 for record in self.own[1:]), self.last]
+
+
+def next_term(highest: int, chance: Random) -> int:
+    return (highest // TERM_STEP + 1) * TERM_STEP + chance.randrange(TERM_STEP)
+
+
+def capped(last: int, ours: Indexes, theirs: Indexes) -> Indexes:
+    """The higher floors, for a copy that ends at `last`. It always keeps its last record."""
+    return tuple(min(last, max(pair)) for pair in zip(ours, theirs, strict=True))
 
 
 def _raised(indexes: Indexes, stream: Stream, index: int) -> Indexes:

@@ -15,8 +15,6 @@ from pathlib import Path
 
 RESERVE_BYTES = 8 << 20
 INNER_BYTES = 2 << 20
-LOW_BYTES = 1 << 30
-"""With less free than this, room is also held inside the files."""
 STEP_BYTES = 32 << 10
 LENT_BYTES = 256 << 10
 """SQLite's own needs: a new log and its index, and the pages around the new rows."""

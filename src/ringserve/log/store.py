@@ -1,5 +1,6 @@
 """What a loader knows of its store, whichever kind that is."""
 
+import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager, closing
@@ -7,14 +8,17 @@ from pathlib import Path
 from typing import NoReturn
 
 from ringserve.log.copy import Copy
+from ringserve.log.messages import Idle
 from ringserve.log.reader import Reader
 from ringserve.log.records import Record
 from ringserve.log.writer import Writer
-from ringserve.protocol.handshake import Identity
+from ringserve.protocol.handshake import Hello, Identity
 from ringserve.protocol.link import Link
 from ringserve.protocol.operator import Problem
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder
+
+IDLE_S = 1.0
 
 
 class Store(ABC):
@@ -47,7 +51,7 @@ class Store(ABC):
 
     @abstractmethod
     async def converse(self, link: Link) -> None:
-        """Serve a link whose purpose is `copy`. Accept those at any time, leading or not."""
+        """Serve a link whose purpose is `copy`. Only `objection` turns those away."""
 
     @abstractmethod
     def problems(self) -> list[Problem]: ...
@@ -55,6 +59,10 @@ class Store(ABC):
     @abstractmethod
     def give_up(self) -> None:
         """Let `start` go on in a new era from the latest log in reach, even an empty one."""
+
+    def objection(self, hello: Hello) -> str | None:
+        """Why this loader turns away a link for `copy`."""
+        return None
 
     def awaited(self) -> tuple[str, ...]:
         """Whom `start` is waiting for. `problems` then says what an operator can do."""
@@ -68,12 +76,19 @@ class Store(ABC):
         return
 
     def enrol(self, nodes: Collection[str]) -> None:
-        """From now on, only these nodes may become holders."""
+        """From now on, only these nodes may become holders. Those that are holders stay."""
         return
 
     def forget(self, node: str) -> None:
         """An operator has declared this node's copy destroyed."""
         return
+
+
+async def keep_idle(link: Link) -> None:
+    """Serve a node's link for `copy` in a store that needs no holder."""
+    while not link.has_ended:
+        link.send(Idle())
+        await asyncio.sleep(IDLE_S)
 
 
 def open_store(identity: Identity, location: str | Path, state_dir: Path) -> Store:

@@ -13,6 +13,10 @@ from ringserve.protocol.position import Position
 BULK: tuple[Stream, ...] = "keys", "usage"
 """These streams are refused at a bound, and the others go ahead of them."""
 MAX_UNCONFIRMED_BYTES = 64 << 20
+KEPT_FREE_BYTES = 1 << 20
+"""Keys and usage must leave this much of a disk free, after being written twice."""
+RELEASE_BYTES = 100
+"""A record this small passes any bound if it releases others, so that a full log can shrink."""
 OVERHEAD_BYTES = 256
 """Counted for each record, so that small ones are bounded too."""
 
@@ -55,6 +59,8 @@ class Writer:
         """The absent holders, while they are so many that nothing can be confirmed."""
         self.full = ""
         """Why the store refuses keys and usage, if it does."""
+        self.free_bytes = 1 << 60
+        """The least room on the disks that a commit needs."""
         self.wake: Callable[[], None] = lambda: None
         """Tells the store that there is something to `take`."""
         self._prove = prove
@@ -88,13 +94,21 @@ class Writer:
             self._urgent.append(pending)
             self._last_urgent = pending
             self._journaled.clear()
-        elif self.full or self._bulk_bytes + pending.size > MAX_UNCONFIRMED_BYTES:
-            raise FullError(self.full or "too many keys and too much usage await confirmation")
+        elif (why := self._refusal(pending)) and not (release and len(payload) < RELEASE_BYTES):
+            raise FullError(why)
         else:
             self._bulk.append(pending)
             self._bulk_bytes += pending.size
         self.wake()
         return pending
+
+    def _refusal(self, pending: Pending) -> str:
+        waiting = self._bulk_bytes + pending.size
+        if waiting > MAX_UNCONFIRMED_BYTES:
+            return "too many keys and too much usage await confirmation"
+        if 2 * waiting + KEPT_FREE_BYTES > self.free_bytes:
+            return "the log's disks are full"
+        return self.full
 
     async def prove(self) -> None:
         """Return once the journal's appends are confirmed, and the lead held after this call."""

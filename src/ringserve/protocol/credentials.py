@@ -10,10 +10,10 @@ is cut short can be run again.
 3. `finish`: trust the new authority alone.
 
 The loader's key also signs its news. Its file ends with other public keys: the one before, and
-after `prepare` the next. After `finish`, the one before counts only for the recovery of a store.
-Those before it are listed in plain lines, and count only for hosts' copies of idempotency keys.
+after `prepare` the next. It also keeps every key that copies of the log were ever encrypted with.
 """
 
+import hmac
 import os
 import re
 import shutil
@@ -39,6 +39,7 @@ TRUSTED, AUTHORITY, LOADER = "trusted.pem", "authority.pem", "loader.pem"
 SECRETS = (*(f"{role}.pem" for role in ROLES), AUTHORITY)
 NAMED_ROLES = ("agent", "gateway")
 PUBLIC_KEY = re.compile(rb"-----BEGIN PUBLIC KEY-----.*?-----END PUBLIC KEY-----", re.DOTALL)
+LOG_KEY = re.compile(rb"^log key ([0-9a-f]{64})\r?$", re.MULTILINE)
 
 Step = Literal["prepare", "switch", "finish"]
 
@@ -61,6 +62,25 @@ def _signer(path: Path, _stamp: object) -> Signer:
     data = path.read_bytes()
     is_rotating = len(x509.load_pem_x509_certificates(path.with_name(TRUSTED).read_bytes())) > 1
     return Signer(_private(data), _public_keys(data)[-1:] if is_rotating else ())
+
+
+def log_keys(cluster: Cluster) -> tuple[tuple[bytes, ...], bool]:
+    """The keys of the log's copies, the one in use first, and whether a rotation is under way."""
+    path = cluster.folder / "credentials" / LOADER
+    try:
+        trusted = x509.load_pem_x509_certificates(path.with_name(TRUSTED).read_bytes())
+        return _log_keys(path.read_bytes()), len(trusted) > 1
+    except (OSError, ValueError) as error:
+        raise RingserveError(f"cannot use the loader credential {path}: {error}") from error
+
+
+def _log_keys(data: bytes) -> tuple[bytes, ...]:
+    own = hmac.digest(_private(data).private_bytes_raw(), b"ringserve log", "sha256")
+    return tuple(dict.fromkeys([own, *(bytes.fromhex(t.decode()) for t in LOG_KEY.findall(data))]))
+
+
+def _log_key_lines(keys: Collection[bytes]) -> bytes:
+    return b"".join(b"log key %s\n" % key.hex().encode() for key in keys)
 
 
 def _public_keys(data: bytes) -> tuple[bytes, ...]:
@@ -153,8 +173,10 @@ def rotate(cluster: Cluster) -> Step:
     new = folder / "next"
     if step == "prepare":
         loader = (folder / LOADER).read_bytes()
-        _write_new(new, former=_public(_private(loader)))
-        _write(folder / LOADER, loader + _public(_private((new / LOADER).read_bytes())))
+        _write_new(new, former=_log_key_lines(_log_keys(loader)) + _public(_private(loader)))
+        coming = (new / LOADER).read_bytes()
+        loader += _log_key_lines(_log_keys(coming)[:1]) + _public(_private(coming))
+        _write(folder / LOADER, loader)
         both = (folder / TRUSTED).read_bytes() + (new / TRUSTED).read_bytes()
         _write(folder / TRUSTED, both)
     elif step == "switch":

@@ -94,8 +94,12 @@ async def dial_loader(
     waiting: Callable[[str], None] = lambda why: None,
     name_taken: Callable[[], None] = lambda: None,
     but_for: str = "",
+    is_needed: Callable[[], bool] = lambda: False,
 ) -> Link:
-    """Try every loader until the leading one answers. `waiting` hears of each failed try."""
+    """Try every loader until the leading one answers. `waiting` hears of each failed try.
+
+    A link that a loader needs before it can lead does not follow the one for control.
+    """
     began = clock.now()
 
     def failed(error: RingserveError) -> None:
@@ -106,7 +110,7 @@ async def dial_loader(
     async def keep_trying(address: str) -> Link:
         if address == but_for:
             await asyncio.Future()
-        if purpose != "control" and identity in _control_at:
+        if purpose != "control" and identity in _control_at and not is_needed():
             with suppress(TimeoutError):
                 async with asyncio.timeout(FOLLOW_S * random.uniform(1, 3)):
                     await _control_at[identity][address].wait()
@@ -141,6 +145,7 @@ async def stay_with_loader(
     converse: Callable[[Link], Awaitable[None]],
     name_taken: Callable[[], None] = lambda: None,
     silent_s: float = SILENT_S,
+    is_needed: Callable[[], bool] = lambda: False,
 ) -> NoReturn:
     """Run `converse` on a link to the leading loader, and again whenever that link ends."""
     reasons: set[str] = set()
@@ -154,7 +159,7 @@ async def stay_with_loader(
             reasons.add(why)
             log.info("waiting for a loader: %s", why)
 
-    dialling = partial(dial_loader, identity, purpose, waiting, name_taken)
+    dialling = partial(dial_loader, identity, purpose, waiting, name_taken, is_needed=is_needed)
 
     async def linking() -> Link:
         reasons.clear()

@@ -5,5 +5,9 @@ class RingserveError(Exception):
     """Something outside the program is wrong. The message names the cause."""
 
 
+class StoreError(RingserveError):
+    """The store cannot be reached, or did not do what was asked."""
+
+
 class OptionError(RingserveError):
     """A command's options are wrong in themselves, whatever state the cluster is in."""

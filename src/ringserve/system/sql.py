@@ -20,6 +20,7 @@ from typing import Any
 
 from ringserve.system import clock, in_place, sql_seal, store_url
 from ringserve.system.errors import RingserveError
+from ringserve.system.errors import StoreError as StoreError
 from ringserve.system.files import sync_folder
 
 BOOT_ID = Path("/proc/sys/kernel/random/boot_id")
@@ -92,10 +93,6 @@ DEFAULTS = {
 
 # Without an adapter, each `bytes` that is bound costs a failed search for one.
 sqlite3.register_adapter(bytes, bytearray)
-
-
-class StoreError(RingserveError):
-    """The store cannot be reached, or did not do what was asked."""
 
 
 class FileGoneError(RingserveError):
@@ -316,6 +313,15 @@ class Database:
         with self.transaction():
             return True
 
+    def vacuum(self) -> None:
+        with suppress(*self._errors):
+            self.execute("VACUUM")
+
+    def begin_again(self) -> None:
+        """After a `FileGoneError`, go on with whatever file has the name now."""
+        self.close()
+        self._gone, self._files = None, {}
+
     def abort(self) -> None:
         """From any thread: fail the statement that waits for a server. A disk cannot be left."""
         if waited_on := self._socket:
@@ -426,6 +432,7 @@ class Database:
             # The same as FULL with a WAL, and safe too where the file system cannot have one.
             # Safeguard: SQLite syncs every commit
             connection.execute("PRAGMA synchronous = EXTRA")
+            connection.execute("PRAGMA secure_delete = FAST")  # Or each deletion is a large write.
             connection.execute(f"PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES}")
             connection.execute(f"PRAGMA journal_size_limit = {MAX_IDLE_WAL_BYTES}")
             sync_folder(path.parent)

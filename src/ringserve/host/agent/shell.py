@@ -33,6 +33,7 @@ from ringserve.host.mirror.feed import CopyBlocks, MirrorTo
 from ringserve.host.mirror.shell import Mirrors
 from ringserve.host.stage.flags import ReadyFlags
 from ringserve.host.stage.messages import MoveWeights
+from ringserve.log.holder import Holder
 from ringserve.protocol import memo_file
 from ringserve.protocol.control import (
     AgentStatus,
@@ -88,6 +89,7 @@ async def run(
     core = AgentCore(identity.name, identity.incarnation, state.read())
     reporter = Reporter(identity, state_dir)
     keys = KeyKeeper(KeyLog(state_dir))
+    holder = Holder(identity, state_dir)
     async with asyncio.TaskGroup() as tasks:
         helpers = children, reporter, keys, courier
         shell = Shell(identity, address, core, state, tasks, *helpers, inherited)
@@ -109,6 +111,7 @@ async def run(
             children.run(),
             courier.run(shell.start_weights_helper),
             reporter.run(),
+            holder.run(),
             keys.run(lambda key: None),
         ):
             tasks.create_task(work)
@@ -116,7 +119,8 @@ async def run(
         await stop.wait()
         ticking.cancel()  # A tick would start the stages again.
         with suppress(OSError):
-            await asyncio.wait_for(shell.shut_down(), SHUT_DOWN_S)
+            last_steps = asyncio.gather(shell.shut_down(), holder.hand_over())
+            await asyncio.wait_for(last_steps, SHUT_DOWN_S)
         os._exit(0)  # An agent is built to be killed, so nothing else needs an orderly end.
 
 

@@ -1,0 +1,129 @@
+"""A node's part in the lone store: it keeps an encrypted copy of the log, if the loader chooses it.
+
+Only a node that has been chosen loads SQLite, which the stages that an agent forks never do.
+"""
+
+import asyncio
+import logging
+import shutil
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import TYPE_CHECKING, NoReturn
+
+from msgspec.msgpack import Decoder
+
+from ringserve.log.disk import Answer, Extent, Failed, Holding, Request, Room, Write, answer
+from ringserve.log.messages import MAX_MESSAGE_BYTES, Idle, Leaving, Machine
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import Link
+from ringserve.protocol.redial import stay_with_loader
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import make_folder
+from ringserve.system.worker import Worker
+
+if TYPE_CHECKING:
+    from ringserve.log.copy import Copy
+
+NAME = "log-copy"
+HAND_OVER_S = 1.5
+CHECK_PAGE_S = 0.2
+"""A holder reads its copy at this pace, so that damage is mended before the copy is needed."""
+CHECK_AGAIN_S = 3600.0
+_FROM_LOADER: Decoder[Request | Idle | Leaving] = Decoder(Request | Idle | Leaving)
+
+log = logging.getLogger(__name__)
+
+
+class Holder:
+    def __init__(self, identity: Identity, state_dir: Path) -> None:
+        self._identity = identity
+        self._folder = state_dir / NAME
+        self._machine = Machine.here()
+        self._worker = Worker(lambda: None)
+        self._copy: Copy | None = None
+        self._was_chosen = self._folder.exists()
+        self._holds = False
+        self._link: Link | None = None
+        self._may_leave = asyncio.Event()
+
+    async def run(self) -> NoReturn:
+        checking = asyncio.create_task(self._check())
+        try:
+            await stay_with_loader(
+                self._identity, "copy", self._converse, is_needed=lambda: self._was_chosen
+            )
+        finally:
+            checking.cancel()
+            if self._copy:
+                self._worker.begin(self._copy.close)
+
+    async def hand_over(self) -> None:
+        """Before a clean stop, give the loader a moment to choose another node."""
+        if self._link and self._holds:
+            self._may_leave.clear()
+            self._link.send(Leaving())
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self._may_leave.wait(), HAND_OVER_S)
+
+    async def _converse(self, link: Link) -> None:
+        link.send(self._machine)
+        self._link = link
+        try:
+            while True:
+                message = await link.receive(_FROM_LOADER, max_bytes=MAX_MESSAGE_BYTES)
+                if isinstance(message, Leaving):
+                    self._may_leave.set()
+                elif not isinstance(message, Idle):
+                    link.send(await self._worker.call(partial(self._answer, message)))
+        finally:
+            self._link = None
+            self._may_leave.set()
+
+    def _answer(self, request: Request) -> Answer:
+        try:
+            if not (isinstance(request, Write) or self._folder.exists()):
+                return Holding(Extent(), [], Room(0, shutil.disk_usage(self._folder.parent).free))
+            make_folder(self._folder)
+            copy = self._open()
+            said = answer(copy, request)
+            if isinstance(request, Write):
+                self._holds = bool(request.extent.last)
+                if request.expected.last and not request.extent.last:
+                    copy.shrink()
+            return said
+        except (RingserveError, OSError) as error:
+            self._drop_if_damaged(error)
+            return Failed(str(error))
+
+    def _open(self) -> "Copy":
+        from ringserve.log.copy import Copy
+
+        self._copy = self._copy or Copy(self._folder, self._identity.cluster.id)
+        self._was_chosen = True
+        return self._copy
+
+    def _drop_if_damaged(self, error: Exception) -> None:
+        if self._copy and self._copy.is_damaged:
+            log.warning("dropping this node's copy of the log: %s", error)
+            self._copy.close()
+            self._copy = None
+            shutil.rmtree(self._folder, ignore_errors=True)
+
+    async def _check(self) -> NoReturn:
+        after = 0
+        while True:
+            await asyncio.sleep(CHECK_PAGE_S)
+            if not (after := await self._worker.call(partial(self._check_page, after))):
+                await asyncio.sleep(CHECK_AGAIN_S)
+
+    def _check_page(self, after: int) -> int:
+        """Return where to go on, or 0 at the end."""
+        try:
+            if self._folder.exists():
+                with (copy := self._open()).transaction():
+                    page = copy.page(after, copy.extent().last)
+                return page[-1].index if page else 0
+        except (RingserveError, OSError) as error:
+            self._drop_if_damaged(error)
+        return 0
