@@ -1,10 +1,7 @@
 """Fixtures for every test that runs real processes, and the rule for which tests are slow."""
 
-import os
 import shutil
 import signal
-from contextlib import suppress
-from importlib import import_module
 
 import pytest
 
@@ -31,13 +28,6 @@ The few tests that run a cluster or a long search with no fixture are marked `sl
 _running = []
 # A shell's background job ignores SIGINT, and so would every command that a test interrupts.
 signal.signal(signal.SIGINT, signal.default_int_handler)
-# Patroni sets the umask when this is first imported, which would make all tests' files private.
-with suppress(ImportError):
-    _umask = os.umask(0o077)
-    try:
-        import_module("patroni.file_perm")
-    finally:
-        os.umask(_umask)
 
 
 @pytest.hookimpl(tryfirst=True)

@@ -18,7 +18,7 @@ import psycopg
 import pytest
 
 from ringserve.cli.local.ports import reserve
-from ringserve.loader.replicated.members import check_installed
+from ringserve.log.etcd.member import etcd_program
 from ringserve.proof.local import wait_for
 from ringserve.system.errors import RingserveError
 
@@ -32,7 +32,7 @@ def _binaries():
 
 def need_replicated_store():
     try:
-        check_installed()
+        etcd_program()
     except RingserveError as error:
         pytest.skip(str(error))
 

@@ -104,7 +104,7 @@ def test_what_a_gateway_needs_of_a_real_model_leaves_out_the_import_that_stops_i
 
 
 def test_every_command_loads_with_no_extra_installed():
-    extras = "psycopg patroni etcd huggingface_hub jinja2 ml_dtypes tokenizers opentelemetry torch"
+    extras = "psycopg google_crc32c huggingface_hub jinja2 ml_dtypes tokenizers opentelemetry torch"
     absent = dict.fromkeys([*extras.split(), "httpx", "openai", "pytest", "transformers"])
     commands = ", ".join(f"ringserve.cli.{path.stem}" for path in SOURCE.glob("cli/[!_]*.py"))
     program = f"import sys; sys.modules.update({absent}); import {commands}"

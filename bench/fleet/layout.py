@@ -9,7 +9,7 @@ from pathlib import Path
 
 import msgspec
 
-from ringserve.loader.replicated import folders
+from ringserve.log.etcd import folders
 from ringserve.proof.plans import ring
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Settings

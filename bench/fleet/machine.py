@@ -4,7 +4,6 @@ import argparse
 import json
 import resource
 import signal
-import socket
 import subprocess
 import sys
 import time
@@ -18,7 +17,7 @@ import psutil
 from bench.fleet.cpu import Meter
 from bench.fleet.layout import FIRST_AGENT_PORT, LAYERS, LOADER_PORT, WEIGHTS, Layout
 from ringserve.loader import store
-from ringserve.loader.replicated import folders
+from ringserve.log.etcd import folders
 from ringserve.protocol.cluster import SETTINGS_FILE
 from ringserve.system.errors import RingserveError
 from ringserve.system.linux import adopt_orphans
@@ -79,18 +78,11 @@ class Machine:
         return subprocess.check_output([*RINGSERVE, *map(str, words)], text=True)
 
     def _control(self) -> None:
-        """The others wait for the first machine, so that it has the primary and the leader."""
-        first, number = self._layout.control[0], self._layout.control.index(self._name)
+        """The other loaders wait for the first machine's, so that it leads."""
+        number = self._layout.control.index(self._name)
         url = self._kit / "store" / folders.LOADERS / "url"
-
-        def member(role: str) -> None:
-            places = self._kit / "store" / self._name, "--state-dir", self._state / role
-            self._spawn(role, f"db{number}", *RINGSERVE, "store", role, *places)
-
-        member("etcd")
-        if number:
-            retry(lambda: socket.create_connection((first, folders.PORTS["postgres"])).close())
-        member("postgres")
+        places = self._kit / "store" / self._name, "--state-dir", self._state / "etcd"
+        self._spawn("etcd", f"db{number}", *RINGSERVE, "store", "etcd", *places)
         if number:
             retry(lambda: self._command("status", "--cluster", self._kit))
         else:

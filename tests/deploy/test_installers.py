@@ -43,11 +43,11 @@ def test_a_machine_gets_only_its_own_secrets_and_only_their_user_reads_them(site
     secret = re.compile(f"PRIVATE KEY|sk-|{token}".encode())
     expected = {
         "ctl": dict.fromkeys(["loader.pem", "operator.pem", "https.pem"], "ringserve")
-        | {"monitor.tokens": "ringserve", "loader.key": "ringserve", "member.key": "postgres"},
+        | {"monitor.tokens": "ringserve", "loader.key": "ringserve", "member.key": "etcd"},
         "h1": {"agent.pem": "ringserve", "agent.env": "ringserve"},
         "gw1": {"gateway.pem": "ringserve", "api-keys.toml": "ringserve"},
         "lb": {"site.pem": "haproxy"},
-        "db2": {"member.key": "postgres"},
+        "db2": {"member.key": "etcd"},
     }
     for name, owners in expected.items():
         paths = [path for path, data in files_in(site.root / name).items() if secret.search(data)]

@@ -10,7 +10,7 @@ import pytest
 from cryptography import x509
 
 from ringserve.loader.monitor import tokens
-from ringserve.loader.replicated import folders
+from ringserve.log.etcd import folders
 from ringserve.proof.local import HANG_S
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
@@ -34,7 +34,7 @@ def step(site, copy):
 
 
 def lets_in(store, client):
-    """Whether a member of `store` and this client accept each other, as PostgreSQL is set up."""
+    """Whether a member of `store` and this client accept each other, as etcd is set up."""
     ours, theirs = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     ours.verify_mode = ssl.CERT_REQUIRED
     ours.load_verify_locations(store / "ctl/clients.crt")

@@ -99,7 +99,7 @@ def test_a_restarted_gateway_does_not_deny_a_model_that_was_loaded_meanwhile(clu
     assert asked.result().status == 200
 
 
-def test_no_stream_is_lost_with_a_host_the_leading_loader_and_the_stores_primary(
+def test_no_stream_is_lost_with_a_host_the_leading_loader_and_etcds_leader(
     cluster, start, record_property
 ):
     need_replicated_store()
@@ -112,7 +112,7 @@ def test_no_stream_is_lost_with_a_host_the_leading_loader_and_the_stores_primary
         scenarios.lose(cluster, victims[::-1])
         lost_at = now()
         assert stream.result().outcome == "complete"
-        record_property("longest gap in seconds (aim 40)", round(run.longest_gap(lost_at), 1))
+        record_property("longest gap in seconds (aim 15)", round(run.longest_gap(lost_at), 1))
         run.answers(6)
         assert {stage.host for stage in cluster.stages()} == {"h1", "h3"}
         cluster.restart("h2")
@@ -120,5 +120,5 @@ def test_no_stream_is_lost_with_a_host_the_leading_loader_and_the_stores_primary
         run.assert_exact_usage()
     finally:
         cluster.down()
-        for data in cluster.folder.glob("*/data"):  # Most of a gigabyte, which pytest would keep.
+        for data in cluster.folder.glob("*/data"):  # Each has 128 MB, which pytest would keep.
             shutil.rmtree(data)

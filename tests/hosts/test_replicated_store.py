@@ -1,7 +1,7 @@
 """Each member of the shipped store fails in each way, under chat and keyed requests.
 
 Nobody repairs anything: a member is only started again, or its network comes back. The seconds
-until a load is saved again, and until a key is bound, are reported against an aim of 30.
+until a load is saved again, and until a key is bound, are reported against an aim of 5.
 """
 
 import shutil
@@ -10,15 +10,15 @@ from contextlib import ExitStack, closing, contextmanager
 from dataclasses import replace
 from itertools import count
 
-import psycopg
 import pytest
 
+from ringserve.log.etcd.folders import ETCD_PEER_PORT
 from ringserve.proof.history import Fault, now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
-from ringserve.proof.processes import alive, send_signal, title
+from ringserve.proof.processes import send_signal
 from tests.faults.scenario import BRISK, COUNTABLE, Scenario, completion, in_background
-from tests.hosts.replicated import ETCD_PEERS, MACHINES, ReplicatedStore
+from tests.hosts.replicated import ReplicatedStore
 
 RING = ring("east", "h1 h2", 12)
 KEYED = replace(COUNTABLE, keyed=0.3, resent=0)
@@ -44,19 +44,15 @@ class Trial:
         return self.cluster.plan(RING, model=self._models[number % 2], stand_in=BRISK)
 
     def victims(self, which):
-        """What fails together. Its etcd member leads, which is the worst case."""
-        primary = self.store.primary()
+        """What fails together."""
+        first = self.store.leader()
         leader = self.cluster.node(self.cluster.json("status")["loader"])
-        replica = next(machine for machine in MACHINES if machine != primary)
-        self.store.make_etcd_leader(primary)
-        members = self.store.members
         return {
-            "primary": [members[f"postgres-{primary}"]],
-            "replica": [members[f"postgres-{replica}"]],
-            "etcd": [members[f"etcd-{primary}"]],
+            "etcd": [first],
+            "follower": [node for node in self.store.members.values() if node is not first][:1],
             "leader": [leader],
             "standby": [node for node in self.cluster.role("loader") if node is not leader][:1],
-            "machine": [members[f"postgres-{primary}"], members[f"etcd-{primary}"], leader],
+            "machine": [first, leader],
         }[which]
 
     def copy_disks(self):
@@ -71,7 +67,7 @@ class Trial:
             with cluster.paused(node):
                 yield
         elif fault == "cut":
-            port = ETCD_PEERS if node.role == "etcd" else None
+            port = ETCD_PEER_PORT if node.role == "etcd" else None
             with cluster.network.cut(self.store.machine(node), port=port):
                 yield
             cluster.history.append(Fault(at, now(), "cut", node.role, node.name))
@@ -165,7 +161,7 @@ def trial(machines, record_property):
         yield trial
 
 
-@pytest.mark.parametrize("which", ["machine", "primary", "replica", "etcd", "leader", "standby"])
+@pytest.mark.parametrize("which", ["machine", "etcd", "follower", "leader", "standby"])
 def test_no_fault_of_a_member_costs_a_load_a_key_a_row_or_a_stream(trial, which):
     trial.copy_disks()
     for fault in FAULTS:
@@ -173,49 +169,16 @@ def test_no_fault_of_a_member_costs_a_load_a_key_a_row_or_a_stream(trial, which)
     trial.judge()
 
 
-def test_the_primary_is_replaced_when_only_its_patroni_or_only_its_server_fails(trial):
+def test_the_store_goes_on_when_only_a_members_etcd_fails(trial):
     @contextmanager
-    def signalled(part, number):
-        [node] = trial.victims("primary")
-        family = node.family()
-        processes = [each for each in family[1:] if ("patroni_main" in title(each)) == part]
-        send_signal(processes, number)
-        if part:
-            wait_for(lambda: not any(map(alive, family)), "the server to end with its Patroni")
+    def signalled(number):
+        [node] = trial.victims("etcd")
+        send_signal(etcd := node.family()[1:], number)
         yield
-        if part:
-            trial.store.start(node)
-        else:
-            send_signal(processes, signal.SIGCONT)
+        send_signal(etcd, signal.SIGCONT)
 
-    for name, is_patroni in (("Patroni", True), ("server", False)):
-        for number in (signal.SIGKILL, signal.SIGSTOP):
-            trial.survives(f"{name} {number.name}", signalled(is_patroni, number))
-    trial.judge()
-
-
-def test_a_server_that_hangs_for_good_is_started_again_by_its_own_member(trial):
-    @contextmanager
-    def hung():
-        [node] = trial.victims("primary")
-        server = [each for each in node.family()[1:] if "patroni_main" not in title(each)]
-        send_signal(server, signal.SIGSTOP)
-        yield
-        wait_for(lambda: not any(map(alive, server)), "the hung server to be killed")
-
-    trial.survives("hung", hung())
-    trial.judge()
-
-
-def test_a_replica_that_is_too_old_or_half_copied_copies_the_primary(trial):
-    trial.copy_disks()
-    trial.store.forget_old_log()
-    [replica] = trial.victims("replica")
-    trial.survives("old-disk", trial.failing(replica, "old-disk"))
-    # A copy of the primary gets this file last.
-    (trial.old_disks[replica] / "data" / "global" / "pg_control").unlink()
-    trial.survives("half a copy", trial.failing(replica, "old-disk"))
-    assert (trial.cluster.root / f"{replica.name}.txt").read_text().count("cannot catch up") == 2
+    for number in (signal.SIGKILL, signal.SIGSTOP):
+        trial.survives(number.name, signalled(number))
     trial.judge()
 
 
@@ -232,50 +195,23 @@ def test_the_whole_store_comes_back_after_all_its_members_were_killed(trial):
 
     trial.copy_disks()
     trial.survives("kill", all_killed())
-    # No replica is up to take over, and the lock is still the primary's.
-    trial.survives("kill, and the primary's disk is old", all_killed(*trial.victims("primary")))
+    trial.survives("kill, and the leader's disk is old", all_killed(*trial.victims("etcd")))
     trial.judge()
 
 
-def test_a_primary_and_one_replica_come_back_without_the_other(trial):
+def test_two_members_come_back_once_the_third_is_declared_destroyed(trial):
     @contextmanager
     def two_come_back():
-        [gone] = trial.victims("replica")
+        [gone] = trial.victims("follower")
+        others = [node for node in trial.store.members.values() if node is not gone]
         with trial.failing(gone, "kill"):
             with ExitStack() as stack:
-                for node in trial.store.members.values():
-                    if node is not gone:
-                        stack.enter_context(trial.failing(node, "kill"))
+                for node in others:
+                    stack.enter_context(trial.failing(node, "kill"))
+            folder = trial.cluster.root / "store" / others[0].address
+            start = "store", "start", folder, "--without", gone.address
+            wait_for(lambda: not trial.cluster.run(*start, check=False).returncode, "a start")
             yield
 
     trial.survives("kill", two_come_back())
-    trial.judge()
-
-
-def test_a_server_that_is_still_copying_the_primary_confirms_no_commit(trial):
-    log = trial.cluster.root / f"{trial.victims('primary')[0].name}.txt"
-    first, second = (
-        trial.store.members[f"postgres-{machine}"]
-        for machine in MACHINES
-        if machine != trial.store.primary()
-    )
-
-    def replicas_at_a_commit():
-        with psycopg.connect(trial.store.url, target_session_attrs="read-write") as server:
-            server.execute("CREATE TABLE probe ()")
-            server.commit()
-            return server.execute("SELECT COUNT(replay_lsn) FROM pg_stat_replication").fetchone()
-
-    @contextmanager
-    def only_a_copy():
-        seen = len(log.read_text())
-        with trial.failing(first, "kill"):
-            trial.cluster.kill(second, whole_host=True)
-            wait_for(lambda: "(*)" in log.read_text()[seen:], "any stream to count")
-            committing = in_background(replicas_at_a_commit)
-            with trial.failing(second, "wipe"):
-                assert committing.result() == (1,)
-                yield
-
-    trial.survives("wipe", only_a_copy())
     trial.judge()

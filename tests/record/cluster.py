@@ -105,16 +105,8 @@ class Cluster:
             node.held = False
         self.note("start", node=node.name)
 
-    def _reap(self):
-        """As init would. Patroni takes a zombie for a server that still runs."""
-        for child in psutil.Process().children():
-            with suppress(psutil.Error, ChildProcessError):
-                if child.name() == "postgres":
-                    os.waitpid(child.pid, os.WNOHANG)
-
     def _supervise(self):
         while True:
-            self._reap()
             began = time.monotonic()
             time.sleep(1)
             self.note("tick", late=time.monotonic() - began - 1, load=os.getloadavg()[0])
@@ -148,7 +140,7 @@ class Cluster:
         def add(role, name, machine, port, *words):
             address = f"{self.network.address(machine)}:{port}"
             state_dir = str(self.folder / name)
-            if role not in ("etcd", "postgres"):
+            if role != "etcd":
                 words = [role, "--name", name, "--listen", address, *words]
             if fetching and role in ("agent", "gateway"):
                 (root := self.folder / f"{name}-models").mkdir()
@@ -166,7 +158,6 @@ class Cluster:
             store = ["--store", f"@{folder}/loaders/url"]
             for n, host in enumerate(hosts, start=1):
                 add("etcd", f"etcd{n}", f"m{n}", 7479, "store", "etcd", folder / host)
-                add("postgres", f"db{n}", f"m{n}", 7432, "store", "postgres", folder / host)
             assert until(self.is_whole, 120)
         loaders = ",".join(f"{host}:7400" for host in hosts)
         made = self.run("init", "--loaders", loaders, *store or ["--state-dir", "loader1"])
@@ -187,22 +178,22 @@ class Cluster:
         tls = ssl.create_default_context(cafile=own / "authority.crt")
         tls.load_cert_chain(own / "member.crt", own / "member.key")
         handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=tls)
-        data = json.dumps(body).encode() if body else None
+        data = json.dumps(body).encode() if body is not None else None
         with suppress(OSError):
             url = f"https://{host}:{port}{path}"
             return json.load(urllib.request.build_opener(*handlers).open(url, data, 2))
         return None
 
-    def servers(self, kind):
-        return [node for node in self.role("postgres") if self.ask(node, 7408, f"/{kind}")]
+    def store_leaders(self):
+        def leads(node):
+            status = self.ask(node, 7479, "/v3/maintenance/status", {})
+            return status and status.get("leader") == status["header"]["member_id"]
+
+        return list(filter(leads, self.role("etcd")))
 
     def is_whole(self):
         read = {"key": "AA=="}
-        if not all(self.ask(node, 7479, "/v3/kv/range", read) for node in self.role("etcd")):
-            return False
-        states = [self.ask(node, 7408, "/quorum") or {} for node in self.role("postgres")]
-        streaming = [each for each in states if each.get("replication_state") == "streaming"]
-        return len(streaming) == 2 and len(self.servers("primary")) == 1
+        return all(self.ask(node, 7479, "/v3/kv/range", read) for node in self.role("etcd"))
 
     def kill(self, *nodes, whole=True):
         with self.lock:

@@ -168,8 +168,7 @@ class Judge:
             if event["what"] == "ended by itself":
                 self.counts[f"{event['role']} ended by itself"] += 1
                 # A loader ends with its ledger's process, and leaves the restart to its service.
-                may_end = ["etcd", "postgres"]
-                may_end += ["loader"] * self.met(event["at"], event["at"], "ledger")
+                may_end = ["loader"] * self.met(event["at"], event["at"], "ledger")
                 self.require(event["role"] in may_end, "a node crashed", event)
             if event["what"] == "case":
                 self.require(event["whole"], "the store did not come back", event)

@@ -141,10 +141,10 @@ def random_faults(cluster, rng, seconds):
                 nodes = [each for each in cluster.nodes.values() if each.machine == node.machine]
             with cluster.failing(how, *nodes):
                 time.sleep(rng.choice([0.5, 2, 4, 8, 15, 26 if "loader" in roles else 6]))
-            if node.role in ("etcd", "postgres") or len(nodes) > 1:
+            if node.role == "etcd" or len(nodes) > 1:
                 until(cluster.is_whole, 90)
 
-    groups = [(["loader", "etcd", "postgres"], 10), (["agent"], 8), (["gateway"], 25)]
+    groups = [(["loader", "etcd"], 10), (["agent"], 8), (["gateway"], 25)]
     with ThreadPoolExecutor() as pool:
         jobs = [pool.submit(strike_among, *each, random.Random(rng.random())) for each in groups]
     for job in jobs:
@@ -152,20 +152,18 @@ def random_faults(cluster, rng, seconds):
 
 
 def members(cluster, names):
-    """`db0` is the primary and `loader0` the leader. `etcdN` shares a machine with `dbN`."""
-    [primary] = until(lambda: cluster.servers("primary"), 60)[:1]
-    servers = sorted(cluster.role("postgres"), key=lambda node: node is not primary)
+    """`etcd0` leads etcd, and `loader0` is the leading loader."""
+    [first] = until(cluster.store_leaders, 60)[:1]
     leader = cluster.run("status").get("loader")
     found = {
-        "db": servers,
-        "etcd": [cluster.nodes[f"etcd{node.name[-1]}"] for node in servers],
+        "etcd": sorted(cluster.role("etcd"), key=lambda node: node is not first),
         "loader": sorted(cluster.role("loader"), key=lambda node: node.name != leader),
     }
     return {name: found[name[:-1]][int(name[-1])] for name in names}
 
 
 def directed(cluster, case, operator):
-    """A case is steps such as `wipe:db0+etcd0,2,kill:db1`, where a number is seconds to wait.
+    """A case is steps such as `wipe:loader0+etcd0,2,kill:etcd1`, where a number is seconds to wait.
 
     `stop` interrupts `ringserve up`, `crash` kills it, `blackout` kills its nodes too, and `up`
     resumes it. `heal` ends the faults so far.

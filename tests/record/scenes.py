@@ -200,12 +200,12 @@ class Faults:
 
     def control(self):
         leader = self.cluster.nodes.get(self.cluster.run("status").get("loader"))
-        primary = self.cluster.servers("primary")
-        node = self.rng.choice([leader or self.cluster.nodes["loader1"], *primary])
+        members = self.cluster.store_leaders()
+        node = self.rng.choice([leader or self.cluster.nodes["loader1"], *members])
         nodes = [each for each in self.cluster.nodes.values() if each.machine == node.machine]
         with self.cluster.failing(self.how(), *self.rng.choice([nodes, [node]])):
             self.wait()
-        until(lambda: not primary or self.cluster.is_whole(), 60)
+        until(lambda: not members or self.cluster.is_whole(), 60)
 
     def no_loader(self):
         with self.cluster.failing("kill", *self.cluster.role("loader")):

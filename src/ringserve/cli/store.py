@@ -1,19 +1,15 @@
-"""`ringserve store`: set up and run three PostgreSQL servers that fail over by themselves."""
+"""`ringserve store`: set up and run the three etcd members of a replicated store."""
 
 import argparse
+import logging
 import re
-import sys
 from pathlib import Path
 
 from ringserve.cli import options
 from ringserve.cli.terminal import show_result
-from ringserve.loader.replicated import folders, members
+from ringserve.log.etcd import folders, member
 from ringserve.system.errors import RingserveError
-
-PROGRAMS = {
-    "etcd": (members.run_etcd, "run a member's etcd"),
-    "postgres": (members.run_postgres, "run a member's Patroni, which runs its PostgreSQL"),
-}
+from ringserve.system.logs import JsonLog
 
 
 def _hosts(text: str) -> list[str]:
@@ -21,7 +17,7 @@ def _hosts(text: str) -> list[str]:
     for host in hosts:
         if not re.fullmatch(r"[a-z0-9][a-z0-9.-]{0,62}", host) or host == folders.LOADERS:
             raise RingserveError(f"{host!r} cannot be a member; give a host's name or IPv4 address")
-    if len(set(hosts)) != 3 or len(hosts) != 3:
+    if not len(hosts) == len(set(hosts)) == folders.MEMBERS:
         raise RingserveError("a replicated store has three members, each on a host of its own")
     return hosts
 
@@ -35,20 +31,28 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     write.add_argument(
         "--in-place", action="store_true", help="for use where they are written, and not in /etc"
     )
-    options.add_json(write)
-    for name, (_, summary) in PROGRAMS.items():
-        program = actions.add_parser(name, help=summary, description=summary)
-        program.add_argument("folder", type=Path, metavar="DIR", help="this member's settings")
-        program.add_argument("--state-dir", type=Path, required=True, metavar="DIR")
+    summary = "run a member"
+    etcd = actions.add_parser("etcd", help=summary, description=summary)
+    etcd.add_argument("--state-dir", type=Path, required=True, metavar="DIR")
+    summary = "start two waiting members without the third, whose disk you declare lost"
+    start = actions.add_parser("start", help=summary, description=summary)
+    start.add_argument("--without", type=str.lower, required=True, metavar="HOST")
+    for action in (etcd, start):
+        action.add_argument("folder", type=Path, metavar="DIR", help="this member's settings")
+    for action in (write, start):
+        options.add_json(action)
 
 
 def run(args: argparse.Namespace) -> None:
     folder = args.folder.resolve()
-    if args.action in PROGRAMS:
-        members.check_installed()
-        if not (folder / "patroni.yml").exists():
-            raise RingserveError(f"{folder} is no member's folder; `store write` makes those")
-        sys.exit(PROGRAMS[args.action][0](folder, args.state_dir.resolve()))
+    if args.action == "etcd":
+        logging.basicConfig(level=logging.INFO, handlers=[JsonLog("etcd", folder.name)])
+        member.run(folder, args.state_dir.resolve())
+    if args.action == "start":
+        started = member.start_without(folder, args.without)
+        news = "The other two members " + ("have started." if started else "are running already.")
+        show_result(args.json, {"started": started}, news)
+        return
     url = folders.write(folder, args.members, in_place=args.in_place)
     copy = (
         f"Copy each member's to {folders.ON_A_MEMBER} on its host, "

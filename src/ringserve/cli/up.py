@@ -67,7 +67,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     stores.add_argument(
         "--replicated",
         action="store_true",
-        help="run a production cluster's store: three loaders on three PostgreSQL servers",
+        help="run a production cluster's store: three loaders on three etcd members",
     )
     stores.add_argument(
         "--store",
@@ -79,7 +79,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--loaders",
         type=options.whole_number(1, 16),
         metavar="N",
-        help="with PostgreSQL: one leads and the others stand by (default: 1, or 3 if replicated)",
+        help="with a shared store: one leads, others stand by (default: 1, or 3 if replicated)",
     )
     parser.add_argument(
         "--encrypt-rows",
@@ -142,10 +142,10 @@ async def _supervise(
 
     async def come_up() -> None:
         try:
-            if members := [node for node in nodes if node.role in replicas.ROLES]:
+            if members := [node for node in nodes if node.role == replicas.ROLE]:
                 announce_start()
                 processes.start(members)
-                await replicas.wait_if_new(folder, memory)
+                await replicas.wait_for_quorum(str(memory.store))
             start.settle_folder(folder, nodes, memory)
             if not members:
                 announce_start()
@@ -159,7 +159,7 @@ async def _supervise(
 
     def announce_start() -> None:
         roles = [node.role for node in nodes]
-        nouns = {role: replicas.ROLES.get(role, role) for role in roles}
+        nouns = {role: "etcd member" if role == replicas.ROLE else role for role in roles}
         counts = ", ".join(count(roles.count(role), noun) for role, noun in nouns.items())
         say(f"starting {counts}; their logs are under {folder}")
 
@@ -169,21 +169,11 @@ async def _supervise(
         else:
             news = f"{node} exited with status {code}" + (f": {node.last_words()}" if code else "")
         if coming_up.done():
-            remedy = "its argv in nodes.json restarts it"
-            if replicas.has_given_up(node, code):
-                remedy = "starting it again"
-                loop.call_later(replicas.RESTART_S, start_again, node)
             with suppress(OSError):
-                say(f"{news}; {remedy}")
+                say(f"{news}; its argv in nodes.json restarts it")
         else:
             early_deaths.append(f"{news} (its log is {node.log})")
             stop.set()
-
-    def start_again(node: Node) -> None:
-        if not stop.is_set():
-            processes.start([node])
-            with suppress(OSError):
-                _write_listing(folder, nodes)
 
     def interrupted() -> None:
         stop.set()
@@ -211,16 +201,11 @@ async def _supervise(
         await coming_up
 
 
-def _write_listing(folder: Path, nodes: list[Node]) -> Listing:
-    listing = Listing([f"http://{node.address}" for node in nodes if node.role == "gateway"], nodes)
-    write_durably(folder / "nodes.json", msgspec.json.format(msgspec.json.encode(listing)))
-    return listing
-
-
 def _announce(
     args: argparse.Namespace, folder: Path, memory: Memory, nodes: list[Node], status: Status
 ) -> None:
-    listing = _write_listing(folder, nodes)
+    listing = Listing([f"http://{node.address}" for node in nodes if node.role == "gateway"], nodes)
+    write_durably(folder / "nodes.json", msgspec.json.format(msgspec.json.encode(listing)))
     urls = listing.gateways
     serving = [row for row in status.loads if row.state in ("serving", "draining")]
     if not serving:

@@ -10,17 +10,17 @@ import msgspec
 from ringserve.deploy import shipped
 from ringserve.deploy.inventory import MONITOR_PORT, NODES, Inventory
 from ringserve.deploy.machine import (
-    POSTGRES_UNIT,
     PROGRAMS,
     SETTINGS,
     STATE,
+    STORE_UNIT,
     UNITS,
     File,
     Machine,
     Service,
 )
 from ringserve.loader.monitor import tokens
-from ringserve.loader.replicated import folders
+from ringserve.log.etcd import folders
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import SETTINGS_FILE, Cluster, Role
 from ringserve.system.files import make_folder
@@ -117,11 +117,10 @@ class Contents:
             if path.suffix == ".service":
                 data = self._put(UNITS / path.name, path, "root")
             else:
-                data = self._put(folders.ON_A_MEMBER / path.name, path, "postgres")
+                data = self._put(folders.ON_A_MEMBER / path.name, path, "etcd")
             if path.suffix not in (".crt", ".key"):  # A member takes those up by itself.
                 read.append(data)
-        for unit in ("ringserve-store@etcd.service", POSTGRES_UNIT):
-            self.machine.services[unit] = Service(digest(self.machine.release, read))
+        self.machine.services[STORE_UNIT] = Service(digest(self.machine.release, read))
 
     def _node(self, role: str) -> None:
         own = self._inventory.roles[role]

@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import secrets
 import shlex
 import ssl
@@ -14,13 +15,13 @@ from ringserve.deploy import contents, rotation, shipped
 from ringserve.deploy.inventory import MONITOR_PORT, Inventory
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.loader.monitor import tokens
-from ringserve.loader.replicated import folders
+from ringserve.log.etcd import folders
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import SETTINGS_FILE, Cluster, Settings
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder, write_durably
 
-PACKAGES = {"store": ["etcd-server", "postgresql"], "balancer": ["haproxy", "procps"]}
+PACKAGES = {"store": ["etcd-server"], "balancer": ["haproxy", "procps"]}
 
 
 def write(inventory: Inventory, folder: Path) -> list[str]:
@@ -76,9 +77,10 @@ def _keep_store(inventory: Inventory, folder: Path) -> None:
     own = "your own PostgreSQL" if inventory.roles["store"].files else ""
     members = ", ".join(sorted(inventory.hosts_of("store")))
     loader = inventory.roles["loader"].machines[0]
-    store = own or (f"PostgreSQL on {members}" if members else f"SQLite on {loader}")
+    store = own or (f"etcd on {members}" if members else f"SQLite on {loader}")
     path = folder / "store.txt"
-    if path.exists() and (known := path.read_text()) != store:
+    known = path.read_text() if path.exists() else store
+    if re.sub("^PostgreSQL on", "etcd on", known) != store:  # Up to 0.10.0, it was PostgreSQL.
         raise RingserveError(
             f"this cluster's store is {known}, and its data would not move to {store}; "
             f"if it has none yet, or you will move or recover it yourself, delete {path}"

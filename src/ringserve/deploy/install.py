@@ -22,7 +22,6 @@ import psutil
 from ringserve.deploy import journal
 from ringserve.deploy.machine import (
     LOADER_UNIT,
-    POSTGRES_UNIT,
     PROGRAMS,
     SETTINGS,
     STATE,
@@ -82,9 +81,7 @@ class Systemd(Files):
     def start(self, unit: str, verb: str) -> str:
         try:
             self.systemctl(verb, unit)
-            # These two may have to wait for machines that are not installed yet.
-            if unit == POSTGRES_UNIT:
-                return "is started, and serves once another member does"
+            # The loader may have to wait for machines that are not installed yet.
             if unit == LOADER_UNIT and journal.is_absent(self.root):
                 return f"waits for its journal. {journal.advice()}"
             self._await_listening(unit)
@@ -209,6 +206,8 @@ def _put(system: Files, path: str, file: File) -> bool:
         system.give(draft, file.owner)
         draft.replace(target)
         sync_folder(target.parent)
+    else:
+        system.give(target, file.owner)  # Another release may have had another user for it.
     return changed
 
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from ringserve.loader.replicated import folders
+from ringserve.log.etcd import folders
 from ringserve.protocol.plan.parse import parse_toml
 from ringserve.protocol.plan.values import read_name, read_number, read_table, read_text, shown
 from ringserve.system.errors import RingserveError
@@ -23,7 +23,6 @@ KEYS = {
 """The roles in the order in which they start, and each one's keys besides `machines`."""
 PORTS = {"store": 0, "loader": 7400, "agent": 7401, "gateway": 8000, "balancer": 443}
 MONITOR_PORT = 7402
-STORE_PORTS = (*folders.PORTS.values(), folders.ETCD_PEER_PORT, folders.PATRONI_PORT)
 MAX_CHARACTERS = 1000
 _LABEL = r"[a-z0-9]([a-z0-9_-]{0,61}[a-z0-9])?"
 
@@ -158,7 +157,7 @@ def _check_ports(inventory: Inventory) -> None:
             raise RingserveError(f"{other} and {machine} are both {host}; give it one name")
         users: dict[int, str] = {}
         for role in inventory.roles_of(machine):
-            ports = STORE_PORTS if role == "store" else (inventory.roles[role].port,)
+            ports = folders.PORTS if role == "store" else (inventory.roles[role].port,)
             for port in (*ports, MONITOR_PORT) if role == "loader" else ports:
                 if port in users:
                     raise RingserveError(

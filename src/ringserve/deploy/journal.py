@@ -9,14 +9,14 @@ import time
 from pathlib import Path
 
 from ringserve.deploy.machine import SETTINGS, STATE
-from ringserve.loader.replicated.folders import ON_A_LOADER
+from ringserve.log.etcd.folders import ON_A_LOADER
 from ringserve.log import store
 from ringserve.protocol.cluster import Cluster
 from ringserve.system import store_url
 from ringserve.system.errors import RingserveError
 
 STORE_S = 120.0
-"""How long a new replicated store may take to have a primary and its replicas."""
+"""How long a new replicated store may take to have a quorum."""
 
 
 def _state_dir(root: Path) -> Path:

@@ -9,7 +9,7 @@ STATE = Path("/var/lib/ringserve")
 UNITS = Path("/etc/systemd/system")
 PROGRAMS = Path("/opt/ringserve")
 LOADER_UNIT = "ringserve@loader.service"
-POSTGRES_UNIT = "ringserve-store@postgres.service"
+STORE_UNIT = "ringserve-store@etcd.service"
 
 
 class File(Struct, frozen=True):

@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.hashes import SHA256
 
 from ringserve.deploy.contents import HTTPS_AUTHORITY, HTTPS_TRUSTED
 from ringserve.loader.monitor import tokens
-from ringserve.loader.replicated import folders
+from ringserve.log.etcd import folders
 from ringserve.protocol import credentials
 from ringserve.system.files import make_folder, sync_folder, write_durably
 
@@ -51,7 +51,7 @@ def follow(folder: Path) -> None:
 
 
 def members_in(store: Path) -> list[Path]:
-    return sorted(path.parent for path in store.glob("*/patroni.yml"))
+    return sorted(path.parent for path in store.glob(f"*/{folders.SETTINGS}"))
 
 
 def _store(store: Path, used: Path, trusted: list[Path]) -> None:
@@ -65,9 +65,7 @@ def _store(store: Path, used: Path, trusted: list[Path]) -> None:
     _put(store / folders.LOADERS / "authority.crt", authorities)
     _copy(used, store, STORE_FILES)
     for member in members_in(store):
-        # Patroni reads its authorities again only if its own certificate has changed too.
-        has_news = _read(member / "authority.crt") != authorities
-        _reissue(member / "member", store / "authority", anyway=has_news)
+        _reissue(member / "member", store / "authority")
         _put(member / "clients.crt", authorities + loaders)
         _put(member / "authority.crt", authorities)
 
@@ -99,11 +97,11 @@ def _adopt(folder: Path, used: Path, files: tuple[str, ...]) -> None:
         _copy(folder, used, files)
 
 
-def _reissue(stem: Path, authority: Path, *, anyway: bool = False) -> None:
+def _reissue(stem: Path, authority: Path) -> None:
     """The stem's folder is named for its host. A running server never finds a file missing."""
     own, issuer = (_read(each.with_suffix(".crt")) for each in (stem, authority))
     load = x509.load_pem_x509_certificate
-    if anyway or not own or load(own).issuer != load(issuer).subject:
+    if not own or load(own).issuer != load(issuer).subject:
         draft = stem.with_name(".draft")
         draft.with_suffix(".crt").unlink(missing_ok=True)
         folders.certify(draft, stem.name, stem.parent.name, authority)

@@ -1,9 +1,7 @@
 """A throw-away cluster under watch and under recorded traffic, from its start to its verdict."""
 
 import math
-import re
 from collections.abc import Sequence
-from pathlib import Path
 from random import Random
 
 from ringserve.proof.check import Verdict, check
@@ -17,13 +15,6 @@ from ringserve.proof.watch import Watch, settle, usage
 TRACEBACK = b"Traceback (most recent call last)"
 REQUESTS_ASKED = 4
 """How many single requests' usage is asked for, beside the totals."""
-
-
-def shows_a_crash(log: Path) -> bool:
-    """Patroni logs a traceback whenever it cannot reach a member. Its watchdog shares that log."""
-    if log.match("postgres-*/*"):
-        return bool(re.search(rb'File "[^"]*/ringserve/loader/replicated/', log.read_bytes()))
-    return TRACEBACK in log.read_bytes()
 
 
 class Trial:
@@ -81,7 +72,7 @@ class Trial:
         """Nodes that died with no fault to blame, and logs that hold a traceback."""
         cluster = self.cluster
         dead = [node for node in cluster.nodes if not node.faults and not alive(node.process)]
-        logs = [log for log in sorted(cluster.root.rglob("*.log")) if shows_a_crash(log)]
+        logs = [log for log in sorted(cluster.root.rglob("*.log")) if TRACEBACK in log.read_bytes()]
         return [f"{node.role} {node.name} died by itself" for node in dead] + [
             f"{log} holds a traceback" for log in logs
         ]

@@ -72,7 +72,8 @@ def from_command_line(given: str) -> str:
     """The same, checked. From now on `ps` does not show a URL that may hold a password."""
     if may_hold_secret(given):
         setproctitle(" ".join(word.replace(given, HIDDEN) for word in sys.orig_argv))
-    settings(url := read(given))
+    if not (url := read(given)).startswith("etcd://"):
+        settings(url)
     return url
 
 

@@ -83,7 +83,7 @@ def _names(args: argparse.Namespace, memory: Memory, hosts: Iterable[str]) -> Na
     before = {role: memory.ports.get(role, {}) for role in ("loader", "agent", "gateway")}
     standbys = (args.loaders or len(before["loader"]) or (3 if args.replicated else 1)) - 1
     if standbys and not memory.store:
-        raise RingserveError("standby loaders need PostgreSQL: add --replicated or --store URL")
+        raise RingserveError("standby loaders need a shared store: add --replicated or --store URL")
     loaders = ["loader", *(f"loader{number + 2}" for number in range(standbys))]
     gateways = args.gateways or len(before["gateway"]) or 1
     return {

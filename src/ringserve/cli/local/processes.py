@@ -25,10 +25,7 @@ from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.linux import adopt_orphans, die_with
 
-STOP_ORDER = (
-    *(("gateway", 1.0), ("gateway", 1.0), ("agent", 3.0), ("loader", 2.0)),
-    *(("postgres", 10.0), ("etcd", 1.0)),
-)
+STOP_ORDER = (("gateway", 1.0), ("gateway", 1.0), ("agent", 3.0), ("loader", 2.0), ("etcd", 1.0))
 """Each role and the seconds that it gets. A gateway's second signal ends its running answers with
 an error. The loader goes after them, to take the final reports."""
 LOG_TAIL_BYTES = 4096

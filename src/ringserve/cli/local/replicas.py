@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import secrets
-import signal
 import sys
 from contextlib import closing
 from pathlib import Path
@@ -12,15 +11,14 @@ from ringserve.cli.local.layout import Memory
 from ringserve.cli.local.processes import Node
 from ringserve.cli.local.start import EXPLAIN_S
 from ringserve.cli.terminal import say
-from ringserve.loader.replicated import folders, members
+from ringserve.log.etcd import folders, member
+from ringserve.log.etcd.client import Client, Credential, NoAnswerError
 from ringserve.protocol.cluster import SETTINGS_FILE
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
-from ringserve.system.sql import Database, StoreError
 
 POLL_S = 0.3
-RESTART_S = 1.0
-ROLES = {"etcd": "etcd member", "postgres": "PostgreSQL server"}
+ROLE = "etcd"
 
 
 def lay_out(args: argparse.Namespace, folder: Path, memory: Memory) -> list[Node]:
@@ -31,48 +29,30 @@ def lay_out(args: argparse.Namespace, folder: Path, memory: Memory) -> list[Node
     if args.store or (not known and (folder / SETTINGS_FILE).exists()):
         raise RingserveError(f"{folder} has another store; give `up` a new folder with --cluster")
     args.replicated = True
-    members.check_installed()
+    member.etcd_program()
     # Members differ by address, as they do in production. Each cluster draws addresses of its own.
     drawn = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}"
     hosts = [f"{known.stem if known else drawn}.{number}" for number in (1, 2, 3)]
     memory.store = folders.write(folder / "store", hosts, in_place=True)
     nodes = []
-    for role, prefix in (("etcd", "etcd"), ("postgres", "db")):
-        for number, host in enumerate(hosts, start=1):
-            state_dir = str(folder / f"{role}-{prefix}{number}")
-            argv = [sys.executable, "-P", "-m", "ringserve", "store", role]
-            argv += [str(folder / "store" / host), "--state-dir", state_dir]
-            address = f"{host}:{folders.PORTS[role]}"
-            nodes.append(Node(role, f"{prefix}{number}", address, state_dir, argv))
+    for number, host in enumerate(hosts, start=1):
+        state_dir = str(folder / f"{ROLE}-etcd{number}")
+        argv = [sys.executable, "-P", "-m", "ringserve", "store", ROLE]
+        argv += [str(folder / "store" / host), "--state-dir", state_dir]
+        nodes.append(Node(ROLE, f"etcd{number}", f"{host}:{folders.ETCD_PORT}", state_dir, argv))
     return nodes
 
 
-def has_given_up(node: Node, code: int) -> bool:
-    """A member ends when its program fails or hangs, and counts on being started again.
-
-    One that was itself stopped or killed stays down, like any other node.
-    """
-    stops = signal.SIGTERM, signal.SIGINT, signal.SIGHUP
-    return node.role in ROLES and code > 0 and code - 128 not in stops
-
-
-def shortcoming(url: str) -> str:
-    """Why the store cannot yet lose a member, if it cannot."""
-    try:
-        with closing(Database(url, "up")) as database, database.transaction():
-            return database.weakness()
-    except StoreError:
-        return "no server is the primary yet"
-
-
-async def wait_if_new(folder: Path, memory: Memory) -> None:
-    """A new cluster's journal needs the whole store. Loaders wait for an old one themselves."""
-    if (folder / SETTINGS_FILE).exists():
-        return
-    assert memory.store
+async def wait_for_quorum(url: str) -> None:
+    hosts, stem = folders.read_url(url)
     explain_at = clock.now() + EXPLAIN_S
-    while why := await asyncio.to_thread(shortcoming, memory.store):
-        if clock.now() > explain_at:
-            explain_at = clock.now() + EXPLAIN_S
-            say(f"waiting: {why}")
-        await asyncio.sleep(POLL_S)
+    with closing(Client(Credential(stem), hosts, folders.ETCD_PORT)) as etcd:
+        while True:
+            try:
+                await asyncio.to_thread(etcd.ask, "kv/range", key=b"started")
+                return
+            except NoAnswerError as error:
+                if clock.now() > explain_at:
+                    explain_at = clock.now() + EXPLAIN_S
+                    say(f"waiting for the store's members: {error}")
+            await asyncio.sleep(POLL_S)

@@ -21,7 +21,6 @@ install_packages() {
         case $package in
             etcd-server) quietly systemctl mask etcd ;;
             haproxy) quietly systemctl mask haproxy ;;
-            postgresql) quietly systemctl mask postgresql postgresql@.service ;;
         esac
     done
     if [ -n "$missing" ]; then

@@ -1,6 +1,9 @@
 """Three loaders on the replicated store, and the loss of all that leads."""
 
-from ringserve.loader.replicated import folders, members
+from contextlib import closing
+
+from ringserve.log.etcd import folders, member
+from ringserve.log.etcd.client import Client, Credential
 from ringserve.proof.local import LocalCluster, Node, wait_for
 from ringserve.proof.machines import Network
 
@@ -10,22 +13,25 @@ LOADERS = ("l1", "l2", "l3")
 
 def deploy(cluster: LocalCluster, network: Network) -> None:
     """Start the store and the loaders, on six machines, as the deployment guide does."""
-    members.check_installed()
+    member.etcd_program()
     cluster.machines = network
     hosts = {machine: network.add(machine) for machine in (*STORES, *LOADERS)}
     network.introduce()
     folder = cluster.folder / "store"
     store = "--store", folders.write(folder, [hosts[each] for each in STORES], in_place=True)
     for machine in STORES:
-        for role, port in folders.PORTS.items():
-            state_dir = cluster.folder / f"{role}-{machine}"
-            argv = [*cluster.command, "store", role, str(folder / hosts[machine])]
-            argv += ["--state-dir", str(state_dir)]
-            entry = {"role": role, "name": machine, "address": f"{hosts[machine]}:{port}"}
-            pid = cluster.run_node(role, machine, argv).pid
-            cluster.nodes.append(
-                Node.described({**entry, "state_dir": state_dir, "argv": argv, "pid": pid})
-            )
+        state_dir = cluster.folder / f"etcd-{machine}"
+        argv = [*cluster.command, "store", "etcd", str(folder / hosts[machine])]
+        argv += ["--state-dir", str(state_dir)]
+        entry = {
+            "role": "etcd",
+            "name": machine,
+            "address": f"{hosts[machine]}:{folders.ETCD_PORT}",
+        }
+        pid = cluster.run_node("etcd", machine, argv).pid
+        cluster.nodes.append(
+            Node.described({**entry, "state_dir": state_dir, "argv": argv, "pid": pid})
+        )
     addresses = {name: f"{hosts[name]}:7400" for name in LOADERS}
     init = "init", "--loaders", ",".join(addresses.values()), *store
     wait_for(lambda: not cluster.run(*init, check=False).returncode, "the whole store")
@@ -34,11 +40,14 @@ def deploy(cluster: LocalCluster, network: Network) -> None:
 
 
 def leaders(cluster: LocalCluster) -> list[Node]:
-    """The leading loader, the store's primary, and the etcd member on the primary's machine."""
-    import psycopg  # Other benchmarks need no extra.
+    """The leading loader, and the member that leads etcd."""
+    credential = Credential(cluster.folder / "store" / folders.LOADERS / "loader")
 
-    url = (cluster.folder / "store" / folders.LOADERS / "url").read_text().strip()
-    with psycopg.connect(url, target_session_attrs="read-write") as connection:
-        host = connection.info.host
-    on_primary = [node for node in cluster.nodes if node.address.startswith(f"{host}:")]
-    return [cluster.node(cluster.json("status")["loader"]), *on_primary]
+    def leads(node: Node) -> bool:
+        host = node.address.partition(":")[0]
+        with closing(Client(credential, [host], folders.ETCD_PORT)) as etcd:
+            status = etcd.ask("maintenance/status")
+        return bool(status.get("leader") == status["header"]["member_id"])
+
+    leader = wait_for(lambda: next(filter(leads, cluster.role("etcd")), None), "etcd's leader")
+    return [cluster.node(cluster.json("status")["loader"]), leader]

@@ -1,24 +1,25 @@
 """Writes the folder that each member of the store needs, and the one for the loaders."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from datetime import UTC, datetime
 from importlib.resources import files
 from ipaddress import IPv4Address
 from pathlib import Path
 from string import Template
-from urllib.parse import quote, urlencode
 
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 
+from ringserve.system.errors import RingserveError
 from ringserve.system.files import make_folder, write_durably
 
-SETTINGS = ("etcd.env", "patroni.yml", "ringserve-store@.service")
-PORTS = {"etcd": 7479, "postgres": 7432}
-ETCD_PEER_PORT = 7480
-PATRONI_PORT = 7408
+MEMBERS = 3
+SETTINGS = "etcd.env"
+UNIT = "ringserve-store@.service"
+MEMBER_PORT, ETCD_PORT, ETCD_PEER_PORT = PORTS = 7408, 7479, 7480
+SCHEME = "etcd://"
 LOADERS = "loaders"
 ON_A_MEMBER = Path("/etc/ringserve-store")
 ON_A_LOADER = Path("/etc/ringserve/store")
@@ -33,7 +34,7 @@ def write(target: Path, hosts: Sequence[str], *, in_place: bool = False) -> str:
     loaders = target / LOADERS
     make_folder(loaders)
     authority = certify(target / "authority", "ringserve store")
-    # The loaders' certificate is its own authority, which PostgreSQL alone trusts.
+    # The loaders' certificate is its own authority, which only etcd's client port trusts.
     loader = certify(loaders / "loader", "ringserve")
     _trust(loaders / "authority.crt", authority)
     for host in hosts:
@@ -47,12 +48,12 @@ def write(target: Path, hosts: Sequence[str], *, in_place: bool = False) -> str:
             "listen": listen_address(host),
             "folder": folder if in_place else ON_A_MEMBER,
             "etcd_peers": ",".join(f"{each}=https://{each}:{ETCD_PEER_PORT}" for each in hosts),
-            "etcd_clients": ",".join(f"{each}:{PORTS['etcd']}" for each in hosts),
         }
-        for name in SETTINGS:
+        for name in (SETTINGS, UNIT):
             template = Template(files(__package__).joinpath(name).read_text())
             write_durably(folder / name, template.substitute(values).encode())
-    url = _url(hosts, loaders if in_place else ON_A_LOADER)
+        (folder / "patroni.yml").unlink(missing_ok=True)  # Up to 0.10.0.
+    url = f"{SCHEME}{','.join(hosts)}{loaders if in_place else ON_A_LOADER}"
     write_durably(loaders / "url", f"{url}\n".encode())
     return url
 
@@ -63,16 +64,23 @@ def _trust(path: Path, *roots: bytes) -> None:
         write_durably(path, b"".join(roots))
 
 
-def _url(hosts: Sequence[str], folder: Path) -> str:
-    servers = ",".join(f"{host}:{PORTS['postgres']}" for host in hosts)
-    settings = {
-        "sslmode": "verify-full",
-        "sslrootcert": folder / "authority.crt",
-        "sslcert": folder / "loader.crt",
-        "sslkey": folder / "loader.key",
-    }
-    query = urlencode(settings, safe="/", quote_via=quote)
-    return f"postgresql://ringserve@{servers}/ringserve?{query}"
+def read_url(url: str) -> tuple[list[str], Path]:
+    """The members' hosts, and the stem of the loaders' certificate."""
+    hosts, _, folder = url.removeprefix(SCHEME).partition("/")
+    return hosts.split(","), Path("/", folder, "loader")
+
+
+def read_settings(folder: Path) -> dict[str, str]:
+    try:
+        lines = (folder / SETTINGS).read_text("utf-8-sig").splitlines()
+    except FileNotFoundError:
+        raise RingserveError(f"{folder} is no member's folder; `store write` makes those") from None
+    return dict(line.split("=", 1) for line in lines if line.startswith("ETCD_"))
+
+
+def hosts_in(settings: Mapping[str, str]) -> list[str]:
+    """Sorted, so that every member finds the same first one."""
+    return sorted(peer.partition("=")[0] for peer in settings["ETCD_INITIAL_CLUSTER"].split(","))
 
 
 def listen_address(host: str) -> str:

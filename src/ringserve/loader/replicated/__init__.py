@@ -1,1 +1,0 @@
-"""The store of a production cluster: three PostgreSQL servers, which Patroni fails over on etcd."""
