@@ -1,6 +1,6 @@
 """When a standby claims the lead after the store was down."""
 
-from ringserve.loader.election import AFTER_OUTAGE_S, TAKEOVER_S, Lead, Standby
+from ringserve.log.election import AFTER_OUTAGE_S, TAKEOVER_S, Lead, Standby
 
 
 def after_an_outage(seconds):

@@ -1,48 +1,12 @@
-"""When a standby takes over.
+"""A leader that hears no node may be the one that is cut off.
 
-Safety rests on the store alone, which refuses a commit under an old term. The rule here only keeps
-loaders from deposing each other: claim the lead when it is free, or its beat has stood still.
-A leader that hears no node may be the one that is cut off. It offers the lead, and leads on until a
-standby takes it.
+It offers the lead, and leads on until a standby takes it.
 """
 
 import math
-from dataclasses import dataclass
 
-TAKEOVER_S = 2.5
-AFTER_OUTAGE_S = 1.0
-"""An outage of the store has most likely ended the last term. A leader that lives beats sooner."""
-POLL_S = 0.2
 ALONE_S = 10.0
 LONGEST_TURN_S = 160.0
-
-
-@dataclass(frozen=True)
-class Lead:
-    term: int
-    beat: int
-    """Raised by every commit."""
-    holder: str
-    """Empty if the last leader resigned, or offers the lead."""
-
-
-class Standby:
-    def __init__(self) -> None:
-        self._seen: Lead | None = None
-        self._claim_at = 0.0
-        self._blind_since = math.inf
-
-    def store_failed(self, now: float) -> None:
-        self._blind_since = min(self._blind_since, now)
-
-    def should_claim(self, now: float, lead: Lead) -> bool:
-        if now - self._blind_since >= TAKEOVER_S:
-            self._claim_at = now + AFTER_OUTAGE_S
-        elif lead != self._seen:
-            self._claim_at = now + TAKEOVER_S
-        self._seen = lead
-        self._blind_since = math.inf
-        return not lead.holder or now >= self._claim_at
 
 
 class Isolation:

@@ -6,7 +6,10 @@ from contextlib import asynccontextmanager, closing
 from pathlib import Path
 from typing import NoReturn
 
+import msgspec
+
 from ringserve.log.copy import Copy
+from ringserve.log.etcd.folders import SCHEME
 from ringserve.log.reader import Reader
 from ringserve.log.records import Record
 from ringserve.log.writer import Writer
@@ -76,15 +79,28 @@ class Store(ABC):
         return
 
 
+async def keep_idle(link: Link) -> None:
+    """Keep a node's link open, so that the node does not dial again and again."""
+    await link.receive(msgspec.msgpack.Decoder(None))
+
+
 def open_store(identity: Identity, location: str | Path, state_dir: Path) -> Store:
     """`location` is a URL, or the folder of the default store. It touches no disk yet."""
+    from ringserve.log.etcd.store import EtcdStore
     from ringserve.log.lone import LoneStore
 
+    if str(location).startswith(SCHEME):
+        return EtcdStore(identity, str(location), state_dir)
     return LoneStore(identity, location)
 
 
 def create(location: str | Path, cluster_id: str) -> None:
     """Make a new cluster's log. A loader that finds none takes its disk for an emptied one."""
+    from ringserve.log.etcd import store as replicated
+
+    if str(location).startswith(SCHEME):
+        replicated.create(str(location), cluster_id)
+        return
     if isinstance(location, Path):
         make_folder(location)
     with closing(Copy(location, cluster_id)) as copy:

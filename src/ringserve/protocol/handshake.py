@@ -49,7 +49,7 @@ DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "mirror": ("agent",),
     "weights": ("agent", "gateway"),
     "source": ("agent", "gateway"),
-    "copy": ("agent", "gateway"),
+    "copy": ("agent", "gateway", "loader"),
 }
 LISTENERS: dict[Purpose, Role] = {
     "control": "loader",

@@ -10,6 +10,7 @@ from typing import Any
 
 import msgspec
 
+from ringserve.log.errors import StoreError
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import stamp
 
@@ -17,7 +18,7 @@ ANSWER_S = 2.0
 """Longer than an election in etcd."""
 
 
-class NoAnswerError(RingserveError):
+class NoAnswerError(StoreError):
     """Every host was silent or refused. A write may still have taken effect."""
 
 

@@ -9,10 +9,10 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ringserve.loader import core
-from ringserve.loader.election import POLL_S, Lead, Standby
 from ringserve.loader.keys import named_gateways
 from ringserve.loader.records import Entry, Halted, LoadSaved, Record
 from ringserve.loader.state import State
+from ringserve.log.election import POLL_S, Lead, Standby
 from ringserve.proof.history import LoadCommand
 from ringserve.proof.simulator.audit import AuditedLoader
 from ringserve.proof.simulator.network import End

@@ -1,0 +1,102 @@
+"""Loaders ask each other for their copies of the log, over links whose purpose is `copy`."""
+
+import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from functools import partial
+
+from msgspec import Struct
+from msgspec.msgpack import Decoder
+
+from ringserve.log.copy import Copy
+from ringserve.log.errors import StoreError
+from ringserve.log.etcd import tail
+from ringserve.log.reader import Reader
+from ringserve.log.records import STREAMS, Indexes, Outline, Record
+from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.link import Link, dial
+
+GREET_S = 1.0
+PAGE_S = 30.0
+
+
+class Summary(Struct, frozen=True):
+    """What a loader says first."""
+
+    own: list[Record]
+    last: int
+    is_stuck: bool
+    """It could not lead now."""
+
+
+class Page(Struct, frozen=True):
+    """It answers an index, and this many parts of the records after that index follow."""
+
+    floors: Indexes
+    parts: int
+
+
+_INDEX, _SUMMARY = Decoder(int), Decoder(Summary)
+_PAGE, _PART = Decoder(Page), Decoder(bytes)
+
+
+class Peer:
+    def __init__(self, link: Link, summary: Summary) -> None:
+        self._link = link
+        self.name = link.peer.name
+        self.outline = Outline(summary.own, summary.last)
+        self.is_stuck = summary.is_stuck
+
+    async def records_after(self, index: int) -> tuple[list[Record], Indexes]:
+        """The next page, and the floors under which it leaves records out."""
+        try:
+            async with asyncio.timeout(PAGE_S):
+                self._link.send(index)
+                page = await self._link.receive(_PAGE)
+                parts = [await self._link.receive(_PART) for _ in range(page.parts)]
+        except (LinkError, TimeoutError):
+            raise StoreError(f"loader {self.name} has stopped sending its copy") from None
+        return tail.join(parts), page.floors
+
+
+@asynccontextmanager
+async def in_reach(identity: Identity) -> AsyncIterator[list[Peer]]:
+    """The other loaders that answer."""
+    links, peers = [], []
+
+    async def greet(address: str) -> None:
+        with suppress(LinkError, TimeoutError):
+            async with asyncio.timeout(GREET_S):
+                links.append(link := await dial(identity, address, "copy"))
+                if link.peer.name != identity.name:
+                    peers.append(Peer(link, await link.receive(_SUMMARY)))
+
+    try:
+        await asyncio.gather(*map(greet, identity.cluster.settings.loaders))
+        yield peers
+    finally:
+        for link in links:
+            link.abort()
+
+
+async def supply(link: Link, reader: Reader, *, is_stuck: bool) -> None:
+    with suppress(StoreError):
+        outline = await reader.outline()
+        link.send(Summary(outline.own[1:], outline.last, is_stuck))
+        while True:
+            records, floors = await reader.call(
+                partial(_page, reader.copy, await link.receive(_INDEX))
+            )
+            for message in Page(floors, len(parts := tail.split(records))), *parts:
+                link.send(message)
+
+
+def _page(copy: Copy, after: int) -> tuple[list[Record], Indexes]:
+    with copy.transaction():
+        extent = copy.extent()
+        floors = dict(zip(STREAMS, extent.floors, strict=True))
+        while rows := copy.page(after, extent.last):
+            if kept := [row.record() for row in rows if row.index >= floors[row.stream]]:
+                return kept, extent.floors
+            after = rows[-1].index
+    return [], extent.floors

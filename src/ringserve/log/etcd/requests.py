@@ -1,0 +1,131 @@
+"""A loader's requests to etcd. Every call blocks, so keep them on one thread."""
+
+import time
+from base64 import b64decode
+from collections.abc import Iterator
+from contextlib import suppress
+from typing import Any
+
+import msgspec
+
+from ringserve.log.errors import DeposedError
+from ringserve.log.etcd import folders, tail
+from ringserve.log.etcd.client import ANSWER_S, Client, Credential, NoAnswerError
+from ringserve.log.etcd.tail import Change, Head, Point
+from ringserve.log.records import PAGE_BYTES, Record
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+
+HEAD = b"head"
+REPORTS = b"synced/"
+QUICK_S = 0.4
+"""A member that hangs, or waits for a leader that hangs, holds up a first attempt this long."""
+GIVE_UP_S = 3.0
+"""A leader that commits nothing for this long has most likely been replaced."""
+RETRY_S = 0.05
+PAGE_KEYS = 32
+
+
+class Etcd:
+    def __init__(self, url: str, cluster_id: str) -> None:
+        self.hosts, stem = folders.read_url(url)
+        self.credential = Credential(stem)
+        self._client = Client(self.credential, self.hosts, folders.ETCD_PORT)
+        self._cluster_id = cluster_id
+        self.head: Head | None = None
+        """As this loader last read or wrote it. None if etcd has no log."""
+
+    def read_head(self) -> Head | None:
+        found = _pairs(self._client.ask("kv/range", QUICK_S, key=HEAD))
+        self.head = self._checked(found[0][1]) if found else None
+        return self.head
+
+    def has_log(self) -> bool:
+        return bool(_pairs(self._insist("kv/range", key=HEAD)))
+
+    def _checked(self, data: bytes) -> Head:
+        fields = msgspec.msgpack.decode(data)
+        if fields["format"] > tail.FORMAT:
+            raise RingserveError(
+                f"the log in etcd has format {fields['format']}, and this release reads up to "
+                f"{tail.FORMAT}; upgrade ringserve"
+            )
+        if fields["cluster_id"] != self._cluster_id:
+            raise RingserveError("the log in etcd belongs to another cluster")
+        return msgspec.msgpack.decode(data, type=Head)
+
+    def apply(self, change: Change) -> None:
+        """Raises `DeposedError` unless etcd's head is still `head`."""
+        new = msgspec.msgpack.encode(change.head)
+        is_unchanged: dict[str, object] = {"target": "CREATE", "create_revision": 0}
+        if self.head:
+            is_unchanged = {"target": "VALUE", "value": msgspec.msgpack.encode(self.head)}
+        puts = {HEAD: new, **change.puts}.items()
+        steps = [{"request_put": {"key": key, "value": value}} for key, value in puts]
+        if change.deletes:
+            first, end = change.deletes
+            steps.append({"request_delete_range": {"key": first, "range_end": end}})
+        answer = self._insist(
+            "kv/txn",
+            compare=[{"key": HEAD, **is_unchanged}],
+            success=steps,
+            failure=[{"request_range": {"key": HEAD}}],
+        )
+        # An attempt that got no answer may have succeeded.
+        if not answer.get("succeeded") and (HEAD, new) not in _pairs(
+            answer["responses"][0]["response_range"]
+        ):
+            raise DeposedError("another loader has taken over")
+        self.head = change.head
+
+    def _insist(self, path: str, **request: object) -> Any:
+        began, within_s = clock.now(), QUICK_S
+        while True:
+            try:
+                return self._client.ask(path, within_s, **request)
+            except NoAnswerError:
+                if clock.now() - began > GIVE_UP_S:
+                    raise
+            time.sleep(RETRY_S)
+            within_s = max(QUICK_S, (clock.now() - began) / 2)
+
+    def records_after(self, index: int) -> list[Record]:
+        """The next page of the tail. It begins later than `index` if that part has been trimmed."""
+        records: list[Record] = []
+        size = 0
+        for commit in tail.commits(self._range(tail.key(index + 1), tail.END)):
+            records += (record for record in commit if record.index > index)
+            if (size := size + sum(len(record.payload) for record in commit)) >= PAGE_BYTES:
+                break
+        return records
+
+    def _range(self, first: bytes, end: bytes) -> Iterator[tuple[bytes, bytes]]:
+        while True:
+            page = self._client.ask("kv/range", ANSWER_S, key=first, range_end=end, limit=PAGE_KEYS)
+            yield from (pairs := _pairs(page))
+            if not page.get("more"):
+                return
+            first = pairs[-1][0] + b"\0"
+
+    def report(self, name: str, synced: Point) -> None:
+        value = msgspec.msgpack.encode(synced)
+        self._client.ask("kv/put", QUICK_S, key=REPORTS + name.encode(), value=value)
+
+    def reports(self, but: str) -> list[Point]:
+        """How far each other loader has synced its copy."""
+        page = self._insist("kv/range", key=REPORTS, range_end=REPORTS + b"\xff")
+        others = (value for key, value in _pairs(page) if key != REPORTS + but.encode())
+        return [msgspec.msgpack.decode(value, type=Point) for value in others]
+
+    def compact(self) -> None:
+        """Drop etcd's history, which still holds every commit that was trimmed."""
+        with suppress(NoAnswerError):
+            revision = self._client.ask("kv/range", QUICK_S, key=HEAD)["header"]["revision"]
+            self._client.ask("kv/compaction", QUICK_S, revision=revision)
+
+    def close(self) -> None:
+        self._client.close()
+
+
+def _pairs(page: Any) -> list[tuple[bytes, bytes]]:
+    return [(b64decode(pair["key"]), b64decode(pair["value"])) for pair in page.get("kvs", [])]

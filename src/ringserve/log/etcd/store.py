@@ -1,0 +1,338 @@
+"""The replicated store, as one loader uses it.
+
+etcd orders and confirms each commit. Every loader follows etcd's tail into its own copy, and one
+that is behind the tail copies from another loader. Only a loader with the whole log may lead.
+
+A loader is *stuck* if etcd has no quorum, or if the log's parts do not fit together. If every
+loader in reach is stuck, the first by name takes a turn that commits nothing. It can then answer
+`status`, `unload` and `recover`.
+"""
+
+import asyncio
+import secrets
+import time
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import closing, suppress
+from functools import partial
+from pathlib import Path
+from typing import NoReturn
+
+from msgspec.structs import replace
+
+from ringserve.log.disk import Extent
+from ringserve.log.election import POLL_S, Lead, Standby
+from ringserve.log.errors import DeposedError, StoreError
+from ringserve.log.etcd import folders, peers, tail
+from ringserve.log.etcd.client import Client, NoAnswerError
+from ringserve.log.etcd.requests import GIVE_UP_S, Etcd
+from ringserve.log.etcd.tail import Change, Head, Point
+from ringserve.log.records import ZEROS, Indexes, Record
+from ringserve.log.store import Store, keep_idle
+from ringserve.log.writer import Writer
+from ringserve.protocol.handshake import Identity
+from ringserve.protocol.link import Link
+from ringserve.protocol.operator import Problem
+from ringserve.protocol.position import Position
+from ringserve.system import clock
+from ringserve.system.errors import RingserveError
+from ringserve.system.worker import Worker
+
+BEAT_S = 0.5
+REPORT_S = 1.0
+TRIM_S = 5.0
+INSPECT_S = 2.0
+RESIGN_S = 1.0
+STUCK_TURN_S = 30.0
+REST_S = 3.0
+"""A stuck loader may be cut off from one that leads. Between its turns, nodes can find that one."""
+NO_LOG = "etcd has no log; for a new cluster run `ringserve init`, or else `ringserve recover`"
+LACKS_COMMITS = "etcd lacks commits that this loader has; run `ringserve recover`"
+NO_PEER = (
+    "the log's older records are only on other loaders; start those, or if their disks are lost "
+    "run `ringserve recover`"
+)
+
+
+def create(url: str, cluster_id: str) -> None:
+    with closing(Etcd(url, cluster_id)) as etcd:
+        try:
+            etcd.apply(Change(tail.new(cluster_id, Position())))
+        except DeposedError:
+            raise RingserveError("etcd already holds a log") from None
+
+
+def is_missing(url: str) -> bool:
+    with closing(Etcd(url, "")) as etcd:
+        return not etcd.has_log()
+
+
+class EtcdStore(Store):
+    def __init__(self, identity: Identity, url: str, state_dir: Path) -> None:
+        super().__init__(identity, state_dir)
+        self._etcd = Etcd(url, identity.cluster.id)
+        self._worker = Worker(self._etcd.close)
+        self._standby = Standby()
+        self._last: Record | None = None
+        """The end of the own copy. None if it must be read again."""
+        self._stuck = ""
+        self._answered_at = clock.now()
+        self._reported: tuple[Point | None, float] = None, 0.0
+        self._rest_until = 0.0
+        self._is_waiting = self._is_given_up = self._is_offered = False
+        self._term: tuple[Writer, asyncio.Task[None]] | None = None
+        self._proofs: list[asyncio.Event] = []
+        self._silent_members: list[str] = []
+
+    async def run(self) -> NoReturn:
+        """`stand` does the following. This only looks for members that are away."""
+        etcd = self._etcd
+        members = {host: Client(etcd.credential, [host], folders.ETCD_PORT) for host in etcd.hosts}
+
+        def is_silent(host: str) -> bool:
+            with suppress(NoAnswerError):
+                return not members[host].ask("kv/range", key=b"started")
+            return True
+
+        with closing(Worker(lambda: None)) as worker:
+            while True:
+                self._silent_members = await worker.call(lambda: list(filter(is_silent, members)))
+                await asyncio.sleep(INSPECT_S)
+
+    async def converse(self, link: Link) -> None:
+        if link.peer.role == "loader":
+            await peers.supply(link, self.reader, is_stuck=bool(self._stuck))
+        else:
+            await keep_idle(link)
+
+    def problems(self) -> list[Problem]:
+        found = [Problem("store_waiting", self._stuck)] if self._is_waiting else []
+        for host in self._silent_members:
+            text = f"the store's member on {host} is not serving, so no other may fail or restart"
+            found.append(Problem("store_degraded", text))
+        if (head := self._etcd.head) and head.tail_bytes > tail.MAX_TAIL_BYTES // 2:
+            text = f"no second loader has synced the log's last {head.tail_bytes >> 20} MiB"
+            limit = f"keys and usage are refused at {tail.MAX_TAIL_BYTES >> 20} MiB"
+            found.append(Problem("store_degraded", f"{text}, and {limit}; start a standby"))
+        return found
+
+    def awaited(self) -> tuple[str, ...]:
+        return ("etcd",) if self._is_waiting else ()
+
+    def give_up(self) -> None:
+        self._is_given_up = True
+
+    def offer(self, *, is_offered: bool) -> None:
+        self._is_offered = is_offered
+
+    # Following.
+
+    async def stand(self, explain: Callable[[str], None]) -> None:
+        while excuse := await self._follow():
+            explain(excuse)
+            await asyncio.sleep(POLL_S)
+
+    async def _follow(self) -> str:
+        """Catch up once. Return why it is not this loader's turn, if it is not."""
+        try:
+            head = await self._worker.call(self._etcd.read_head)
+        except StoreError as error:
+            self._standby.store_failed(clock.now())
+            self._stuck = f"etcd has no quorum in reach ({error}); start its members"
+            if clock.now() < max(self._answered_at + GIVE_UP_S, self._rest_until):
+                return f"is waiting for its store: {self._stuck}"
+        else:
+            self._answered_at = clock.now()
+            lead = head and Lead(head.end.position.term, head.beat, head.holder)
+            is_free = not lead or self._standby.should_claim(clock.now(), lead)
+            try:
+                self._stuck = await self._catch_up(head) if head else NO_LOG
+            except StoreError as error:
+                self._last, self._stuck = None, str(error)
+                return f"is waiting for its store: {error}"
+            if head and not is_free:
+                is_own = head.holder == self.identity.name
+                excuse = "is waiting for its own earlier lead to lapse"
+                excuse = excuse if is_own else f"is a standby, and {head.holder} leads"
+                return f"{excuse}, but {self._stuck}" if self._stuck else excuse
+            if not self._stuck:
+                return ""
+        async with peers.in_reach(self.identity) as others:
+            if any(not peer.is_stuck or peer.name < self.identity.name for peer in others):
+                return f"is waiting for its store: {self._stuck}"
+        return ""
+
+    async def _own_last(self) -> Record:
+        self._last = self._last or await self.reader.call(self.reader.copy.last_record)
+        return self._last
+
+    async def _catch_up(self, head: Head) -> str:
+        """Return why this loader is stuck, if it is."""
+        last, goal = await self._own_last(), head.end.position
+        step = tail.next_step(last.position, head)
+        if step == "peer":
+            async with peers.in_reach(self.identity) as others:
+                peer = next((p for p in others if p.outline.has(head.base.position)), None)
+                if not peer:
+                    return NO_PEER
+                step = "tail" if peer.outline.has(last.position) else "diverged"
+                if step == "tail":
+                    await self._copy_from(peer)
+        while step == "tail" and (last := await self._own_last()).index < goal.index:
+            records = await self._worker.call(partial(self._etcd.records_after, last.index))
+            if not records or records[0].index != last.index + 1:
+                raise StoreError("etcd's tail has moved on")
+            if records[0].previous != last.digest:
+                step = "diverged"
+            else:
+                await self._add(records)
+        if step == "diverged":
+            if goal.era <= last.era:
+                return LACKS_COMMITS
+            await self._add([])  # An operator has recovered the store without this copy.
+            return await self._catch_up(head)
+        if head.end != self._reported[0] and clock.now() > self._reported[1] + REPORT_S:
+            with suppress(NoAnswerError):
+                await self._worker.call(partial(self._etcd.report, self.identity.name, head.end))
+                self._reported = head.end, clock.now()
+        return ""
+
+    async def _copy_from(self, peer: peers.Peer) -> None:
+        while (last := await self._own_last()).index < peer.outline.last:
+            records, floors = await peer.records_after(last.index)
+            pairs = zip([last, *records], records, strict=False)
+            if not (records and all(one.may_precede(other, floors) for one, other in pairs)):
+                raise StoreError(f"the copy of loader {peer.name} does not continue this one")
+            await self._add(records, floors)
+
+    async def _add(self, records: Sequence[Record], floors: Indexes = ZEROS) -> None:
+        """Continue the own copy, or with no records empty it."""
+        copy, rows = self.reader.copy, [record.row() for record in records]
+        after, last = (await self._own_last()).index, records[-1] if records else Record()
+
+        def write() -> None:
+            with copy.transaction(sum(len(row.body) for row in rows)):
+                if (extent := copy.extent()).last != after:
+                    raise StoreError("the loader's copy of the log has changed under it")
+                highest = tuple(map(max, extent.floors, last.floors, floors))
+                extent = Extent(last.index, last.index, highest, is_whole=True)
+                copy.write(*((extent, after) if rows else (Extent(), 0)), rows)
+
+        self._last = None
+        await self.reader.call(write)
+        self._last = last
+
+    # Leading.
+
+    async def start(self) -> Writer:
+        began = clock.now()
+        while not (excuse := await self._follow()):
+            if not self._stuck and (head := self._etcd.head):
+                if (last := await self._own_last()).position != head.end.position:
+                    continue
+                first, claim = _opening(last), tail.claim(head, self.identity.name)
+                return await self._begin(first, [claim, *tail.commit(claim.head, [first])])
+            self._is_waiting = True
+            if self._is_given_up and self._stuck in (NO_LOG, LACKS_COMMITS, NO_PEER):
+                return await self._recover()
+            if clock.now() > max(began, self._answered_at) + STUCK_TURN_S:
+                self._rest_until = clock.now() + REST_S
+            await asyncio.sleep(POLL_S)
+        raise DeposedError(f"this loader {excuse}")
+
+    async def _recover(self) -> Writer:
+        """Start a new era in etcd, from the latest copy in reach."""
+        own = await self.reader.outline()
+        async with peers.in_reach(self.identity) as others:
+            latest = max(others, key=lambda peer: peer.outline.rank, default=None)
+            if latest and latest.outline.rank > own.rank:
+                if not latest.outline.has((await self._own_last()).position):
+                    await self._add([])
+                await self._copy_from(latest)
+        last, old = await self._own_last(), self._etcd.head
+        era = max(int(time.time()), last.era + 1, old.end.position.era + 1 if old else 0)
+        first = _opening(last, era)
+        head = tail.new(self.identity.cluster.id, last.position, self.identity.name)
+        writer = await self._begin(first, tail.restart(old, head, first))
+        writer.lost = True
+        return writer
+
+    async def _begin(self, first: Record, changes: Iterable[Change]) -> Writer:
+        await self._apply(changes, [first])
+        self._stuck, self._is_waiting, self._is_offered = "", False, False
+        writer = Writer(await self.reader.outline(), self._prove)
+        self._term = writer, asyncio.create_task(self._lead(writer))
+        return writer
+
+    async def _apply(self, changes: Iterable[Change], records: Sequence[Record] = ()) -> None:
+        for change in changes:
+            await self._worker.call(partial(self._etcd.apply, change))
+        self._answered_at = clock.now()
+        if records:
+            try:
+                async with asyncio.timeout(GIVE_UP_S):
+                    await self._add(records)
+            except TimeoutError:
+                raise StoreError("the loader's own disk does not answer") from None
+
+    async def _prove(self) -> None:
+        assert self._term
+        self._proofs.append(proven := asyncio.Event())
+        self._term[0].wake()
+        await proven.wait()
+
+    async def _lead(self, writer: Writer) -> None:
+        news = asyncio.Event()
+        writer.wake = news.set
+        trim_at, synced = clock.now(), None
+        try:
+            while head := self._etcd.head:
+                news.clear()
+                proofs, self._proofs = self._proofs, []
+                holder = "" if self._is_offered else self.identity.name
+                if records := writer.take(await self._own_last()):
+                    await self._apply(tail.commit(replace(head, holder=holder), records), records)
+                    writer.confirmed(records[-1].position)
+                    news.set()
+                else:
+                    await self._apply([tail.beat(head, holder)])
+                for proven in proofs:
+                    proven.set()
+                if clock.now() >= trim_at:
+                    # The reports of the last round, so that a third loader has time to follow too.
+                    trim_at, synced = clock.now() + TRIM_S, await self._trim(writer, synced)
+                is_full = head.tail_bytes > tail.MAX_TAIL_BYTES
+                writer.full = "etcd's tail is full, until a second loader syncs it" * is_full
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(BEAT_S):
+                        await news.wait()
+        except StoreError as error:
+            writer.end(error)
+
+    async def _trim(self, writer: Writer, synced: Point | None) -> Point | None:
+        if synced and (head := self._etcd.head):
+            await self._apply([tail.trim(head, synced)])
+        await self._worker.call(self._etcd.compact)
+        reports = await self._worker.call(partial(self._etcd.reports, self.identity.name))
+        return tail.synced_by_another(writer.outline, reports)
+
+    async def resign(self) -> None:
+        def free_the_lead() -> None:
+            if (head := self._etcd.head) and head.holder == self.identity.name:
+                self._etcd.apply(tail.beat(head, ""))
+
+        term, self._term = self._term, None
+        self._is_waiting = self._is_given_up = False
+        if term:
+            writer, leading = term
+            has_failed = leading.done()
+            leading.cancel()
+            writer.end(DeposedError("this loader has resigned"))
+            if not has_failed:
+                with suppress(StoreError, TimeoutError):
+                    async with asyncio.timeout(RESIGN_S):
+                        await self._worker.call(free_the_lead)
+
+
+def _opening(last: Record, era: int = 0) -> Record:
+    """The first record of a term. The random step keeps the terms of two histories apart."""
+    return last.followed_by(last.term + 1 + secrets.randbelow(1 << 20), "log", b"", era=era)
