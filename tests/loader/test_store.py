@@ -5,6 +5,7 @@ from contextlib import closing
 
 import msgspec
 import pytest
+from ringserve.loader.store import DeposedError, Store
 
 from ringserve.loader import store
 from ringserve.loader.core import Commit
@@ -12,7 +13,6 @@ from ringserve.loader.election import ALONE_S, Isolation
 from ringserve.loader.marks import lacking
 from ringserve.loader.records import Entry, NodeJoined, RunsNoted, TermBegan
 from ringserve.loader.state import State
-from ringserve.loader.store import DeposedError, Store
 from ringserve.log.election import TAKEOVER_S, Lead, Standby
 from ringserve.proof.local import wait_for
 from ringserve.protocol.marks import Mark

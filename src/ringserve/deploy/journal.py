@@ -9,8 +9,8 @@ import time
 from pathlib import Path
 
 from ringserve.deploy.machine import SETTINGS, STATE
-from ringserve.log.etcd.folders import ON_A_LOADER
 from ringserve.log import store
+from ringserve.log.etcd.folders import ON_A_LOADER
 from ringserve.protocol.cluster import Cluster
 from ringserve.system import store_url
 from ringserve.system.errors import RingserveError

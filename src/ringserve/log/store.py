@@ -110,6 +110,10 @@ def create(location: str | Path, cluster_id: str) -> None:
 
 
 def is_missing(location: str | Path, cluster_id: str) -> bool:
+    from ringserve.log.etcd import store as replicated
+
+    if str(location).startswith(SCHEME):
+        return replicated.is_missing(str(location), cluster_id)
     with closing(Copy(location, cluster_id)) as copy:
         return not copy.outline().last
 

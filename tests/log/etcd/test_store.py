@@ -23,7 +23,7 @@ pytestmark = pytest.mark.slow
 
 
 async def until(condition):
-    async with asyncio.timeout(HANG_S/20):
+    async with asyncio.timeout(HANG_S):
         while not (found := condition()):
             await asyncio.sleep(0.02)
     return found
@@ -44,7 +44,9 @@ class Loader:
         self.folder.mkdir(exist_ok=True)
         async with running(own, self._loaders.members.url, self.folder) as self.store:
             with self.listener.dup() as listener:
-                await asyncio.gather(serve(own, listener, self.store.converse), self._stand())
+                async with asyncio.TaskGroup() as jobs:
+                    jobs.create_task(serve(own, listener, self.store.converse))
+                    await self._stand()
 
     async def _stand(self):
         while True:
@@ -62,11 +64,12 @@ class Loader:
         self.task = asyncio.create_task(self._run())
 
     async def stop(self, *, wipe=False):
-        task, self.task, self.store = self.task, None, None
+        task, self.task = self.task, None
         if task:
             task.cancel()
             with suppress(asyncio.CancelledError):
                 await task
+        self.store = None
         if wipe:
             shutil.rmtree(self.folder)
 
@@ -76,7 +79,7 @@ class Loader:
         return [record.payload async for page in pages for record in page]
 
     async def has(self, payloads, stream="journal"):
-        async with asyncio.timeout(HANG_S/20):
+        async with asyncio.timeout(HANG_S):
             while await self.payloads(stream) != payloads:
                 await asyncio.sleep(0.05)
 

@@ -45,7 +45,11 @@ EXPLAIN_S = 15.0
 """How often a start that drags on says what it is waiting for."""
 STRAGGLER_S = 30.0
 """Once some ring serves, how long a resumed cluster's other rings are waited for."""
-HELD = {"halted": ["recover"], "awaiting_copies": ["forget", "ROLE", "NAME"]}
+HELD = {
+    "halted": ["recover"],
+    "store_lost": ["recover"],
+    "awaiting_copies": ["forget", "ROLE", "NAME"],
+}
 """The problems with which a loader starts nothing, and the command that ends each."""
 REASON = "ringserve up"
 DRAIN_S_OF_050 = 180

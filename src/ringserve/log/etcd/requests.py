@@ -40,9 +40,6 @@ class Etcd:
         self.head = self._checked(found[0][1]) if found else None
         return self.head
 
-    def has_log(self) -> bool:
-        return bool(_pairs(self._insist("kv/range", key=HEAD)))
-
     def _checked(self, data: bytes) -> Head:
         fields = msgspec.msgpack.decode(data)
         if fields["format"] > tail.FORMAT:

@@ -51,6 +51,7 @@ NO_PEER = (
     "the log's older records are only on other loaders; start those, or if their disks are lost "
     "run `ringserve recover`"
 )
+LOSSES = NO_LOG, LACKS_COMMITS, NO_PEER
 
 
 def create(url: str, cluster_id: str) -> None:
@@ -61,9 +62,9 @@ def create(url: str, cluster_id: str) -> None:
             raise RingserveError("etcd already holds a log") from None
 
 
-def is_missing(url: str) -> bool:
-    with closing(Etcd(url, "")) as etcd:
-        return not etcd.has_log()
+def is_missing(url: str, cluster_id: str) -> bool:
+    with closing(Etcd(url, cluster_id)) as etcd:
+        return not etcd.read_head()
 
 
 class EtcdStore(Store):
@@ -105,7 +106,8 @@ class EtcdStore(Store):
             await keep_idle(link)
 
     def problems(self) -> list[Problem]:
-        found = [Problem("store_waiting", self._stuck)] if self._is_waiting else []
+        kind = "store_lost" if self._stuck in LOSSES else "store_down"
+        found = [Problem(kind, self._stuck)] if self._is_waiting else []
         for host in self._silent_members:
             text = f"the store's member on {host} is not serving, so no other may fail or restart"
             found.append(Problem("store_degraded", text))
@@ -232,7 +234,7 @@ class EtcdStore(Store):
                 first, claim = _opening(last), tail.claim(head, self.identity.name)
                 return await self._begin(first, [claim, *tail.commit(claim.head, [first])])
             self._is_waiting = True
-            if self._is_given_up and self._stuck in (NO_LOG, LACKS_COMMITS, NO_PEER):
+            if self._is_given_up and self._stuck in LOSSES:
                 return await self._recover()
             if clock.now() > max(began, self._answered_at) + STUCK_TURN_S:
                 self._rest_until = clock.now() + REST_S
