@@ -12,3 +12,5 @@ Found by an independent tester, a model: part `bills`, script `keep-cannot-relie
 **Test.** `test_details_expire_while_nothing_can_be_booked` in `tests/usage/test_troubled_ledger.py`.
 
 It costs 8 MiB on the loader's disk. Another writer can take the room while it is lent.
+
+**Since 0.11.0** this mechanism is gone: see [the ledger in the log](../../decisions/ledger-in-the-log.md).

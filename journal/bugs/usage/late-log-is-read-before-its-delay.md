@@ -24,3 +24,5 @@ logs would have to be read again.
 
 **Cost.** During the wait, usage is only on the nodes' disks, as with no loader, and `status` does not hear of trouble with those disks.
 Reports list the waiting nodes as not having reported, and those gaps close at the first `--accept`.
+
+**Since 0.11.0** this mechanism is gone: see [the ledger in the log](../../decisions/ledger-in-the-log.md).

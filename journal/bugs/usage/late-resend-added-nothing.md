@@ -22,3 +22,5 @@ the gap. `test_a_resend_through_a_gateway_that_was_written_off_leaves_no_gap` no
 
 **Cost.** A full ledger frees less at first. One whose old requests are all unfinished frees almost nothing, and waits for room while
 usage stays in the nodes' logs.
+
+**Since 0.11.0** this mechanism is gone: see [the ledger in the log](../../decisions/ledger-in-the-log.md).

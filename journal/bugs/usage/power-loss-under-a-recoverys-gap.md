@@ -1,6 +1,6 @@
 # After a recovery, a host that lost power has no gap of its own
 
-Open, and no fix was tried. The simulator found it, at seeds 280879759855 and 280879768525 of 10,000 fresh ones.
+The simulator found it, at seeds 280879759855 and 280879768525 of 10,000 fresh ones.
 
 **How it showed.** Just after a `recover`: "usage has 575 of the 675 rows", and "443 of the 466".
 
@@ -10,4 +10,6 @@ though every node is back, and so hides which host's rows are gone.
 
 **Not kept.** [A patch](../../experiments/excuse_rows_under_a_recoverys_gap.patch) let the checker excuse just those rows. That is less strict, so the checker stays as it was.
 
-**Test.** `test_a_host_that_lost_power_has_a_gap_though_the_journal_forgot_its_work` is expected to fail, at both seeds.
+**Fix.** After a recovery, the ledger believes no word of the journal that a run was idle before it.
+
+**Test.** `test_a_host_that_lost_power_has_a_gap_though_the_journal_forgot_its_work`.
