@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import NoReturn
 
 from ringserve.log.copy import Copy
+from ringserve.log.etcd.folders import SCHEME
 from ringserve.log.messages import Idle
 from ringserve.log.reader import Reader
 from ringserve.log.records import Record
@@ -93,13 +94,21 @@ async def keep_idle(link: Link) -> None:
 
 def open_store(identity: Identity, location: str | Path, state_dir: Path) -> Store:
     """`location` is a URL, or the folder of the default store. It touches no disk yet."""
+    from ringserve.log.etcd.store import EtcdStore
     from ringserve.log.lone import LoneStore
 
+    if str(location).startswith(SCHEME):
+        return EtcdStore(identity, str(location), state_dir)
     return LoneStore(identity, location)
 
 
 def create(location: str | Path, cluster_id: str) -> None:
     """Make a new cluster's log. A loader that finds none takes its disk for an emptied one."""
+    from ringserve.log.etcd import store as replicated
+
+    if str(location).startswith(SCHEME):
+        replicated.create(str(location), cluster_id)
+        return
     if isinstance(location, Path):
         make_folder(location)
     with closing(Copy(location, cluster_id)) as copy:
@@ -109,6 +118,10 @@ def create(location: str | Path, cluster_id: str) -> None:
 
 
 def is_missing(location: str | Path, cluster_id: str) -> bool:
+    from ringserve.log.etcd import store as replicated
+
+    if str(location).startswith(SCHEME):
+        return replicated.is_missing(str(location), cluster_id)
     with closing(Copy(location, cluster_id)) as copy:
         return not copy.outline().last
 
