@@ -29,7 +29,7 @@ SHELLS = {
     "host/mirror": "image sender shell",
     "host/stage": "arena flags loading process",
     "loader": "backup commits head_memo key_store keys ledger_view replay shell stored",
-    "log": "copy holder lone messages reader reserve store writer",
+    "log": "copy holder lone messages postgres reader reserve store writer",
     "log/etcd": "client folders member peers requests store wal",
     "protocol": "cluster credentials handshake link lobby memo_file node redial state_file tcp "
     "tls_thread trust waiting_room",

@@ -60,11 +60,11 @@ class LoneStore(Store):
         self._proofs: deque[tuple[int, asyncio.Future[None]]] = deque()
         self._is_woken = False
         self._shortage = ""
-        self._crashed: asyncio.Future[NoReturn] = asyncio.get_running_loop().create_future()
+        self._bugs: asyncio.Queue[Exception] = asyncio.Queue()
 
     async def run(self) -> NoReturn:
         jobs = self._tick(), self._serve_own_disk(), self._follow_rotations(), self._inspect()
-        tasks = [self._crashed, *map(asyncio.ensure_future, jobs)]
+        tasks = [asyncio.create_task(job) for job in (*jobs, self._raise_bug())]
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
             done.pop().result()
@@ -86,7 +86,7 @@ class LoneStore(Store):
         return Start(self._peers, random.SystemRandom(), time.time())
 
     async def resign(self) -> None:
-        self._end(DeposedError("this loader has resigned"))
+        self.end(DeposedError("this loader has resigned"))
 
     def give_up(self) -> None:
         if self._lead and not self._writer:
@@ -136,6 +136,14 @@ class LoneStore(Store):
         finally:
             if peers.get(name) is peer:
                 del peers[name], self._links[name]
+
+    def drop_links(self) -> None:
+        """Send the nodes off to find the leader."""
+        for link in self._links.values():
+            link.abort()
+
+    async def _raise_bug(self) -> NoReturn:
+        raise await self._bugs.get()
 
     async def _serve_own_disk(self) -> NoReturn:
         while True:
@@ -219,11 +227,10 @@ class LoneStore(Store):
                 lead.step(now)
                 self._publish(lead, now, reviews=reviews)
         except StoreError as error:
-            self._end(error)
+            self.end(error)
         except Exception as error:  # A core that has raised may be half-way through a change.
-            self._end(StoreError("the store has failed"))
-            if not self._crashed.done():
-                self._crashed.set_exception(error)
+            self.end(StoreError("the store has failed"))
+            self._bugs.put_nowait(error)
         requests, peers.out = peers.out, []
         for name, request in requests:
             send = self._own_requests.put_nowait if name == LOADER else self._links[name].send
@@ -249,7 +256,7 @@ class LoneStore(Store):
             writer.away = lead.away(now)
         writer.free_bytes = lead.free_bytes
 
-    def _end(self, error: StoreError) -> None:
+    def end(self, error: StoreError) -> None:
         if self._writer:
             self._writer.end(error)
         if self._started and not self._started.done():

@@ -96,9 +96,12 @@ def open_store(identity: Identity, location: str | Path, state_dir: Path) -> Sto
     """`location` is a URL, or the folder of the default store. It touches no disk yet."""
     from ringserve.log.etcd.store import EtcdStore
     from ringserve.log.lone import LoneStore
+    from ringserve.log.postgres import PostgresStore
 
     if str(location).startswith(SCHEME):
         return EtcdStore(identity, str(location), state_dir)
+    if isinstance(location, str):
+        return PostgresStore(identity, location)
     return LoneStore(identity, location)
 
 

@@ -1,0 +1,114 @@
+"""A user's own PostgreSQL as a lone store, which several loaders may share.
+
+The database is the loaders' one disk, so a failover that loses commits is an old disk like any
+other. The table `log_lead` only decides whose turn it is. Safety rests on the holders' terms.
+"""
+
+import asyncio
+import secrets
+from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
+from typing import NoReturn
+
+from ringserve.log.election import POLL_S, Lead, Standby
+from ringserve.log.errors import DeposedError, StoreError
+from ringserve.log.lone import LoneStore
+from ringserve.log.writer import Writer
+from ringserve.protocol.handshake import Hello, Identity
+from ringserve.system import clock
+from ringserve.system.sql import Database
+from ringserve.system.sql_worker import SharedWorker
+
+TABLE = "CREATE TABLE log_lead AS SELECT 0::BIGINT AS turn, 0::BIGINT AS beat, ''::TEXT AS holder"
+RESIGN_S = 1.0
+
+
+class PostgresStore(LoneStore):
+    def __init__(self, identity: Identity, url: str) -> None:
+        super().__init__(identity, url)
+        self._database = Database(url, "lead")
+        self._worker = SharedWorker(self._database)
+        self._standby = Standby()
+        self._turn = 0
+        """A random number while it is this loader's turn."""
+        self._is_offered = False
+        self._beating: asyncio.Task[None] | None = None
+
+    async def run(self) -> NoReturn:
+        try:
+            await super().run()
+        finally:
+            self._worker.close()
+
+    async def stand(self, explain: Callable[[str], None]) -> None:
+        try:
+            await super().stand(explain)
+            while True:
+                lead = await self._worker.call(self._read)
+                if self._standby.should_claim(clock.now(), lead):
+                    break
+                self.drop_links()
+                if lead.holder == self.identity.name:
+                    explain("is waiting for its own earlier lead to lapse")
+                else:
+                    explain(f"is a standby, and {lead.holder} leads")
+                await asyncio.sleep(POLL_S)
+            turn = 1 + secrets.randbits(62)
+            await self._change(
+                "turn = ?, holder = ? WHERE turn = ? AND (beat = ? OR holder = '')",
+                (turn, self.identity.name, lead.term, lead.beat),
+            )
+        except StoreError:
+            self._standby.store_failed(clock.now())
+            self.drop_links()
+            raise
+        self._turn, self._is_offered = turn, False
+
+    async def start(self) -> Writer:
+        self._beating = asyncio.create_task(self._beat())
+        return await super().start()
+
+    async def resign(self) -> None:
+        await super().resign()
+        if self._beating:
+            self._beating.cancel()
+        turn, self._turn = self._turn, 0
+        if turn:
+            with suppress(StoreError, TimeoutError):
+                async with asyncio.timeout(RESIGN_S):
+                    await self._change("holder = '' WHERE turn = ?", (turn,))
+
+    def objection(self, hello: Hello) -> str | None:
+        return None if self._turn else f"loader {self.identity.name} does not lead"
+
+    def offer(self, *, is_offered: bool) -> None:
+        self._is_offered = is_offered
+
+    async def _beat(self) -> None:
+        try:
+            while True:
+                await asyncio.sleep(POLL_S)
+                holder = "" if self._is_offered else self.identity.name
+                await self._change(
+                    "beat = beat + 1, holder = ? WHERE turn = ?", (holder, self._turn)
+                )
+        except StoreError as error:
+            self.end(error)
+
+    def _read(self) -> Lead:
+        with self._database.transaction():
+            if not self._database.has_table("log_lead"):
+                self._database.execute(TABLE)
+            rows = self._database.execute("SELECT turn, beat, holder FROM log_lead")
+        if not rows:
+            raise StoreError("the table log_lead is empty; let the restore finish")
+        return Lead(*rows[0])
+
+    async def _change(self, how: str, parameters: tuple[object, ...]) -> None:
+        def change(sql: str) -> int:
+            with self._database.transaction():
+                return self._database.change(sql, parameters)
+
+        if not await self._worker.call(partial(change, f"UPDATE log_lead SET {how}")):
+            raise DeposedError("another loader has the lead")
