@@ -152,7 +152,7 @@ class World(ModelRing):
         assignment = Assignment(1, self.sequence, max(self.loads), loads, retired, {"h0": "h0:1"})
         assignment = SIGNER.sign(assignment)
         if self.gateway:
-            self._tell("from_loader", Current(self.now))
+            self._tell("from_loader", Current(self.now, lease_s=86_400))
             self._tell("from_loader", assignment)
         for host in self.cores:
             self._call(host, "assign", assignment)

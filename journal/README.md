@@ -68,7 +68,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A lost host's cache: a partial mirror, or split replay](decisions/mirror.md) | 2027-01-07 | `host` | Stands |
 | [A host that is sick but not dead](decisions/sick-hosts.md) | 2027-01-07 | `host` | Stands |
 | [Several hosts at once](decisions/several-hosts.md) | 2027-01-08 | `loader` | Stands |
-| [A restart on the same boot is a pause](decisions/restarts-with-no-loader.md) | 2027-01-08 | `host` | Stands |
+| [A restart on the same boot is a pause](decisions/restarts-with-no-loader.md) | 2027-01-08 | `host` | Partly overturned |
+| [One lease for a gateway](decisions/the-gateway-s-lease.md) | 2027-01-10 | `gateway` | Stands |
 | [Two recoveries that miss their aims](decisions/slow-recoveries.md) | 2027-01-08 | `head` | Stands |
 
 ### Loads and moves

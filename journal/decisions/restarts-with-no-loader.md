@@ -22,6 +22,8 @@ It also said that it was leaving to a loader that hung, and so gave up its memo 
 
 ## A memo is a lease
 
+> Overturned: [the gateway's lease](the-gateway-s-lease.md) replaced the memo's own.
+
 At first a gateway that was forgotten could start again within 60 s beside a ring that was cut off too, and serve unloaded weights. We called that a limit of
 trust, but the operator had told the truth: the gateway was stopped. The gateway sees the same as when all loaders are down, and the loader the same as when
 the gateway is dead. So either service from a memo ends, or `forget` cannot let a load complete.

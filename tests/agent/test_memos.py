@@ -1,5 +1,6 @@
 """A node that restarts on the same boot goes on from its last process's memo."""
 
+import math
 from random import Random
 from types import SimpleNamespace
 
@@ -7,8 +8,10 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.gateway.core import Gateway
-from ringserve.protocol.control import Current, Hold
-from ringserve.protocol.memo import LEASE_S, Memos
+from ringserve.protocol import memo_file
+from ringserve.protocol.control import Current
+from ringserve.protocol.lease import LEASE_S
+from ringserve.protocol.memo import Memos
 from ringserve.protocol.memo_file import NamedMemo
 from ringserve.system import clock
 from tests.gateway.rig import DRAINING, SERVING, Rig, load, ring_id
@@ -22,10 +25,10 @@ def memo_of(rig):
     return written[-1]
 
 
-def restarted(memo):
+def restarted(memo, lease_s=LEASE_S):
     rig = Rig()
     memo = Memos(memo, print).take_over(None, rig.now, lambda since: True)
-    rig.call("go_on", memo, rig.now + LEASE_S)
+    rig.call("go_on", memo, rig.now + lease_s)
     return rig
 
 
@@ -36,17 +39,14 @@ def test_a_gateway_serves_from_its_memo_with_no_loader():
     assert rig.core.healthy and len(rig.opens) == 1
 
 
-@pytest.mark.parametrize("word", ["none", "early hold", "late hold", "late assignment"])
-def test_a_memo_admits_no_request_after_its_lease_unless_a_loader_has_spoken(word):
-    rig = restarted(memo_of(Rig(load(1, a=SERVING))))
-    if word == "early hold":
-        rig.call("from_loader", Hold(()))
-    rig.wait(LEASE_S + 1)
-    if word.startswith("late"):
-        rig.call("from_loader", Hold(()) if word == "late hold" else rig.core.rings.known)
+def test_a_gateway_that_restarts_with_no_loader_serves_for_the_rest_of_its_lease():
+    rig = restarted(memo_of(Rig(load(1, a=SERVING))), lease_s=100)
     rig.report(1, "a")
-    rig.ask()
-    assert rig.core.healthy == bool(rig.opens) == (word in ("early hold", "late assignment"))
+    for is_admitted in True, False:
+        rig.wait(61)
+        before = len(rig.opens)
+        rig.ask()
+        assert rig.core.healthy == (len(rig.opens) > before) == is_admitted
 
 
 def test_a_ring_that_was_reported_as_drained_is_not_used_after_a_restart():
@@ -72,17 +72,19 @@ def test_a_memo_that_cannot_be_used_is_of_no_use_to_a_later_process_either(flaw)
     assert not restarted(written[-1]).core.rings.views
 
 
-@pytest.mark.parametrize("event", ["none", "a minute passes", "other folder", "it has left"])
-def test_a_gateways_memo_is_only_for_a_prompt_restart_on_its_folder(tmp_path, monkeypatch, event):
+@pytest.mark.parametrize("event", ["none", "lease ends", "reboot", "other folder", "it has left"])
+def test_a_gateways_memo_is_only_for_its_lease_boot_and_folder(tmp_path, monkeypatch, event):
     identity = SimpleNamespace(name="g", cluster=SimpleNamespace(id="c"))
     first = NamedMemo(tmp_path, identity, tmp_path)
     first.write(b"memo")
-    first.show_life()
+    first.keep_lease(until := clock.now() + LEASE_S)
     assert not NamedMemo(tmp_path, identity, tmp_path).left, "its writer still runs"
     if event == "it has left":
         first.remove()
+    elif event == "reboot":
+        monkeypatch.setattr(memo_file, "BOOT_ID", SimpleNamespace(read_text=lambda: "another"))
     del first
-    later = clock.now() + LEASE_S * (event == "a minute passes")
-    monkeypatch.setattr(clock, "now", lambda: later)
-    folder = tmp_path.parent if event == "other folder" else tmp_path
-    assert NamedMemo(tmp_path, identity, folder).left == (b"memo" if event == "none" else b"")
+    monkeypatch.setattr(clock, "now", lambda: until - (event != "lease ends"))
+    second = NamedMemo(tmp_path, identity, tmp_path.parent if event == "other folder" else tmp_path)
+    expected = (b"memo", until) if event == "none" else (b"", -math.inf)
+    assert (second.left, second.lease_until) == expected

@@ -122,7 +122,7 @@ async def replay_assignment(cluster, assignment):
         for _ in range(4):
             status = await link.receive(decoder)
             assert {stage.ring.generation for stage in status.stages} == {2}
-            link.send(Current(status.asked_at))
+            link.send(Current(status.asked_at, lease_s=3600))
         done.set()
 
     def objection(hello):

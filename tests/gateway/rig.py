@@ -39,6 +39,7 @@ from ringserve.protocol.control import (
     RingState,
 )
 from ringserve.protocol.fence import RingId, Tombstones
+from ringserve.protocol.lease import LEASE_S
 from ringserve.protocol.plan.schema import Limits, Plan, Reload, Ring, Stage
 from ringserve.protocol.sessions import Open, RingReport, Tokens
 from ringserve.protocol.usage import Delivered, Delivery
@@ -151,7 +152,7 @@ class Rig:
         tombstones = Tombstones(
             tuple((number, number) for number in retired), moves=frozenset(moves)
         )
-        self.call("from_loader", Current(self.now))
+        self.call("from_loader", Current(self.now, lease_s=LEASE_S))
         numbers = 1, next(self._sequence), highest
         loads = tuple(
             replace(e, rolled_back=True) if e.load.generation < rollback else e for e in loads

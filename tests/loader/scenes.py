@@ -149,3 +149,10 @@ def in_force(world, generation=1, ring="east"):
 
 def moves(world):
     return [e.detail for e in world.ask(op.GetHistory()).events if e.action.startswith("move")]
+
+
+def pass_hours(world, hours):
+    """Every clock jumps ten minutes at a time, and the loader then hears its nodes again."""
+    for _ in range(round(hours * 6)):
+        world.now += 600
+        world.run(2.4)

@@ -8,6 +8,7 @@ from tests.loader.scenes import (
     Answering,
     begin,
     loaded,
+    pass_hours,
     pause,
     rings_of,
     six_rings,
@@ -117,6 +118,8 @@ def test_a_load_is_not_complete_while_a_cut_off_gateway_and_ring_may_still_answe
     assert "word from gateway g2, or from one of hosts h1, h2" in failure.message
     assert world.routes() == {(2, "east")}
     world.ask(op.Forget("gateway", "g2"))
+    assert isinstance(world.ask(op.Wait(2)), op.Failure)
+    pass_hours(world, 25)
     assert world.ask(op.Wait(2)) == op.Settled(2, unconfirmed_hosts=("h1", "h2"))
 
 

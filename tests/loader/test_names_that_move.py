@@ -3,6 +3,7 @@
 import pytest
 
 from ringserve.protocol.operator import Done, Forget, Replace, Settled, Unload, Unloaded, Wait
+from tests.loader.scenes import pass_hours
 from tests.loader.world import Node, World, plan, why
 
 ON_H1 = plan("a", {"east": "h1"})
@@ -25,7 +26,7 @@ def test_a_load_is_not_complete_while_a_replaced_gateway_may_use_the_old_ring(pl
     world.run(4)
     world.nodes["g1"] = Node("gateway", "g1", incarnation=2, **place)
     assert "g1 (its former machine" in why(world.load(plan("b", {"east": "h2"})))
-    assert isinstance(world.ask(Forget("gateway", "g1")), Done)
+    pass_hours(world, 25)
     assert world.save(plan("b", {"east": "h2"})).joined
     assert isinstance(world.ask(Wait(2)), Settled)
 

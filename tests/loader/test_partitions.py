@@ -1,9 +1,6 @@
 """Nodes that are cut off from the loader see just what they see when it is down, and serve on."""
 
-import pytest
-
 from ringserve.protocol.control import RingState
-from ringserve.protocol.memo import LEASE_S
 from ringserve.protocol.operator import Forget, Settled, Unload, Unloaded, Wait
 from tests.loader.world import Node, World, plan
 
@@ -35,21 +32,6 @@ def test_no_load_is_reported_complete_while_the_old_weights_serve_behind_a_parti
     assert world.answer(waiting, 30) == Settled(2) and not world["h1"].running()
 
 
-def test_a_forgotten_gateway_holds_up_no_load_though_it_serves_behind_a_partition():
-    world = World("h1 h2", "g1 g2")
-    world.load(plan("a", {"east": "h1"}))
-    cut_off(world, "g1 h1")
-    world.run(4)
-    world.ask(Forget("gateway", "g1"))
-    waiting = world.begin(Wait(world.save(plan("b", {"east": "h2"})).generation))
-    assert world.answer(waiting, 300) == Settled(2, unconfirmed_hosts=("h1",))
-    assert world["h1"].running()
-    cut_off(world, "h1", is_cut=False)
-    world.run(5)
-    assert not world["h1"].running()
-
-
-@pytest.mark.xfail(strict=True, reason="no loader can tell a cut-off gateway from one that is gone")
 def test_no_old_weights_serve_after_a_load_though_a_running_gateway_was_forgotten():
     world = World("h1 h2", "g1 g2")
     world.load(plan("a", {"east": "h1"}))
@@ -58,19 +40,6 @@ def test_no_old_weights_serve_after_a_load_though_a_running_gateway_was_forgotte
     world.ask(Forget("gateway", "g1"))
     is_complete = isinstance(world.load(plan("b", {"east": "h2"})), Settled)
     assert not (is_complete and (1, "east") in world.routes() and world["h1"].running())
-
-
-def test_a_load_completes_only_once_a_forgotten_gateway_can_no_longer_restart_and_serve():
-    world = World("h1 h2", "g1 g2")
-    world.load(plan("a", {"east": "h1"}))
-    cut_off(world, "g1 h1")
-    generation = world.save(plan("b", {"east": "h2"})).generation
-    while not world.core.state.unsilenced:
-        world.run(1)
-    world.ask(Forget("gateway", "g1"))
-    waiting = world.begin(Wait(generation))
-    assert world.answer(waiting, LEASE_S) is None
-    assert world.answer(waiting, 10) == Settled(2, unconfirmed_hosts=("h1",))
 
 
 def test_a_stage_has_two_processes_while_a_new_machine_has_a_cut_off_one_s_name():

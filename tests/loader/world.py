@@ -72,6 +72,7 @@ class Node:
     answering: tuple = ()
     """The rings that a gateway calls healthy."""
     cut_from_loader: bool = False
+    lease_until: float = 0
     ran_at: float = 0
     ended: bool = False
     """It closed its links when it went down."""
@@ -315,6 +316,8 @@ class World:
         elif isinstance(message, control.Current):
             node.recovering, node.mark = message.recovering, message.mark or node.mark
             node.deserted = message.deserted
+            if message.lease_s > 0:
+                node.lease_until = message.asked_at + message.lease_s
         elif isinstance(message, control.Hold) and node.known:
             self._retire(node, message.notices)
 
@@ -357,6 +360,8 @@ class World:
             status = control.GatewayStatus(self.now, sequence, drained, unready, unused=node.unused)
             trials, healthy = tuple(node.trials()), node.answering
             status = msgspec.structs.replace(status, trials=trials, healthy=healthy)
+            if node.lease_until:
+                status = msgspec.structs.replace(status, lease_s=node.lease_until - self.now)
         else:
             node.stored = node.stored if node.disk_stalled_s else sequence
             status = control.AgentStatus(self.now, node.stored, *self._stages_and_reports(node))

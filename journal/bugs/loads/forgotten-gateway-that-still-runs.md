@@ -1,4 +1,6 @@
-# A forgotten gateway that still runs serves old weights (open)
+# A forgotten gateway that still runs serves old weights
+
+> Ended in 0.11.0 by [the gateway's lease](../../decisions/the-gateway-s-lease.md), which gives up endless serving with no loader.
 
 Impossible to fix. **Found by** earlier reviews, by models. It was listed as a limit.
 

@@ -1,4 +1,6 @@
-# A gateway that restarts with no loader refuses all after 60 s (open)
+# A gateway that restarts with no loader refuses all after 60 s
+
+> Ended in 0.11.0 by [the gateway's lease](../../decisions/the-gateway-s-lease.md), which gives up endless serving with no loader.
 
 Impossible to fix without giving up a stronger promise. **Found by** earlier reviews, by models. It was listed as a limit.
 

@@ -23,6 +23,7 @@ OUT_OF_RING = ("incoming", "outgoing", "stopping")
 HAS_PROBLEMS = 3
 CANNOT_ANSWER = 4
 NO_SERVICE = {"no_ring", "nothing_loaded", "no_gateway"}
+WITH_NO_LOADER = "Rings and gateways go on serving without one, for a day since one last led."
 CLEAR_SCREEN = "\x1b[H\x1b[2J"
 
 
@@ -45,7 +46,10 @@ def run(args: argparse.Namespace) -> None:
         raise OptionError("--json and --check look once, so they cannot go with --watch")
     client = Client(args.cluster)
     if not args.watch:
-        status = client.call(GetStatus(), Status)
+        try:
+            status = client.call(GetStatus(), Status)
+        except NoLoaderError as error:
+            raise NoLoaderError(f"{error}\n{WITH_NO_LOADER}") from None
         show_result(args.json, asdict(status), *render(status, args.all, args.ring))
         if args.check and (kinds := {problem.kind for problem in status.problems}):
             sys.exit(CANNOT_ANSWER if kinds & NO_SERVICE else HAS_PROBLEMS)
@@ -54,7 +58,7 @@ def run(args: argparse.Namespace) -> None:
         try:
             lines = render(client.call(GetStatus(), Status), args.all, args.ring)
         except NoLoaderError as error:
-            lines = [str(error), "Rings and gateways go on serving without one."]
+            lines = [str(error), WITH_NO_LOADER]
         lines = [when(time.time()), *lines, ""]
         if sys.stdout.isatty():
             width, height = shutil.get_terminal_size()

@@ -1,7 +1,7 @@
 """The gateway's decisions, with no I/O: events go in, and instructions come out in `out`.
 
 - It holds nothing that cannot be lost. It serves nothing until a loader or a memo has given it an
-  assignment, and from then on needs the loader only to bind idempotency keys.
+  assignment, and then needs the loader only to bind idempotency keys and to renew its lease.
 - A ring is broken when its head says so, when the link to its head closes, or when its head has
   sent no report for a lease. Half a lease with no message at all is enough while streams wait.
   However long the lease is, `SILENT_S` is enough, or a ring's only host would not be replaced.
@@ -99,8 +99,6 @@ class Gateway:
         self.warming = Warming(self.rings, self.router, self.placer.births, random, self.out)
         self.stopping = False
         self.left = False
-        self.memo_until: float | None = None
-        """When its memo's lease ends, while it has only that and no loader's word."""
         self.api_keys: KeysFile | None = None
         """For the loader. The shell keeps it up to date."""
         self._address = ""
@@ -126,11 +124,13 @@ class Gateway:
     def drained(self) -> tuple[RingId, ...]:
         return tuple(view.id for view in self.rings.views.values() if view.drained)
 
-    def serves(self, model: str) -> bool:
-        return self.router.is_open(model) and not (self.stopping or self._lapsed(self._ticked_at))
+    @property
+    def lease_s(self) -> float:
+        """What is left of the lease."""
+        return max(0, self.rings.lease_until - self._ticked_at)
 
-    def _lapsed(self, now: float) -> bool:
-        return self.memo_until is not None and now >= self.memo_until
+    def serves(self, model: str) -> bool:
+        return self.router.is_open(model) and self.lease_s > 0 and not self.stopping
 
     def check_invariants(self) -> None:
         self.roster.check_invariants()
@@ -145,10 +145,7 @@ class Gateway:
     # Clients.
 
     def arrived(self, now: float, arrival: Arrival) -> None:
-        if self._lapsed(now):
-            text = "this gateway has restarted, and must hear a loader before it serves any longer"
-            self.out.append(Fail(arrival.client, ApiError("no_ring", text)))
-        elif not self.router.canaries.holds(now, arrival):
+        if not self.router.canaries.holds(now, arrival):
             self._admit(now, arrival)
 
     def _admit_early(self, now: float) -> None:
@@ -240,10 +237,10 @@ class Gateway:
 
     # The loader.
 
-    def go_on(self, now: float, memo: Memo, until: float) -> None:
+    def go_on(self, now: float, memo: Memo, lease_until: float) -> None:
         """Begin where the last process stopped."""
         if memo.known and memo.loader_clock:
-            self.memo_until = until
+            self.rings.lease_until = lease_until
             self.placer.births.loader_clock = memo.loader_clock
             self._assign(now, memo.known)
             for view in self.rings.views.values():
@@ -256,10 +253,6 @@ class Gateway:
         self.roster.questions.ask_again(now, older_than_s=0)
 
     def from_loader(self, now: float, message: Assignment | Bound | Current | Hold) -> None:
-        # Any word shows that the gateway is enrolled again. Once it has lapsed, it needs the news.
-        is_news = isinstance(message, Assignment) and not self.rings.is_stale(message)
-        if is_news or not self._lapsed(now):
-            self.memo_until = None
         if isinstance(message, Assignment):
             self._assign(now, message)
         elif isinstance(message, Hold):
@@ -276,6 +269,9 @@ class Gateway:
                     message.unix_time - now,
                     message.unix_time - message.asked_at,
                 )
+            if message.lease_s > 0:
+                until = message.asked_at + message.lease_s
+                self.rings.lease_until = max(self.rings.lease_until, until)
             self._current_at = max(self._current_at, message.asked_at)
             for ring in message.recovering:
                 view = self.rings.views.get(ring)
@@ -472,6 +468,7 @@ class Gateway:
             unused=tuple(view.id for view in self.rings.views.values() if view.unused),
             api_keys=self.api_keys,
             full=self.saturation.was_full(now),
+            lease_s=self.lease_s if self.rings.lease_until > -math.inf else None,
         )
         if not (only_news and last and _news(last) == _news(status)):
             self._status = status

@@ -75,6 +75,9 @@ class Deadlines:
             text = "the ledger cannot say now whether this resend is still known; try again later"
             return ApiError("store_unavailable", text)
         known = self._rings.assignment
+        if known and request.arrived_at >= self._rings.lease_until:
+            text = "no loader has renewed this gateway's lease, so its weights may be out of date"
+            return ApiError("no_ring", f"{text}; try another gateway", retry_after_s=2)
         if known and request.arrival.generation not in (None, *self._rings.generations):
             return ApiError("generation_not_found", f"there is no generation {request.fixed}")
         why = "no ring can answer now" if known else "the gateway has not reached a loader yet"

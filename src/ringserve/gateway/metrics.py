@@ -126,6 +126,7 @@ class _Page:
         for name, text, value in (
             ("connections", "Open HTTP connections.", self._connections),
             ("held_bytes", "Memory charged to requests.", self._held_bytes),
+            ("lease_seconds", "How long it can admit requests with no loader.", core.lease_s),
         ):
             gauge = GaugeMetricFamily(f"{own}_{name}", text, labels=[MODEL])
             gauge.add_metric([oldest], value)

@@ -56,7 +56,7 @@ class Placer:
         roster = self.roster
         roster.move(request, State.NEEDS_RING)
         try:
-            if ring := holder(self._rings, request) or self._router.choose(now, request):
+            if ring := self._choose(now, request):
                 roster.move(request, self._try_ring(now, request, ring))
             elif refusal:
                 roster.fail(request, refusal)
@@ -119,6 +119,12 @@ class Placer:
         request.avoid[ring.id] = math.inf
         ring.dropped.append(request)
         self.place(now, request)
+
+    def _choose(self, now: float, request: Request) -> RingView | None:
+        # Safeguard: a gateway's lease ends
+        if request.arrived_at >= self._rings.lease_until:
+            return None
+        return holder(self._rings, request) or self._router.choose(now, request)
 
     def _retry(self, now: float, request: Request) -> None:
         if not self._stays(request) and request.state not in AWAITS_REPLY:

@@ -235,6 +235,8 @@ class Rings:
         self.is_behind = True
         """No assignment has come since the start, or since a head told of a retirement."""
         self.assignment: Assignment | None = None
+        self.lease_until = -math.inf
+        """No request that arrives later gets a ring: see `protocol.lease`."""
         self.known = remembered
         """The newest assignment, with every tombstone that this gateway has heard of."""
         self.generations: dict[int, Generation] = {}

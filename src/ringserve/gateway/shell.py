@@ -158,7 +158,7 @@ class Shell:
         self._memo_file = NamedMemo(REAL_DISK.memory, identity, settings.state_dir)
         self._memos = Memos(self._memo_file.left, self._memo_file.write)
         memo = self._memos.take_over(known, clock.now(), self._reporter.begin_unjournaled)
-        self._core.go_on(clock.now(), memo, self._memo_file.good_until)
+        self._core.go_on(clock.now(), memo, self._memo_file.lease_until)
         settings.courier.assign(memo.shares)
 
     async def run(self, stop: asyncio.Event) -> None:
@@ -302,8 +302,7 @@ class Shell:
                 if isinstance(message, GatewayStatus):
                     message = replace(message, fetching=self._settings.courier.stock.status)
                     self._memos.note(self._core.rings.in_force, self._core.drained)
-                    if self._core.memo_until is None:
-                        self._memo_file.show_life()
+                    self._memo_file.keep_lease(self._core.rings.lease_until)
                 if self._loader:
                     self._tell(self._loader, message)
             case Dial(host, address):

@@ -15,6 +15,7 @@ A leader believes only what a loader has signed, and turns away a node that has 
 commands nothing once a node's mark has shown that the log has lost commits: see `marks`.
 """
 
+import math
 import random
 from collections import OrderedDict
 from collections.abc import Iterable
@@ -55,6 +56,7 @@ from ringserve.protocol import control, operator
 from ringserve.protocol.control import SILENT_S, STATUS_S
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import Hello
+from ringserve.protocol.lease import LEASE_S
 from ringserve.protocol.marks import Mark, next_term
 from ringserve.protocol.operator import Failure, LoaderToOperator, OperatorToLoader, Progress
 from ringserve.protocol.signing import Signer
@@ -100,6 +102,7 @@ _NOT_OF_LOADS = (
     "name_in_use",
     "gateway_silent",
     "gateway_full",
+    "lease_ending",
     "api_keys_rejected",
 )
 """The kinds of problem that a halted loader can tell of. Its loads may be out of date."""
@@ -168,6 +171,10 @@ class Loader:
         self._is_alone = False
         """The last commit is only on the loader's disk."""
         self._has_unconfirmed_change = False
+        self._proved_at = -math.inf
+        """When the last confirmed commit began."""
+        self._new_names: set[str] = set()
+        """Gateways whose enrolment may be unconfirmed, so that a later leader might lack it."""
         self._assigner = Assigner()
         self._beat_gap_s = 0.0
         self._beat_at = self._ticked_at = self._judged_at = now
@@ -284,6 +291,9 @@ class Loader:
         mark = None
         if head is not None:
             self._confirmed_term, self._has_unconfirmed_change = self.term, False
+            self._proved_at = self._beat_at
+            if not self._journal.unsaved:
+                self._new_names.clear()
             is_acting = self.sure and not self.listening
             self.runs_known_at = self.unix_time(self._beat_at) if is_acting else 0
             if self.sure:
@@ -292,12 +302,18 @@ class Loader:
                 self.mark = mark
         for link, message in self._review.messages:
             if isinstance(message, control.Current):
-                message = replace(message, mark=mark)
+                message = replace(message, mark=mark, lease_s=self._lease_s(now, link))
             elif self._is_alone and link in self._requests:
                 message = self._without_copy(self._requests[link], message)
             self.out.append(Send(link, message))
         self._review.messages = []
         self._requests = {link: r for link, r in self._requests.items() if not r.answered}
+
+    def _lease_s(self, now: float, link: int) -> float:
+        node = self._nodes.get(link)
+        if node is None or (self._is_alone and node.name in self._new_names):
+            return 0
+        return max(0, self._proved_at + LEASE_S - now)
 
     def _without_copy(self, request: _Request, reply: object) -> object:
         if isinstance(request.message, operator.Unload) and isinstance(reply, operator.Unloaded):
@@ -405,6 +421,8 @@ class Loader:
         moved = journal.state.roster(node.role).get(node.name) != join.address
         source = journal.state.sources.get(key, "")
         was_away = node.role == "gateway" and node.name in journal.state.gateways_away
+        if node.role == "gateway" and (moved or source != node.source):
+            self._new_names.add(node.name)
         if moved or was_away or source != node.source:
             stranger = join.known is None and (moved or source not in ("", node.source))
             journal.write(records.NodeJoined(*key, join.address, stranger, node.source))

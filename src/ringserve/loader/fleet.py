@@ -29,8 +29,10 @@ from ringserve.protocol.sessions import RingReport
 from ringserve.protocol.traffic import Traffic
 from ringserve.protocol.weights import Shares
 
-CLEAR_MEMORY = "delete its assignment.json, and start it 70 s later"
-"""Until then it could go on from its memo, which a gateway's lease or an agent's keeper holds."""
+CLEAR_MEMORY = (
+    "delete its assignment.json and any /dev/shm/ringserve-memo-*-NAME, and start it 70 s later"
+)
+"""A node would otherwise go on from its memo. An agent's keeper holds one for that long."""
 UNSIGNED = (
     "remembers changes that the journal lacks, and that this loader's keys did not sign; if its "
     f"credential was stolen, rotate, and otherwise stop it, {CLEAR_MEMORY}"
@@ -105,6 +107,7 @@ class Node:
     requests: int = 0
     held: int = 0
     full: bool = False
+    lease_s: float | None = None
     api_keys: KeysFile | None = None
     traffic: tuple[Traffic, ...] = ()
     trials: dict[RingId, Trial] = field(default_factory=dict)
@@ -180,6 +183,7 @@ class Node:
             self.requests = status.requests
             self.held = status.held
             self.full = status.full
+            self.lease_s = status.lease_s
             self.api_keys = status.api_keys
             self.traffic = status.traffic
             self.trials = {trial.ring: trial for trial in status.trials}

@@ -69,8 +69,10 @@ class LiveRing(Struct):
     """Why the last move was called off."""
     outgoing: "LiveRing | None" = None
     """The previous placement, while it finishes its answers."""
-    in_a_memo: bool = False
-    """A gateway that knew this ring was forgotten, and may restart: see `protocol.memo`."""
+    forgotten: frozenset[str] = frozenset()
+    """Gateways that knew this ring when they were forgotten, and may still be running."""
+    waits: int = 0
+    """The `Waited` records since it was retired."""
 
     @property
     def name(self) -> str:

@@ -127,7 +127,7 @@ def forget(review: Review, request: operator.Forget) -> Done:
     role = request.role
     name = request.name
     models.guard(state, request)
-    if had_strays := state.has_strays(role, name):
+    if had_strays := role == "agent" and state.has_strays(role, name):
         review.journal.write(records.NodeLeft(role, name, former=True))
         note(review, request, "forget", None, f"the former machine of {role} {name}")
     if had_strays and (name in review.fleet.nodes[role] or name not in state.roster(role)):

@@ -8,7 +8,7 @@ from ringserve.loader import moves, records, trials
 from ringserve.loader.checks import LoadChecks, only_drained
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.progress import progress
-from ringserve.loader.retirement import MEMO_S, unfenced_gateways, witnesses
+from ringserve.loader.retirement import WAIT_S, WAITS, unfenced_gateways, witnesses
 from ringserve.loader.review import STOP_S, Review, listed
 from ringserve.loader.state import State
 from ringserve.protocol.control import RingState
@@ -105,26 +105,28 @@ def _complete(checks: LoadChecks) -> None:
         review.journal.retire_generations(low + 1, high - 1)
     for (generation, _), ring in state.unsilenced.items():
         if generation != live.generation and _is_same_model(ring, live):
-            if not (unfenced := unfenced_gateways(review, ring)):
-                why = "a forgotten gateway could restart and use it"
-                checks.waits.append(f"{ring.id} is retired, but {why} for up to {MEMO_S:g} s")
-                return
-            gateways = listed("gateway", unfenced)
+            gateways = listed("gateway", unfenced_gateways(review, ring))
             why = f"{ring.id} is retired but may still answer: it needs word from {gateways}"
             if hosts := witnesses(ring):
                 why += f", or from one of {listed('host', hosts)}"
-            checks.wait(why, "silence")
+            _await_silence(checks, why, ring.waits)
             return
     if absent := _absent_since_recovery(review, live):
         why = "a load that the store has lost may still answer"
-        if awaited := [name for name in absent if name in state.gateways]:
-            checks.wait(f"{why}: it needs word from {listed('gateway', awaited)}", "silence")
-        else:
-            checks.waits.append(f"{why} for up to {MEMO_S:g} s, if a forgotten gateway restarts")
+        why += f": it needs word from {listed('gateway', absent)}"
+        _await_silence(checks, why, state.recovery_waits)
         return
     _await_stops(checks)
     if not (live.complete or checks.waits):
         review.journal.write(records.LoadCompleted(live.generation))
+
+
+def _await_silence(checks: LoadChecks, why: str, waits: int) -> None:
+    hours = (WAITS - waits) * WAIT_S / 3600
+    text = (
+        f"the new weights serve, and the load becomes complete by itself within {hours:.1f} hours"
+    )
+    checks.wait(f"{text}; {why}", "silence")
 
 
 def _absent_since_recovery(review: Review, live: LiveLoad) -> list[str]:

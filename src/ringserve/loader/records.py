@@ -142,6 +142,10 @@ class Silenced(Struct, frozen=True, tag=True):
     """Nor can a ring that the store has lost, through these."""
 
 
+class Waited(Struct, frozen=True, tag=True):
+    """A leader's own clock has run for `retirement.WAIT_S` since the last such record."""
+
+
 class StagesGone(Struct, frozen=True, tag=True):
     """Each host has no process left of that generation's retired rings."""
 
@@ -202,7 +206,7 @@ Record = (
     TermBegan | Halted | Recovery | NumbersRaised | Imported
     | LoadSaved | Intended | LoadCompleted | LoadStopped | AmendmentUndone
     | RingsAdded | RingsMoved | RingsIdle | MoveBegan | MoveCalledOff | HandedOver
-    | Retired | Silenced | StagesGone
+    | Retired | Silenced | Waited | StagesGone
     | NodeJoined | NodeLeft | RunsNoted | Slowed | RestingSet | ChangeBegan | Noted
 )  # fmt: skip
 

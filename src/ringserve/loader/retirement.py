@@ -1,8 +1,10 @@
 """Follows rings out: draining, retired, silenced, and their processes gone.
 
 A retired ring is silenced once every gateway has the fence, or once one of its own agents has and
-the lease that the others may still hold has run out. A gateway that is forgotten counts as having
-the fence once its memo's lease has run out.
+the lease that the others may still hold has run out. With neither, it is silenced once the lease of
+any gateway that lacks the fence has run out. Forgetting a gateway proves nothing.
+
+That day is counted in the journal, so that it outlasts leaders and rests on no wall clock.
 """
 
 from ringserve.host.keeper.holdings import ORPHAN_S
@@ -10,10 +12,12 @@ from ringserve.loader import drains, moves, records
 from ringserve.loader.live import LiveRing
 from ringserve.loader.review import Review, cannot_start
 from ringserve.protocol.control import RingState
-from ringserve.protocol.memo import LEASE_S
+from ringserve.protocol.lease import LEASE_S
 
-MEMO_S = 1.1 * LEASE_S
-"""A memo's lease is long, so a tenth more allows for the clocks."""
+WAIT_S = 600.0
+"""The time that a `Waited` record stands for."""
+WAITS = round(LEASE_S / WAIT_S) + 2
+"""The first may have begun before the retirement, and one more allows for the clocks' rates."""
 LEASE_SLACK = 2
 """Leases are waited out this many times over, for clocks that run at different rates."""
 RESTART_S = 5.0
@@ -63,6 +67,7 @@ def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
 
 def confirm(review: Review) -> None:
     state = review.state
+    _count_time(review)
     if silenced := tuple(k for k, ring in state.unsilenced.items() if _silenced(review, ring)):
         review.journal.write(records.Silenced(silenced))
     if fenced := tuple(n for n in sorted(state.gateways_unfenced) if _is_past_recovery(review, n)):
@@ -80,20 +85,26 @@ def confirm(review: Review) -> None:
         review.journal.write(records.StagesGone(tuple(gone)))
 
 
+def _count_time(review: Review) -> None:
+    if not (review.state.unsilenced or review.state.gateways_unfenced):
+        review.counted_at = None
+    elif review.counted_at is None:
+        review.counted_at = review.now
+    elif review.now - review.counted_at >= WAIT_S:
+        review.counted_at = review.now
+        review.journal.write(records.Waited())
+
+
 def _is_past_recovery(review: Review, name: str) -> bool:
-    if name not in review.state.gateways:
-        return review.waited("memo", name) >= MEMO_S
     gateway = review.fleet.gateways.get(name)
-    return gateway is not None and gateway.has(0)
+    return bool(gateway and gateway.has(0)) or review.state.recovery_waits >= WAITS
 
 
 def unfenced_gateways(review: Review, ring: LiveRing) -> list[str]:
     gateways = review.fleet.gateways
     fenced = {name for name, gateway in gateways.items() if gateway.has(ring.sequence)}
-    former = sorted(name for role, name in ring.strays if role == "gateway")
-    return [name for name in review.state.gateways if name not in fenced] + [
-        f"{name} (its former machine; if that is off, forget it)" for name in former
-    ]
+    former = [f"{name} (its former machine)" for role, name in ring.strays if role == "gateway"]
+    return sorted({*review.state.gateways, *ring.forgotten} - fenced) + sorted(former)
 
 
 def witnesses(ring: LiveRing) -> list[str]:
@@ -105,13 +116,9 @@ def witnesses(ring: LiveRing) -> list[str]:
     return [host for host in ring.hosts if host not in ring.newcomers]
 
 
-def _memos_have_lapsed(review: Review, ring: LiveRing) -> bool:
-    return not ring.in_a_memo or review.waited("memo", ring.id) >= MEMO_S
-
-
 def _silenced(review: Review, ring: LiveRing) -> bool:
     # Safeguard: silence needs every gateway
-    if not unfenced_gateways(review, ring) and _memos_have_lapsed(review, ring):
+    if not unfenced_gateways(review, ring) or ring.waits >= WAITS:
         return True
     agents = review.fleet.agents
     if any(host in agents and agents[host].has(ring.sequence) for host in witnesses(ring)):

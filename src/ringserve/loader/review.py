@@ -57,6 +57,8 @@ class Review:
         self.timed = False
         """This review has read the clock, so a later one may decide otherwise with no news."""
         self.started_at = now
+        self.counted_at: float | None = None
+        """When the time began that the next `Waited` record will stand for."""
         self.messages: list[tuple[int, object]] = []
         """For each link, what to send once this review's entries are durable."""
         self.tried_at: dict[int, float] = {}

@@ -57,6 +57,8 @@ class State(Struct):
     """See `records.NodeJoined.away`."""
     gateways_unfenced: frozenset[str] = frozenset()
     """Those that may still use a ring of which the last recovery knew nothing."""
+    recovery_waits: int = 0
+    """The `Waited` records since that recovery."""
     sources: dict[tuple[NodeRole, str], str] = {}
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
@@ -160,6 +162,7 @@ class State(Struct):
             case records.Recovery():
                 self.halted = ""
                 self.recoveries += (record,)
+                self.recovery_waits = 0
                 self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways}
             case records.NumbersRaised():
                 self._raise_numbers(record.highest_generation, record.next_generation)
@@ -217,6 +220,10 @@ class State(Struct):
                 self.gateways_unfenced -= set(record.gateways)
                 for key in record.rings:
                     del self.unsilenced[key]
+            case records.Waited():
+                self.recovery_waits += 1
+                for ring in self.unsilenced.values():
+                    ring.waits += 1
             case records.StagesGone():
                 for host, generation in record.hosts:
                     del self.leftovers[host][generation]
@@ -358,6 +365,7 @@ class State(Struct):
         if record.stranger and before is not None:
             self._note_stray(record.role, record.name)
         if record.role == "gateway":
+            self._note_return(record)
             self.gateways_away -= {record.name}
         if record.away:
             self.gateways_away |= {record.name}
@@ -367,7 +375,8 @@ class State(Struct):
     def _leave(self, record: records.NodeLeft) -> None:
         if record.role == "gateway" and not record.stopped:
             for ring in self._every_ring():
-                ring.in_a_memo |= ring.state != RingState.WAITING
+                if ring.state != RingState.WAITING:
+                    ring.forgotten |= {record.name}
         if record.former:
             for ring in self._every_ring():
                 ring.strays -= {(record.role, record.name)}
@@ -380,6 +389,13 @@ class State(Struct):
             self.gateways_away -= {record.name}
             if record.stopped:
                 self.gateways_unfenced -= {record.name}
+
+    def _note_return(self, record: records.NodeJoined) -> None:
+        """A gateway that was forgotten is enrolled again, or another machine has its name."""
+        for ring in self._every_ring():
+            if record.name in ring.forgotten and record.stranger:
+                ring.strays |= {("gateway", record.name)}
+            ring.forgotten -= {record.name}
 
     def _note_new_machine(self, host: str) -> None:
         for ring in (*self.rings(), *self.unsilenced.values()):

@@ -14,6 +14,7 @@ from ringserve.loader.review import Review, listed, place, trouble
 from ringserve.loader.state import State
 from ringserve.protocol.control import BY_LOADER, SILENT_S, RingState
 from ringserve.protocol.fence import written_name
+from ringserve.protocol.lease import WARN_S
 from ringserve.protocol.operator import (
     Activity,
     History,
@@ -339,7 +340,11 @@ def _node_problems(review: Review) -> Iterator[Problem]:
         yield Problem("host_silent", text, host)
     for name in state.gateways:
         if name not in fleet.gateways:
-            yield Problem("gateway_silent", f"no contact with gateway {name}; if gone, forget it")
+            text = f"no contact with gateway {name}, whose lease ends within a day"
+            yield Problem("gateway_silent", f"{text}; if gone, forget it")
+        elif (left_s := fleet.gateways[name].lease_s) is not None and left_s < WARN_S:
+            text = f"gateway {name} admits requests for only {left_s / 3600:.1f} more hours"
+            yield Problem("lease_ending", f"{text}, since the loader cannot renew its lease")
     for (role, name), at in fleet.rivals.items():
         if review.now - at < SILENT_S:
             yield Problem("name_in_use", f"two {role}s are running with the name {name}")

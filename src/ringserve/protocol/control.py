@@ -283,6 +283,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     fetching: tuple[Fetching, ...] = ()
     unused: tuple[RingId, ...] = ()
     """Broken rings that it keeps only for the streams that may wait at other gateways."""
+    lease_s: float | None = None
+    """What is left of its lease. None until it has had one."""
 
 
 class Leave(Struct, frozen=True, tag=True):
@@ -304,6 +306,8 @@ class Current(Struct, frozen=True, tag=True):
     """Those of `recovering` for which nothing is being done: an agent has ended, and may return."""
     deserted: tuple[RingId, ...] = ()
     """For a gateway: the rings that every gateway has called `unused` or `drained`."""
+    lease_s: float = 0
+    """A gateway may admit requests for this long after `asked_at`: see `protocol.lease`."""
 
 
 class Hold(Struct, frozen=True, tag=True):

@@ -3,9 +3,7 @@
 A disk may be an old copy, so nothing runs on a disk's word. Memory cannot be, and a node writes
 its memo before it confirms anything to a loader. A process that goes on from the memo thus knows
 all that its name has confirmed. To the other nodes its restart is a pause, which breaks no promise.
-
-An operator may `forget` a gateway that does not run, and no memo can know that. So a gateway's memo
-is a lease, which only a loader's word renews, and which the loader waits out after a `forget`.
+A gateway also takes over what is left of its last process's lease.
 """
 
 from collections.abc import Callable
@@ -18,8 +16,6 @@ from ringserve.protocol.control import Assignment, Current
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.weights import Shares
 
-LEASE_S = 60.0
-"""A gateway's memo admits requests for this long after the last process that a loader knew."""
 ASK_FIRST_S = 1.0
 """A node waits this long for a loader first, since the memo may be out of date."""
 CLOCK_SLACK_S = 0.1

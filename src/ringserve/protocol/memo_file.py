@@ -1,6 +1,7 @@
 """Where memos lie. An agent's keeper holds its file, and a gateway's has a name in `/dev/shm`."""
 
 import fcntl
+import math
 import os
 import struct
 import time
@@ -10,13 +11,13 @@ from pathlib import Path
 
 from ringserve import __version__
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.memo import LEASE_S
+from ringserve.protocol.lease import LEASE_S
 from ringserve.system import clock
-from ringserve.system.linux import Descriptor
+from ringserve.system.linux import BOOT_ID, Descriptor
 
 _PREFIX = "ringserve-memo-"
 _STAMP = struct.Struct("<32sd")
-"""Which release wrote it, on which state folder, and when that process last showed life."""
+"""A hash of the writer's release, boot and state folder, and when its lease ends."""
 
 
 def overwrite(file: Descriptor, data: bytes, at: int = 0) -> None:
@@ -34,7 +35,7 @@ class NamedMemo:
     """A gateway's memo. It has none if it cannot have the file to itself."""
 
     def __init__(self, memory: Path, identity: Identity, state_dir: Path) -> None:
-        self.left, self.good_until = b"", 0.0
+        self.left, self.lease_until = b"", -math.inf
         self._path = memory / f"{_PREFIX}{identity.cluster.id}-{identity.name}"
         self._file: Descriptor | None = None
         for path in memory.glob(f"{_PREFIX}*"):
@@ -43,22 +44,22 @@ class NamedMemo:
                     path.unlink()
         with suppress(OSError, struct.error):
             folder = state_dir.stat()
-            self._writer = sha256(
-                f"{__version__} {folder.st_dev} {folder.st_ino}".encode()
-            ).digest()
+            made_by = __version__, BOOT_ID.read_text(), folder.st_dev, folder.st_ino
+            self._writer = sha256(repr(made_by).encode()).digest()
             self._file = _lock(self._path, os.O_CREAT)
-            writer, alive_at = _STAMP.unpack_from(found := contents(self._file))
-            if writer == self._writer and clock.now() < alive_at + LEASE_S:
-                self.left, self.good_until = found[_STAMP.size :], alive_at + LEASE_S
+            writer, lease_until = _STAMP.unpack_from(found := contents(self._file))
+            if writer == self._writer and clock.now() < lease_until:
+                self.left, self.lease_until = found[_STAMP.size :], lease_until
 
     def write(self, memo: bytes) -> None:
         if self._file:
             overwrite(self._file, memo, _STAMP.size)
 
-    def show_life(self) -> None:
+    def keep_lease(self, until: float) -> None:
+        """Call it only after the memo has every assignment that came before the renewal."""
         if self._file:
             with suppress(OSError):
-                os.pwrite(self._file.number, _STAMP.pack(self._writer, clock.now()), 0)
+                os.pwrite(self._file.number, _STAMP.pack(self._writer, until), 0)
 
     def remove(self) -> None:
         """Call it before a loader hears that the gateway has left, and so stops waiting for it."""

@@ -125,6 +125,15 @@ groups:
             No loader leads. Serving goes on, but nothing can be loaded, a restarted host cannot
             rejoin, and the ring, stage and host alerts are blind.
 
+      - alert: RingserveLeaseEnding
+        expr: ringserve_gateway_lease_seconds < 23 * 3600
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: >-
+            No loader renews the lease of gateway {{ $labels.instance }}. It admits no request after
+            {{ $value | humanizeDuration }}.
+
       - alert: RingserveRingDown
         expr: >-
           ringserve_ring_healthy == 0 and ringserve_ring_serving == 1

@@ -38,7 +38,7 @@ from ringserve.protocol.control import (
     Verify,
 )
 from ringserve.protocol.marks import Mark
-from ringserve.protocol.memo import LEASE_S, Memos
+from ringserve.protocol.memo import Memos
 from ringserve.protocol.sessions import Ended, HeadToGateway, Held, Open
 from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
@@ -80,6 +80,7 @@ class Gateway(Process):
     ) -> None:
         super().__init__(site.world, name)
         self.memo: bytes = earlier.memo if earlier else b""
+        self.lease_until: float = earlier.lease_until if earlier else -math.inf
         if earlier and self.memo:
             self.follow(earlier)
         self.key_log = key_log or KeyLog()
@@ -109,7 +110,7 @@ class Gateway(Process):
         memo = self._memos.take_over(self.core.rings.known, self.clock, begin_usage)
         self.world.reached["gateway went on from a memo"] += bool(memo.known)
         self._site.require_news(self.machine, memo.known)
-        self._feed(self.core.go_on, self.clock, memo, self.clock + LEASE_S)
+        self._feed(self.core.go_on, self.clock, memo, self.lease_until)
 
     def _join(self) -> None:
         self._feed(self.core.loader_linked, self.clock, self.machine, self.mark)
@@ -293,6 +294,7 @@ class Gateway(Process):
                     self.after(0.001, partial(self._drained, host))
                 case do.ToLoader(message):
                     self._memos.note(self.core.rings.in_force, self.core.drained)
+                    self.lease_until = self.core.rings.lease_until
                     self._site.confirmed[self.machine] = self.core.rings.in_force
                     self._loader.send(message)
                 case do.Dial(host, address):

@@ -1,0 +1,115 @@
+"""A load is complete only once no gateway that has missed it can still admit a request."""
+
+import pytest
+
+from ringserve.protocol.lease import LEASE_S
+from ringserve.protocol.operator import Forget, Settled, Wait
+from tests.loader.scenes import pass_hours
+from tests.loader.test_partitions import cut_off
+from tests.loader.world import Node, World, plan, why
+
+
+@pytest.fixture
+def world():
+    """Generation 2 serves, while g1 and all of generation 1 are cut off together."""
+    world = World("h1 h2", "g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    cut_off(world, "g1 h1")
+    world.run(4)
+    world.save(plan("b", {"east": "h2"}))
+    while not world.core.state.unsilenced:
+        world.run(1)
+    return world
+
+
+def is_complete(world, generation=2):
+    return world.core.state.live[generation].complete
+
+
+@pytest.mark.parametrize("event", ["none", "forget", "new machine"])
+def test_a_load_completes_by_itself_once_a_cut_off_gateway_s_lease_has_ended(world, event):
+    stale, began = world["g1"], world.now
+    assert began + LEASE_S - 600 < stale.lease_until < began + LEASE_S
+    if event == "forget":
+        world.ask(Forget("gateway", "g1"))
+    elif event == "new machine":
+        world.nodes["g1"] = Node("gateway", "g1", incarnation=2, port=2)
+    while not is_complete(world):
+        assert world.now < began + LEASE_S + 3600
+        pass_hours(world, 1 / 6)
+    assert world.now > stale.lease_until + 600
+    assert world.ask(Wait(2)) == Settled(2, unconfirmed_hosts=("h1",))
+
+
+def test_the_wait_outlasts_leaders_and_no_step_of_their_clocks_shortens_it(world):
+    for step_s in 2 * LEASE_S, -9 * LEASE_S:
+        pass_hours(world, 11)
+        world.clock_error_s += step_s
+        world.restart()
+        world.run(30)
+        assert not is_complete(world)
+    pass_hours(world, 3)
+    assert is_complete(world)
+
+
+def test_a_ring_that_is_retired_later_gets_a_whole_day_of_its_own(world):
+    pass_hours(world, 12)
+    world.nodes["h3"] = Node("agent", "h3")
+    cut_off(world, "h2")
+    world.run(4)
+    assert "complete by itself within 1" in why(world.load(plan("c", {"east": "h3"})))
+    pass_hours(world, 23)
+    assert not is_complete(world, 3)
+    pass_hours(world, 2)
+    assert is_complete(world, 3)
+
+
+def test_a_load_that_waits_to_become_complete_blocks_no_later_load_or_rollback(world):
+    assert "the new weights serve" in why(world.ask(Wait(2)))
+    world.save(plan("c", {"east": "h2"}))
+    world.run(10)
+    assert world.states()[3] == "serving" and set(world["h2"].running().values()) == {"c"}
+    world.roll_back()
+    world.run(10)
+    assert world.states()[4] == "serving" and set(world["h2"].running().values()) == {"b"}
+    assert not is_complete(world, 4)
+    cut_off(world, "h1", is_cut=False)
+    world.run(10)
+    assert world.ask(Wait(4)) == Settled(4)
+
+
+@pytest.mark.parametrize("who", ["the gateway", "a new machine"])
+def test_only_the_forgotten_gateway_itself_can_confirm(world, who):
+    world.ask(Forget("gateway", "g1"))
+    cut_off(world, "g1", is_cut=False)
+    if who == "a new machine":
+        world.nodes["g1"] = Node("gateway", "g1", incarnation=2, port=2)
+    world.run(30)
+    assert is_complete(world) == (who == "the gateway")
+
+
+def test_a_halted_loader_renews_no_lease_and_says_so():
+    world = World("h1")
+    world.load(plan("a", {"east": "h1"}))
+    pass_hours(world, 1)
+    world.run(5)
+    assert not world.problems()
+    world.lose_journal()
+    pass_hours(world, 2)
+    assert "g1 admits requests for only 22.0 more hours" in world.problems()["lease_ending"]
+
+
+def test_with_no_confirmed_commit_only_enrolled_gateways_get_the_rest_of_the_day():
+    world = World("h1")
+    world.load(plan("a", {"east": "h1"}))
+    world.holders_away, ends_at = True, world.now + LEASE_S
+    pass_hours(world, 1)
+    world.hang_up("g1")
+    world["g1"].incarnation, world["g1"].lease_until = 2, 0
+    world.nodes["g2"] = Node("gateway", "g2")
+    world.run(5)
+    assert ends_at - 1 < world["g1"].lease_until <= ends_at and not world["g2"].lease_until
+    assert "lease_ending" in world.problems()
+    world.holders_away = False
+    world.run(2)
+    assert world["g2"].lease_until > ends_at and not world.problems()
