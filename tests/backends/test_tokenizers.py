@@ -19,12 +19,20 @@ from packaging.requirements import Requirement
 from tokenizers import AddedToken, decoders, normalizers, pre_tokenizers, processors
 
 from ringserve.backends.features import Chat
-from ringserve.backends.interface import PromptError
+from ringserve.backends.interface import ModelError, PromptError
+from ringserve.backends.llama import families
 from ringserve.backends.memo import Memo, joined
 from ringserve.backends.reference import Reference
 from ringserve.backends.registry import backend_for
 from ringserve.backends.text.parts import PartTokenizer
-from tests.backends.models import CALLING_TEMPLATES, edit_json, real_model, tiny_model
+from tests.backends.models import (
+    CALLING_TEMPLATES,
+    MIXTRAL,
+    QWEN3_MOE,
+    edit_json,
+    real_model,
+    tiny_model,
+)
 
 CORPUS = [
     "Hello there,  it's 2024 and  12 345 rivers run.\n\nuser assistant system",
@@ -32,6 +40,10 @@ CORPUS = [
     "<s> and </s> are tags, as is <b>. The THE the",
 ]
 TEXTS = [*CORPUS[:2], " leading", "trailing \n", "a  1", "é e\u0301 ﬁ", "x <extra> y", "a<word>b"]
+STYLES = ["bytes", "pieces", "old pieces"]
+CLASSES = [None, "TokenizersBackend", "PreTrainedTokenizerFast"] + [
+    f"{name}Tokenizer{fast}" for name in ("Llama", "GPT2", "Qwen2") for fast in ("", "Fast")
+]
 TEMPLATES = [
     "{{ bos_token }}{% for m in messages %}[{{ m.role }}] {{ m.content }}{{ eos_token }}"
     "{% endfor %}",
@@ -76,10 +88,13 @@ def trained(style):
     return tokenizer
 
 
-def generated_folder(folder, random):
-    style = random.choice(["bytes", "pieces", "old pieces"])
-    family = random.choice(["llama", "llama", "mistral"] + ["qwen2", "qwen3"] * (style == "bytes"))
-    tiny_model(folder, model_type=family, vocab_size=400, head_dim=16)
+def generated_folder(folder, random, style=None, family=None):
+    style = style or random.choice(STYLES)
+    family = family or random.choice(
+        ["llama", "llama", "mistral"] + ["qwen2", "qwen3"] * (style == "bytes")
+    )
+    experts = {"mixtral": MIXTRAL, "qwen3_moe": QWEN3_MOE}.get(family, {})
+    tiny_model(folder, **experts | {"model_type": family, "vocab_size": 400, "head_dim": 16})
     tokenizer = trained(style)
     strips = {"lstrip": random.random() < 0.3, "rstrip": random.random() < 0.3}
     tokenizer.add_tokens([AddedToken("<turn>", normalized=False, special=True, **strips), "<word>"])
@@ -145,6 +160,30 @@ def assert_same_ids(folder, texts):
 @pytest.mark.parametrize("seed", range(120))
 def test_generated_tokenizers_and_templates_agree_with_transformers(tmp_path, seed):
     assert_same_ids(generated_folder(tmp_path, Random(seed)), TEXTS)
+
+
+@pytest.mark.parametrize("declared", CLASSES)
+@pytest.mark.parametrize("style", STYLES)
+@pytest.mark.parametrize("family", families.NAMES)
+def test_every_family_agrees_with_transformers_with_every_class_and_with_none(
+    tmp_path, family, style, declared
+):
+    """The one refusal is of a byte-level class over a vocabulary of pieces, which drops text."""
+    random = Random(f"{family} {style} {declared}")
+    generated_folder(tmp_path, random, style, family)
+    path = tmp_path / "tokenizer_config.json"
+    settings = json.loads(path.read_text())
+    settings.pop("tokenizer_class", None)
+    path.write_text(json.dumps(settings))
+    if declared:
+        where = random.choice([path, path, tmp_path / "config.json"])
+        edit_json(where, tokenizer_class=declared)
+    theirs = pytest.importorskip("transformers").AutoTokenizer.from_pretrained(tmp_path)
+    if style != "bytes" and type(theirs).__name__ in ("GPT2Tokenizer", "Qwen2Tokenizer"):
+        with pytest.raises(ModelError, match=type(theirs).__name__):
+            tokenizer_of(tmp_path)
+    else:
+        assert_same_ids(tmp_path, TEXTS)
 
 
 def test_the_real_tokenizer_agrees_with_transformers():

@@ -9,9 +9,17 @@ TOKENIZER = "tokenizer.json"
 GENERATION_CONFIG = "generation_config.json"
 
 
+class TextFamily(Protocol):
+    @property
+    def tokenizer_class(self) -> str: ...
+
+    @property
+    def ignores_declared_class(self) -> bool: ...
+
+
 class TextConfig(Protocol):
     @property
-    def model_type(self) -> str: ...
+    def family(self) -> TextFamily: ...
 
     @property
     def vocab_size(self) -> int: ...

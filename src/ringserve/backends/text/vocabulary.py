@@ -135,6 +135,9 @@ class Vocabulary:
     def _build(self, written: dict[str, Any]) -> Tokenizer:
         checkpoint = self._checkpoint
         kind = self._class(written)
+        if kind in ("GPT2Tokenizer", "Qwen2Tokenizer") and not _is_bytes(written):
+            problem = f"{kind} would drop text, since this vocabulary is not of bytes"
+            raise self._error(TOKENIZER, problem)
         special_tokens = checkpoint.object(SPECIAL_TOKENS)
         settings: dict[str, Any] = _REBUILT.get(kind, {}) | self.settings
         listed = settings.get("added_tokens_decoder")
@@ -164,16 +167,13 @@ class Vocabulary:
 
     def _class(self, written: dict[str, Any]) -> str:
         """The class that `AutoTokenizer` picks."""
-        family = self._checkpoint.config.model_type
+        family = self._checkpoint.config.family
         config = self._checkpoint.object(files.CONFIG)
         declared = self.settings.get("tokenizer_class") or config.get("tokenizer_class") or ""
         kind: str = declared.removesuffix("Fast")
-        if family == "qwen2" or (family == "qwen3" and not kind):
-            return "Qwen2Tokenizer"
-        byte_level = '"ByteLevel"' in json.dumps([written["decoder"], written.get("pre_tokenizer")])
-        if not kind or family == "mistral" or (kind == "LlamaTokenizer" and byte_level):
-            return "TokenizersBackend"
-        return kind
+        if not kind or family.ignores_declared_class:
+            return family.tokenizer_class
+        return "TokenizersBackend" if kind == "LlamaTokenizer" and _is_bytes(written) else kind
 
     def _listed_elsewhere(self, written: dict[str, Any], special: set[str]) -> dict[int, Any]:
         listed = {
@@ -213,6 +213,10 @@ class Vocabulary:
 
     def _error(self, name: str, problem: str) -> ModelError:
         return ModelError(f"{self._checkpoint.folder / name}: {problem}")
+
+
+def _is_bytes(written: dict[str, Any]) -> bool:
+    return '"ByteLevel"' in json.dumps([written["decoder"], written.get("pre_tokenizer")])
 
 
 def _special_tokens(settings: dict[str, Any]) -> tuple[dict[str, AddedToken], list[AddedToken]]:

@@ -31,6 +31,10 @@ class Family(Struct, frozen=True):
     window_is_optional: bool = False
     """`sliding_window` counts only with `use_sliding_window`."""
     mixture: Mixture | None = None
+    tokenizer_class: str = "TokenizersBackend"
+    """What `transformers` takes if the folder declares none."""
+    ignores_declared_class: bool = False
+    """`transformers` takes that class whatever the folder declares."""
 
 
 def family_named(model_type: str) -> Family:

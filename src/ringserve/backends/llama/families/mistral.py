@@ -2,4 +2,4 @@
 
 from ringserve.backends.llama.families import Family
 
-FAMILY = Family(defaults={"sliding_window": 4096})
+FAMILY = Family(defaults={"sliding_window": 4096}, ignores_declared_class=True)

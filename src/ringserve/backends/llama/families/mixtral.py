@@ -10,6 +10,7 @@ FAMILY = Family(
         "num_local_experts": 8,
         "num_experts_per_tok": 2,
     },
+    ignores_declared_class=True,
     mixture=Mixture(
         module="block_sparse_moe",
         matrices=("w1", "w3", "w2"),

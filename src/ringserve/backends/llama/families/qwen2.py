@@ -2,4 +2,10 @@
 
 from ringserve.backends.llama.families import Family
 
-FAMILY = Family(defaults={"sliding_window": 4096}, qkv_bias=True, window_is_optional=True)
+FAMILY = Family(
+    defaults={"sliding_window": 4096},
+    qkv_bias=True,
+    window_is_optional=True,
+    tokenizer_class="Qwen2Tokenizer",
+    ignores_declared_class=True,
+)

@@ -14,6 +14,7 @@ FAMILY = Family(
     only={"qkv_bias": False, "use_qk_norm": True, "shared_expert_intermediate_size": 0},
     head_norms=True,
     window_is_optional=True,
+    tokenizer_class="Qwen2Tokenizer",
     mixture=Mixture(
         module="mlp",
         matrices=("gate_proj", "up_proj", "down_proj"),
