@@ -20,8 +20,10 @@ from tests.faults.scenario import (
     STREAMS,
     WEST,
     completion,
+    http_status,
     in_background,
 )
+from tests.gateway.slowed import shorten_leases
 
 PAUSE_S = 20
 # An orthogonal array, in which each pair of choices appears together, and then the plainest case.
@@ -225,6 +227,27 @@ def test_a_stale_gateway_and_a_stale_head_that_agree_answer_nothing(cluster, sta
     assert {each.result().generation for each in sent} == {2, None}
     cluster.restart("loader")
     run.judge(may_fail=["no_ring", "model_not_found"])
+
+
+def test_a_forgotten_gateway_that_wakes_beside_its_old_ring_admits_no_request(cluster, start):
+    tables = {"stand_in": BRISK, "reload": {"drain_s": 1}, "limits": {"stall_s": 2, "queue_s": 1}}
+    run = start(
+        cluster.plan(ring("east", "h1", 12), **tables), "--gateways", 2, "--spare-hosts", "h7,h8,h9"
+    )
+    shorten_leases(cluster, 10)
+    health = f"{cluster.gateways[1]}/health"
+    wait_for(lambda: http_status(health) == 200, "a lease")
+    with cluster.paused("gw2"), cluster.paused("h1"):
+        wait_for(lambda: "gateway_silent" in cluster.problems(), "the silence")
+        cluster.run("forget", "gateway", "gw2")
+        new = cluster.load(cluster.plan(ring("east", "h9", 12), model=cluster.model(2), **tables))
+        cluster.kill("loader")
+    refused = run.ask(completion(), gateway=1)
+    assert refused.error == "no_ring" and http_status(health) == 503
+    cluster.restart("loader")
+    wait_for(lambda: http_status(health) == 200, "a new lease")
+    assert run.ask(completion(), gateway=1).generation == new.generation
+    run.judge(may_fail=["no_ring"])
 
 
 def test_a_load_is_not_complete_while_a_ring_and_a_gateway_have_both_missed_it(cluster, start):

@@ -1,4 +1,6 @@
-"""A gateway whose core carries only 500 tokens a second, so that a test can fill it."""
+"""Nodes with a slower core or a shorter lease, so that a test can reach their limits."""
+
+from ringserve.proof.local import alive, wait_for
 
 SLOWED = """
 import sys, time
@@ -14,9 +16,30 @@ def text(self, instruction, write=Site.text):
 Site.text = text
 sys.exit(main())
 """
+"""Its core carries only 500 tokens a second."""
+SHORT_LEASES = """
+import sys
+from ringserve.protocol import lease
+lease.LEASE_S = {0}
+from ringserve.cli import main
+from ringserve.loader import retirement
+retirement.WAIT_S, retirement.WAITS = 1, {0} + 2
+sys.exit(main())
+"""
 
 
 def restart_slowed(cluster, name):
     gateway = cluster.node(name)
     gateway.argv[1 : gateway.argv.index("gateway")] = ["-c", SLOWED]
     cluster.restart(gateway)
+
+
+def shorten_leases(cluster, seconds):
+    """Each gateway stops in order, and so gives up the lease that it has."""
+    for gateway in cluster.role("gateway"):
+        gateway.process.terminate()
+        wait_for(lambda each=gateway: not alive(each.process), "the gateway to stop")
+    loader = cluster.node("loader")
+    loader.argv[1 : loader.argv.index("loader")] = ["-c", SHORT_LEASES.format(seconds)]
+    for node in loader, *cluster.role("gateway"):
+        cluster.restart(node)

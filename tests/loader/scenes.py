@@ -156,3 +156,8 @@ def pass_hours(world, hours):
     for _ in range(round(hours * 6)):
         world.now += 600
         world.run(2.4)
+
+
+def cut_off(world, names, *, is_cut=True):
+    for name in names.split():
+        world[name].cut_from_loader = is_cut

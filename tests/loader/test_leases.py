@@ -3,9 +3,8 @@
 import pytest
 
 from ringserve.protocol.lease import LEASE_S
-from ringserve.protocol.operator import Forget, Settled, Wait
-from tests.loader.scenes import pass_hours
-from tests.loader.test_partitions import cut_off
+from ringserve.protocol.operator import Done, Forget, Settled, Wait
+from tests.loader.scenes import cut_off, pass_hours
 from tests.loader.world import Node, World, plan, why
 
 
@@ -86,6 +85,25 @@ def test_only_the_forgotten_gateway_itself_can_confirm(world, who):
         world.nodes["g1"] = Node("gateway", "g1", incarnation=2, port=2)
     world.run(30)
     assert is_complete(world) == (who == "the gateway")
+
+
+@pytest.mark.parametrize("when", ["in the halt", "after it"])
+def test_a_new_machine_cannot_confirm_a_recovery_for_the_gateway_before_it(when):
+    world = World("h1 h2", "g1 g2")
+    world.load(plan("a", {"east": "h1"}))
+    copy = world.backup()
+    world.load(plan("b", {"east": "h2"}))
+    cut_off(world, "g2 h2")
+    world.restore(copy)
+    new_machine = Node("gateway", "g2", incarnation=2, port=2)
+    if when == "in the halt":
+        world.nodes["g2"] = new_machine
+    world.run(5)
+    assert world.recover() == Done()
+    world.nodes["g2"] = new_machine
+    assert "g2 (its former machine)" in why(world.load(new := plan("d", {"east": "h1"})))
+    pass_hours(world, 25)
+    assert isinstance(world.load(new), Settled)
 
 
 def test_a_halted_loader_renews_no_lease_and_says_so():

@@ -2,12 +2,8 @@
 
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Forget, Settled, Unload, Unloaded, Wait
+from tests.loader.scenes import cut_off
 from tests.loader.world import Node, World, plan
-
-
-def cut_off(world, names, *, is_cut=True):
-    for name in names.split():
-        world[name].cut_from_loader = is_cut
 
 
 def test_unload_names_a_host_that_serves_on_behind_a_partition_until_that_heals():

@@ -21,7 +21,7 @@ from ringserve.proof.mix import Mix
 from ringserve.proof.plans import ring
 from ringserve.proof.traffic import Traffic
 from tests.faults.scenario import LEISURELY
-from tests.gateway.slowed import restart_slowed
+from tests.gateway.slowed import restart_slowed, shorten_leases
 from tests.loader.small_disks import ON_A_SMALL_DISK, kept_full
 from tests.monitor.conftest import CHROMIUM
 from tests.monitor.prometheus import PROMETHEUS, RULES, SYMPTOMS, Prometheus
@@ -29,7 +29,7 @@ from tests.monitor.statuses import fleet
 
 RINGS = ring("east", "h1 h1 h2", 12), ring("west", "h3 h4", 12)
 DELAY = {"batch_ms": 2}
-OF_GATEWAYS = {"ApiKeysStale", "DiskFull", "GatewayFull"}
+OF_GATEWAYS = {"ApiKeysStale", "DiskFull", "GatewayFull", "LeaseEnding"}
 OF_MARKS = {"AwaitingMarks", "Halted"}
 OF_STANDBYS = {"HostSick", "NoStandby", "Problem"}
 
@@ -154,6 +154,13 @@ def test_a_full_gateway_raises_an_alert(cluster, prometheus, rings):
     with closing(Traffic(cluster.gateways, "m", [])) as traffic:
         traffic.start_clients(130, Mix(prompt=4, answer=300, sigma=0, may_stop=0, unstreamed=0))
         prometheus.fires("GatewayFull")
+
+
+@pytest.mark.parametrize("rings", [[ring("east", "h1", 12)]])
+def test_a_lease_that_is_ending_raises_an_alert(cluster, prometheus):
+    prometheus.settles("ringserve_gateway_lease_seconds > 86000")
+    shorten_leases(cluster, 22 * 3600)
+    prometheus.fires("LeaseEnding", "no request after 21h 59m")
 
 
 class TestWithApiKeys:

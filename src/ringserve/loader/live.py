@@ -15,6 +15,8 @@ from ringserve.protocol.operator import LoadRow, LoadState
 from ringserve.protocol.plan.schema import Ring
 
 NodeRole = Literal["agent", "gateway"]
+FORMER = " (its former machine)"
+"""Follows the name of a gateway that another machine has taken over. It never confirms."""
 
 
 class MoveBegan(Struct, frozen=True, tag=True):
@@ -78,6 +80,10 @@ class LiveRing(Struct):
     def name(self) -> str:
         """As the plan has it."""
         return written_name(self.id.ring)
+
+    @property
+    def former_gateways(self) -> list[str]:
+        return sorted(name + FORMER for role, name in self.strays if role == "gateway")
 
     @property
     def next_id(self) -> RingId:

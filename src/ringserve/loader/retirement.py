@@ -103,8 +103,7 @@ def _is_past_recovery(review: Review, name: str) -> bool:
 def unfenced_gateways(review: Review, ring: LiveRing) -> list[str]:
     gateways = review.fleet.gateways
     fenced = {name for name, gateway in gateways.items() if gateway.has(ring.sequence)}
-    former = [f"{name} (its former machine)" for role, name in ring.strays if role == "gateway"]
-    return sorted({*review.state.gateways, *ring.forgotten} - fenced) + sorted(former)
+    return sorted({*review.state.gateways, *ring.forgotten} - fenced) + ring.former_gateways
 
 
 def witnesses(ring: LiveRing) -> list[str]:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from ringserve.loader import intent as intents
 from ringserve.loader import records
 from ringserve.loader.intent import Intent, Target
-from ringserve.loader.live import LiveLoad, LiveRing, NodeRole, PastLoad, Standing
+from ringserve.loader.live import FORMER, LiveLoad, LiveRing, NodeRole, PastLoad, Standing
 from ringserve.loader.records import Entry
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import Move, Tombstones
@@ -163,7 +163,8 @@ class State(Struct):
                 self.halted = ""
                 self.recoveries += (record,)
                 self.recovery_waits = 0
-                self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways}
+                former = (each for ring in self.rings() for each in ring.former_gateways)
+                self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways, *former}
             case records.NumbersRaised():
                 self._raise_numbers(record.highest_generation, record.next_generation)
                 if record.forgiven_term:
@@ -403,6 +404,8 @@ class State(Struct):
                 ring.newcomers += (host,)
 
     def _note_stray(self, role: NodeRole, name: str) -> None:
+        if role == "gateway" and name in self.gateways_unfenced:
+            self.gateways_unfenced |= {name + FORMER}
         for ring in (*self.rings(), *self.unsilenced.values()):
             if ring.state != RingState.WAITING and (role == "gateway" or name in ring.all_hosts):
                 ring.strays |= {(role, name)}
