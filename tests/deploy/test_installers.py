@@ -8,6 +8,7 @@ from argparse import Namespace
 import pytest
 
 from ringserve.cli import deploy
+from ringserve.deploy.machine import File, Service
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
 from ringserve.system.errors import RingserveError
@@ -172,7 +173,7 @@ def test_systemd_reads_the_units_as_they_are_meant(site):
     everything["agent"]["model_root"] = "/data/my weights"
     everything["gateway"] |= {"grace_s": 50, "options": ["--access-log", "/a b/%h ; 'c'"]}
     site.write(store=STORE, **everything)
-    assert len(site.install("ctl")) == 6
+    assert len(site.install("ctl")) == 5
     units = site.root / "ctl/etc/systemd/system"
     for unit in units.iterdir():  # It looks for the programs, which are not on this machine.
         unit.write_text(re.sub(r"(?m)^(Exec\w+)=\S+", r"\1=/bin/true", unit.read_text()))
@@ -188,3 +189,18 @@ def test_systemd_reads_the_units_as_they_are_meant(site):
     assert "RequiresMountsFor: /data/my weights" in read["agent"]
     assert "KillMode: mixed" in read["gateway"] and "TimeoutStopSec: 1min\n" in read["gateway"]
     assert "--access-log \"/a b/%h ; 'c'\"" in read["gateway"]
+
+
+def test_an_upgrade_from_patroni_stops_postgresql_and_gives_the_keys_to_etcd(site):
+    site.write(store=STORE)
+    old = site.machine("db2")
+    old.services["ringserve-store@postgres.service"] = Service("0.10.0")
+    old.files["/etc/ringserve-store/patroni.yml"] = File(b"scope: ringserve")
+    old.files.update({path: File(file.data, "postgres") for path, file in old.files.items()})
+    site.install("db2", old)
+    (site.folder / "store.txt").write_text(f"PostgreSQL on {', '.join(STORE['machines'])}")
+    (site.folder / "store/db2/patroni.yml").touch()
+    site.write()
+    assert "stop postgres" in site.install("db2")
+    assert site.system("db2").owners["member.key"] == "etcd"
+    assert not (site.root / "db2/etc/ringserve-store/patroni.yml").exists()

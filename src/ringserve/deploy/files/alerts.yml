@@ -35,6 +35,13 @@ groups:
         annotations:
           summary: The loader starts and moves nothing until more nodes join. `ringserve status` names them.
 
+      - alert: RingserveStoreDown
+        expr: ringserve_problems{kind=~"store_down|store_lost"}
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: The replicated store commits nothing, so no stage moves. `ringserve status` says why.
+
       # The next six have no wait, so that each shows within 15 s. They are not meant to page.
       - alert: RingserveNoService
         expr: ringserve_problems{kind=~"nothing_loaded|no_ring|no_gateway"}
@@ -171,7 +178,7 @@ groups:
 
       - alert: RingserveProblem
         expr: >-
-          ringserve_problems{kind=~"ledger_down|keys_down|keys_awaited|usage_disk|usage_gap|clock_stepped|fetch_failing|host_problem|name_in_use|unsigned_news|tokenizer_failed|host_unreachable|standby_unfit|store_unsafe"}
+          ringserve_problems{kind=~"ledger_down|keys_down|keys_awaited|usage_disk|usage_gap|clock_stepped|fetch_failing|host_problem|name_in_use|unsigned_news|tokenizer_failed|host_unreachable|standby_unfit|store_unsafe|store_degraded"}
         for: 2m
         labels: { severity: ticket }
         annotations:

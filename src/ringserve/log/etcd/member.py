@@ -118,6 +118,7 @@ class Member:
         """Blocks on the other members, so it is not called on `worker`."""
         permit, waited_s = self._permit, self.waited_s()
         if waited_s is not None and not (self._etcd and waited_s < AFTER_FAILURE_S):
+            # Safeguard: a warm start follows a write by the other two
             self._others.ask("kv/put", key=b"started")
             self.worker.submit(partial(self._join, permit)).result()
 

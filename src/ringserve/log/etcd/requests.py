@@ -64,6 +64,7 @@ class Etcd:
             steps.append({"request_delete_range": {"key": first, "range_end": end}})
         answer = self._insist(
             "kv/txn",
+            # Safeguard: a commit replaces only the head that its writer saw
             compare=[{"key": HEAD, **is_unchanged}],
             success=steps,
             failure=[{"request_range": {"key": HEAD}}],
