@@ -89,11 +89,10 @@ def test_only_the_forgotten_gateway_itself_can_confirm(world, who):
 
 @pytest.mark.parametrize("when", ["in the halt", "after it"])
 def test_a_new_machine_cannot_confirm_a_recovery_for_the_gateway_before_it(when):
-    world = World("h1 h2", "g1 g2")
+    world = World("h1", "g1 g2")
     world.load(plan("a", {"east": "h1"}))
     copy = world.backup()
-    world.load(plan("b", {"east": "h2"}))
-    cut_off(world, "g2 h2")
+    cut_off(world, "g2")
     world.restore(copy)
     new_machine = Node("gateway", "g2", incarnation=2, port=2)
     if when == "in the halt":
