@@ -13,9 +13,9 @@ import tempfile
 import time
 from pathlib import Path
 
-from ringserve.backends.remote import Source
 from ringserve.proof.machines import Network, tool
 from ringserve.protocol.weights import chunk_bytes
+from ringserve.weights.remote import Source
 from ringserve.weights.window import DownloadWindow
 from tests.weights.sources import Web
 
