@@ -23,6 +23,13 @@ DeviceGb = Annotated[float, Meta(gt=0, le=1_000_000)]
 """A plan's `device_gb`: the room that a device has for all generations' weights and caches."""
 
 
+def dtype_named(name: str) -> np.dtype[Any]:
+    """Importing `ml_dtypes` stops every thread for most of a second, so it waits until needed."""
+    if name not in np.sctypeDict:
+        import ml_dtypes  # noqa: F401  It teaches NumPy the names of the narrow types.
+    return np.dtype(name)
+
+
 def plane_offsets(layout: Layout, blocks: int) -> list[int]:
     """Where each plane of a `HostCache` starts, and where the last ends."""
     sizes = (blocks * size for size in layout.planes)

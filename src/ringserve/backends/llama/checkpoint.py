@@ -19,7 +19,7 @@ from ringserve.backends import folder as files
 from ringserve.backends.folder import INDEX, WEIGHTS, is_present
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.llama.config import GENERATION_SETTINGS, check_settings, parse_config
-from ringserve.backends.llama.fp8 import ACTIVATION_SCALES, E4M3, SCALE, SCALE_LIMIT, float_type
+from ringserve.backends.llama.fp8 import ACTIVATION_SCALES, E4M3, SCALE, SCALE_LIMIT
 from ringserve.backends.llama.tensors import (
     EMBEDDING,
     OUTPUT,
@@ -30,6 +30,7 @@ from ringserve.backends.llama.tensors import (
     layer_shapes,
     slice_shapes,
 )
+from ringserve.backends.memory import dtype_named
 from ringserve.backends.text.files import GENERATION_CONFIG, TOKENIZER
 
 ADAPTER = "adapter_config.json"
@@ -255,7 +256,7 @@ def _read(place: _Place, name: str, shapes: Shapes) -> Tensor:
             f"tensor {place.name} in {place.path} is {place.kind} of shape {place.shape}, "
             f"but {files.CONFIG} calls for {' or '.join(kinds)} of shape {shape}"
         )
-    tensor: Tensor = place.read().view(float_type(kinds[place.kind]))
+    tensor: Tensor = place.read().view(dtype_named(kinds[place.kind]))
     return tensor.reshape(shape)
 
 

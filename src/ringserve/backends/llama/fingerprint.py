@@ -13,9 +13,9 @@ from msgspec.structs import replace
 from ringserve.backends.folder import digest
 from ringserve.backends.llama.config import Config, Experts, rotary_table
 from ringserve.backends.llama.engine import Cache, Head, cache_planes, engine_class
-from ringserve.backends.llama.fp8 import E4M3, SCALE, Fp8, float_type
+from ringserve.backends.llama.fp8 import E4M3, SCALE, Fp8
 from ringserve.backends.llama.tensors import Tensor, join_layer, layer_shapes
-from ringserve.backends.memory import empty_cache
+from ringserve.backends.memory import dtype_named, empty_cache
 from ringserve.backends.sampling.draw import pick
 from ringserve.rows import BLOCK_ROWS, ENTRY
 
@@ -33,7 +33,7 @@ def arithmetic(config: Config) -> str:
         name: _noise(name.removeprefix("model.layers.0."), shape)
         for name, shape in layer_shapes(tiny, 0).items()
     }
-    e4m3 = float_type(E4M3)
+    e4m3 = dtype_named(E4M3)
     narrowed = {name: each.astype(e4m3) for name, each in stored.items() if name + SCALE in stored}
     layer = join_layer(tiny, 0, stored | narrowed)
     head = Head(_noise("norm", (256,)), _noise("output", (512, 256)))

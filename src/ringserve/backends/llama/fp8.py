@@ -16,6 +16,7 @@ from msgspec import Meta, Struct
 
 from ringserve.backends.folder import convert
 from ringserve.backends.interface import Array, Floats, ModelError
+from ringserve.backends.memory import dtype_named
 
 E4M3 = "float8_e4m3fn"
 SCALE = "_scale"
@@ -28,13 +29,6 @@ MATCH_LIMIT_S = 1
 
 _Block = tuple[Annotated[int, Meta(ge=1)], Annotated[int, Meta(ge=2, multiple_of=2)]]
 _WHOLE = 0
-
-
-def float_type(name: str) -> np.dtype[Any]:
-    """Importing `ml_dtypes` stops every thread for most of a second, so gateways must not."""
-    import ml_dtypes  # noqa: F401  It teaches NumPy the names of the narrow types.
-
-    return np.dtype(name)
 
 
 class Fp8(Struct, frozen=True):
@@ -183,7 +177,6 @@ def widened(tensor: Array) -> Floats:
     """Return a tensor in float32, whether or not it comes from `with_scales`."""
     if not tensor.dtype.names:
         return tensor.astype(np.float32)
-    weights: Floats = (
-        tensor["values"].view(float_type(E4M3)).astype(np.float32) * tensor["scale"][..., None]
-    )
+    values = tensor["values"].view(dtype_named(E4M3))
+    weights: Floats = values.astype(np.float32) * tensor["scale"][..., None]
     return weights.reshape(*tensor.shape[:-1], -1)

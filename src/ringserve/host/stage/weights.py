@@ -12,6 +12,7 @@ import numpy as np
 from xxhash import xxh3_64, xxh3_64_digest
 
 from ringserve.backends.interface import DAMAGED_WEIGHTS, Array, DamagedError, Layout
+from ringserve.backends.memory import dtype_named
 
 _ALIGNMENT = 64
 _WORD = 8
@@ -80,6 +81,6 @@ def unpack(memory: memoryview) -> tuple[Layout, dict[str, Array]]:
     start = end - int.from_bytes(memory[end:-_WORD], "little")
     index = _INDEX.decode(memory[start:end])
     return index.layout, {
-        name: np.ndarray(shape, np.dtype(kind), memory, offset)
+        name: np.ndarray(shape, dtype_named(kind), memory, offset)
         for name, kind, shape, offset in index.arrays
     }
