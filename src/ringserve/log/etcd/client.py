@@ -13,6 +13,7 @@ import msgspec
 from ringserve.log.errors import StoreError
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import stamp
+from ringserve.system.linux import is_readable
 
 ANSWER_S = 2.0
 """Longer than an election in etcd."""
@@ -70,7 +71,9 @@ class Client:
         raise NoAnswerError("; ".join(sorted(failures)))
 
     def _post(self, path: str, body: bytes, within_s: float) -> Any:
-        if not (self._link and self._link.sock):
+        # An idle connection is readable only if the other end has closed it.
+        if not (self._link and self._link.sock) or is_readable(self._link.sock.fileno()):
+            self.close()
             self._link = http.client.HTTPSConnection(
                 self._hosts[0], self._port, timeout=within_s, context=self._credential.tls()
             )
