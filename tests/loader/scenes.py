@@ -149,3 +149,15 @@ def in_force(world, generation=1, ring="east"):
 
 def moves(world):
     return [e.detail for e in world.ask(op.GetHistory()).events if e.action.startswith("move")]
+
+
+def pass_hours(world, hours):
+    """Every clock jumps ten minutes at a time, and the loader then hears its nodes again."""
+    for _ in range(round(hours * 6)):
+        world.now += 600
+        world.run(2.4)
+
+
+def cut_off(world, names, *, is_cut=True):
+    for name in names.split():
+        world[name].cut_from_loader = is_cut

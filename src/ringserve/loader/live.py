@@ -15,6 +15,8 @@ from ringserve.protocol.operator import LoadRow, LoadState
 from ringserve.protocol.plan.schema import Ring
 
 NodeRole = Literal["agent", "gateway"]
+FORMER = " (its former machine)"
+"""Follows the name of a gateway that another machine has taken over. It never confirms."""
 
 
 class MoveBegan(Struct, frozen=True, tag=True):
@@ -69,13 +71,19 @@ class LiveRing(Struct):
     """Why the last move was called off."""
     outgoing: "LiveRing | None" = None
     """The previous placement, while it finishes its answers."""
-    in_a_memo: bool = False
-    """A gateway that knew this ring was forgotten, and may restart: see `protocol.memo`."""
+    forgotten: frozenset[str] = frozenset()
+    """Gateways that knew this ring when they were forgotten, and may still be running."""
+    waits: int = 0
+    """The `Waited` records since it was retired."""
 
     @property
     def name(self) -> str:
         """As the plan has it."""
         return written_name(self.id.ring)
+
+    @property
+    def former_gateways(self) -> list[str]:
+        return sorted(name + FORMER for role, name in self.strays if role == "gateway")
 
     @property
     def next_id(self) -> RingId:

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from ringserve.loader import intent as intents
 from ringserve.loader import records
 from ringserve.loader.intent import Intent, Target
-from ringserve.loader.live import LiveLoad, LiveRing, NodeRole, PastLoad, Standing
+from ringserve.loader.live import FORMER, LiveLoad, LiveRing, NodeRole, PastLoad, Standing
 from ringserve.loader.records import Entry
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import Move, Tombstones
@@ -57,6 +57,8 @@ class State(Struct):
     """See `records.NodeJoined.away`."""
     gateways_unfenced: frozenset[str] = frozenset()
     """Those that may still use a ring of which the last recovery knew nothing."""
+    recovery_waits: int = 0
+    """The `Waited` records since that recovery."""
     sources: dict[tuple[NodeRole, str], str] = {}
     replaced: dict[str, str] = {}
     """Each host whose stages have moved away, and where they are now, until it serves again."""
@@ -160,7 +162,9 @@ class State(Struct):
             case records.Recovery():
                 self.halted = ""
                 self.recoveries += (record,)
-                self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways}
+                self.recovery_waits = 0
+                former = (each for ring in self.rings() for each in ring.former_gateways)
+                self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways, *former}
             case records.NumbersRaised():
                 self._raise_numbers(record.highest_generation, record.next_generation)
                 if record.forgiven_term:
@@ -217,6 +221,10 @@ class State(Struct):
                 self.gateways_unfenced -= set(record.gateways)
                 for key in record.rings:
                     del self.unsilenced[key]
+            case records.Waited():
+                self.recovery_waits += 1
+                for ring in self.unsilenced.values():
+                    ring.waits += 1
             case records.StagesGone():
                 for host, generation in record.hosts:
                     del self.leftovers[host][generation]
@@ -358,6 +366,7 @@ class State(Struct):
         if record.stranger and before is not None:
             self._note_stray(record.role, record.name)
         if record.role == "gateway":
+            self._note_return(record)
             self.gateways_away -= {record.name}
         if record.away:
             self.gateways_away |= {record.name}
@@ -367,7 +376,8 @@ class State(Struct):
     def _leave(self, record: records.NodeLeft) -> None:
         if record.role == "gateway" and not record.stopped:
             for ring in self._every_ring():
-                ring.in_a_memo |= ring.state != RingState.WAITING
+                if ring.state != RingState.WAITING:
+                    ring.forgotten |= {record.name}
         if record.former:
             for ring in self._every_ring():
                 ring.strays -= {(record.role, record.name)}
@@ -381,12 +391,21 @@ class State(Struct):
             if record.stopped:
                 self.gateways_unfenced -= {record.name}
 
+    def _note_return(self, record: records.NodeJoined) -> None:
+        """A gateway that was forgotten is enrolled again, or another machine has its name."""
+        for ring in self._every_ring():
+            if record.name in ring.forgotten and record.stranger:
+                ring.strays |= {("gateway", record.name)}
+            ring.forgotten -= {record.name}
+
     def _note_new_machine(self, host: str) -> None:
         for ring in (*self.rings(), *self.unsilenced.values()):
             if ring.state != RingState.WAITING and host in set(ring.hosts) - set(ring.newcomers):
                 ring.newcomers += (host,)
 
     def _note_stray(self, role: NodeRole, name: str) -> None:
+        if role == "gateway" and name in self.gateways_unfenced:
+            self.gateways_unfenced |= {name + FORMER}
         for ring in (*self.rings(), *self.unsilenced.values()):
             if ring.state != RingState.WAITING and (role == "gateway" or name in ring.all_hosts):
                 ring.strays |= {(role, name)}
