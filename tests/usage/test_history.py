@@ -1,5 +1,6 @@
 """The log holds the whole ledger: any leader, on any disk, bills each byte of a node's log once."""
 
+import asyncio
 import random
 import time
 
@@ -182,5 +183,23 @@ def test_booking_waits_while_too_much_is_unconfirmed(story, monkeypatch):
             world.writer.full = ""
             await until(lambda: not ledger.problem)
             assert await world.usage() == (5, "")
+
+    story(tell)
+
+
+def test_a_fast_clock_that_led_too_briefly_to_log_anything_leaves_no_node_ahead(story):
+    async def tell(world):
+        async with world.agent() as reporter:
+            world.journal._ahead_s += 6 * 3600
+            async with world.loader():
+                world.writer.full = "it dies first"
+                await until(lambda: reporter._scribe._through > time.time() + 3600)
+            world.journal._ahead_s -= 6 * 3600
+            world.lose_cache()
+            async with world.loader():
+                await run_stage(reporter, [(1, 0, 0, 5)])
+                async with asyncio.timeout(30):
+                    while await world.usage() != (5, ""):
+                        pass
 
     story(tell)

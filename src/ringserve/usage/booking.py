@@ -104,6 +104,7 @@ class Booking:
     """The work of one transaction. Grouping by request saves most of its reads and writes."""
 
     def __init__(self, db: Database, head: Head, now: float, runs: Iterable[int]) -> None:
+        self.latest_checkpoint = 0.0
         self._db = db
         self._stored = read_accounts(db, runs)
         self._head = head
@@ -202,6 +203,7 @@ class Booking:
                 cause = f"{account.node} had no room to record some sessions"
                 until = max(earliest, min(entry.at or now, now))
                 add_gap(self._db, account.run.name, cause, part.ring.generation, earliest, until)
+        self.latest_checkpoint = max(self.latest_checkpoint, entry.through)
         if entry.through <= now + SKEW_S:  # Another clock's says nothing of the present.
             through = min(entry.through, now)
             account.through = through if entry.rewinds else max(account.through, through)

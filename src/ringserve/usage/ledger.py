@@ -26,6 +26,8 @@ class Journaled:
 
 class Ledger:
     def __init__(self, db: Database) -> None:
+        self.latest_checkpoint = 0.0
+        """Of those that it has read. One in the future shows that a faster clock has led."""
         self._db = db
 
     def open(self, now: float) -> float:
@@ -90,6 +92,7 @@ class Ledger:
             booking = Booking(self._db, head, now, (each.report.run for each in arrivals))
             replies = [booking.take(arrival) for arrival in arrivals]
             booking.write()
+        self.latest_checkpoint = max(self.latest_checkpoint, booking.latest_checkpoint)
         return replies
 
     def behind(self, until: float) -> list[tuple[Account, Gap]]:

@@ -176,8 +176,8 @@ class LedgerService:
 
     def _send_collect(self, node: _Node) -> None:
         now = self._now()
-        # A ledger that was lost cannot know how far an earlier loader's clock had got.
-        went_back = bool(self._losses) or any(now < gap.until for gap in self._rewinds)
+        went_back = any(now < gap.until for gap in self._rewinds)
+        went_back |= now + wire.SKEW_S < self._ledger.latest_checkpoint
         node.told_at = clock.now()
         node.link.send(wire.Collect(node.asked, now, went_back, self._horizon))
 
