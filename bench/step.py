@@ -61,7 +61,7 @@ class Stage:
         check = weights.checker(packed, ThreadPoolExecutor(threads).map)
         self._core = StageCore(RING, own, check, blocks, self)
         self._arena, self._is_first = pool.arena, not layers.start
-        record.create(path := scratch / f"{layers.start}.record", b"")
+        (path := scratch / f"{layers.start}.record").write_bytes(record.empty(b""))
         self.record = record.Record(path).add
 
     def _timed_run(self, batches):

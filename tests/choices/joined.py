@@ -127,7 +127,7 @@ class Joined(Pipeline):
 
     def usage(self):
         """What the ledger would count, from a stage's record and the gateway's deliveries."""
-        record.create(self._record, b"")
+        (self._record).write_bytes(record.empty(b""))
         stage = record.Record(self._record)
         stage.add(np.concatenate(self.tables))
         requests = defaultdict(lambda: Request(0, 0, 0))

@@ -2,6 +2,7 @@
 
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -42,7 +43,15 @@ class Records:
     """The files in which a host's stages note each batch, readable even after they are deleted."""
 
     def __init__(self, node):
-        self._mappings = [Mapping(path) for path in node.state_dir.rglob("*.record")]
+        stages = [
+            each
+            for each in node.process.children(recursive=True)
+            if " ".join(each.cmdline()).startswith("ringserve stage")
+        ]
+        files = [path for stage in stages for path in Path(f"/proc/{stage.pid}/fd").iterdir()]
+        records = {path.readlink(): path for path in files if path.readlink().match("/dev/shm/#*")}
+        assert len(records) == len(stages)
+        self._mappings = [Mapping(path) for path in records.values()]
         assert self._mappings
 
     def marks(self):

@@ -3,7 +3,6 @@
 import subprocess
 import time
 from contextlib import closing
-from pathlib import Path
 
 import pytest
 
@@ -94,20 +93,6 @@ def test_a_full_disk_costs_no_reload_no_answer_and_no_usage(machines):
     machines.small_disks = {"h1"}
     with start(machines) as run:
         run.load_up(15, ONCE)
-        with machines.full_disk("h1"):
-            generation = reload(machines).generation
-            run.answers(generation=generation)
-        run.judge()
-        assert run.assert_exact_usage(generation).complete
-
-
-def test_a_full_disk_with_no_spare_record_costs_no_reload_no_answer_and_no_usage(machines):
-    machines.small_disks = {"h1"}
-    with start(machines) as run:
-        run.load_up(15, ONCE)
-        node = machines.node("h1")
-        for spare in Path(f"/proc/{node.process.pid}/root{node.state_dir}/usage").glob("*.spare"):
-            spare.unlink()
         with machines.full_disk("h1"):
             generation = reload(machines).generation
             run.answers(generation=generation)

@@ -53,7 +53,7 @@ def test_a_stand_in_stage_that_would_take_more_than_device_gb_fails(tmp_path):
 
     def start(generation):
         ring = RingId(generation, 1, "east")
-        job = Launch("", "h1", ring, 0, str(tmp_path), pin, (0, 7), "", blocks, settings, "")
+        job = Launch("", "h1", ring, 0, str(tmp_path), pin, (0, 7), "", blocks, settings)
         files = Descriptor(memory_file("w")), Descriptor(memory_file("c")), new_claim(device)
         return loading.load(job, 0, *(each.number for each in files)).room
 

@@ -91,16 +91,17 @@ class Slot:
 
     def launch(self, source):
         self.record = self.folder / f"{secrets.token_hex()}.record"
-        record.create(self.record, b"")
-        what = str(self.folder), self.pin, (0, 1), "", 8, self.settings, str(self.record), source
+        (self.record).write_bytes(record.empty(b""))
+        what = str(self.folder), self.pin, (0, 1), "", 8, self.settings, source
         job = Launch(self.cluster_id, "h1", self.ring, 0, *what)
         (self.folder / "job").write_bytes(msgspec.msgpack.encode(job))
         self.channel, theirs = socket.socketpair()
         self.stack.enter_context(self.channel).settimeout(WAIT_S)
-        with theirs, (self.folder / "job").open("rb") as file:
+        with theirs, (self.folder / "job").open("rb") as file, self.record.open("r+b") as counts:
             shared = (
                 self.descriptor,
                 self.flags.descriptor,
+                counts.fileno(),
                 self.weights,
                 self.cache,
                 self.claim,

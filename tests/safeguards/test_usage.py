@@ -56,7 +56,7 @@ def test_what_a_failed_sync_dropped_is_written_again(tmp_path):
 
 def test_rows_that_run_during_a_report_are_still_owed(tmp_path):
     path = tmp_path / "a.record"
-    record.create(path, msgspec.msgpack.encode(Label(ring_id("solo"), 11)))
+    (path).write_bytes(record.empty(msgspec.msgpack.encode(Label(ring_id("solo"), 11))))
     writer, reader = Record(path), RecordReader(path)
     writer.add(batch((1, 0, 0, 5)))
     reported = reader.unlogged(FIRST)

@@ -112,7 +112,7 @@ def test_every_byte_of_a_stamp_and_its_position_is_checked():
 
 
 def test_a_record_takes_any_table_whose_seats_exist(tmp_path):
-    record.create(tmp_path / "a.record", b"")
+    (tmp_path / "a.record").write_bytes(record.empty(b""))
     writer, reader = record.Record(tmp_path / "a.record"), record.Mapping(tmp_path / "a.record")
     for table in hostile_tables(200):
         counted = table[table["flags"] & PROBE == 0]

@@ -8,15 +8,13 @@ from pathlib import Path
 import pytest
 
 from ringserve.proof.plans import ring
-from ringserve.usage.spares import MIN_SPARES, SPARE_BYTES
 from tests.hosts import conftest
 from tests.hosts.conftest import machines  # noqa: F401
 from tests.usage.bills import KEY, ask, assert_billed
 
 BTRFS = 'truncate -s 128M "$0.img" && mkfs.btrfs -q "$0.img" && mount -o loop "$0.img" "$0"'
 OLD_SPARES = (
-    f'mkdir -p "$0/usage/log" && for n in $(seq {MIN_SPARES}); '
-    f'do fallocate -l {SPARE_BYTES} "$0/usage/$n.spare"; done'
+    'mkdir -p "$0/usage/log" && for n in 1 2 3 4; do fallocate -l 256K "$0/usage/$n.spare"; done'
 )
 OLD_INDEXES = 'for each in journal ledger keys; do echo old > "$0/$each.sqlite-shm"; done'
 BEFORE = {"upgraded": OLD_SPARES, "compressed": 'btrfs property set "$0" compression zstd'}

@@ -9,30 +9,11 @@ import pytest
 
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.simulator.books import InMemory
-from ringserve.usage import log, witness
-from ringserve.usage.record import HEADER_BYTES
+from ringserve.usage import log
 from tests.usage.bills import RING
 from tests.usage.books import NOW, Books
 from tests.usage.model import part
 from tests.usage.world import run_stage
-
-
-def test_rows_are_lost_unseen_if_storage_drops_them_in_silence_and_memory_is_emptied(
-    story, tmp_path
-):
-    """The record is then the same as that of a stage which ran nothing."""
-
-    async def tell(world):
-        world.disk = log.Disk(memory=tmp_path)
-        async with world.agent() as reporter, reporter._in_round:
-            path = await run_stage(reporter, [(1, 0, 0, 5)])
-        path.write_bytes(path.read_bytes()[:HEADER_BYTES].ljust(path.stat().st_size, b"\0"))
-        witness.path_of(tmp_path, path).unlink()
-        async with world.loader(), world.agent():
-            rows, gaps = await world.usage()
-        assert (rows, list(gaps)) == (0, [])
-
-    story(tell)
 
 
 def test_tokens_that_a_connection_lost_are_billed_once_and_a_resend_gets_them_free(cluster):

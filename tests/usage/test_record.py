@@ -25,7 +25,8 @@ TRACE_ME, CONTINUE, SINGLE_STEP = 0, 7, 9
 
 @pytest.fixture
 def path(tmp_path):
-    record.create(tmp_path / "a.record", msgspec.msgpack.encode(Label(ring_id("east"), 2)))
+    label = msgspec.msgpack.encode(Label(ring_id("east"), 2))
+    (tmp_path / "a.record").write_bytes(record.empty(label)[:8192])  # So that it soon must grow.
     return tmp_path / "a.record"
 
 

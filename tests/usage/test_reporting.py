@@ -7,8 +7,8 @@ import shutil
 import threading
 import time
 from contextlib import AsyncExitStack, closing
+from pathlib import Path
 
-import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -16,11 +16,10 @@ from ringserve.cli.usage import ask
 from ringserve.loader import usage_service as service
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Accept, Entry, Query
-from ringserve.usage import log, record, returns
+from ringserve.usage import log, record
 from ringserve.usage import reporter as reporting
-from ringserve.usage.record import Record
 from tests.usage.model import RINGS, batch, ring_id
-from tests.usage.world import answered, fill_disk, full, run_stage, until
+from tests.usage.world import answered, fill_disk, full, new_stage, run_stage, until
 
 
 def test_a_backlog_outlives_its_agent_and_a_loader_outage(story):
@@ -81,7 +80,7 @@ def test_a_run_is_not_closed_while_one_of_its_stages_lives(story):
     async def tell(world):
         async with world.loader():
             async with world.agent() as reporter:
-                dying = Record(await reporter.new_record(ring_id("solo"), RINGS["solo"], 0))
+                dying = new_stage(reporter)[1]
                 dying.add(batch((1, 0, 0, 5)))
                 assert await world.usage() == (5, "")
             async with world.agent():
@@ -132,16 +131,14 @@ def test_stages_start_and_count_on_a_full_disk(story, monkeypatch):
     async def tell(world):
         async with world.loader(), world.gateway(), world.agent() as reporter:
             await world.usage()
-            files = {path.stat().st_ino for path in world.folder.glob("h6/usage/*.spare")}
             with monkeypatch.context() as patch:
                 fill_disk(patch)
-                for start in range(2 * len(files)):
+                for start in range(8):
                     reporter.close(await run_stage(reporter))
                     seats = range(1000 >> start)
                     path = await run_stage(
                         reporter, [(start * 1000 + n + 1, n, 0, 2) for n in seats]
                     )
-                    assert path.stat().st_ino in files
                     reporter.close(path)
                     reporter.add(answered(start * 1000 + 1))
                     await world.usage()
@@ -276,11 +273,13 @@ def test_two_machines_of_one_name_are_both_heard(story):
 def test_an_ended_record_is_unmapped_at_once(story, request):
     async def tell(world):
         async with world.loader(), world.agent() as reporter:
-            reporter.close(await run_stage(reporter, [(1, 0, 0, 5)]))
+            path = await run_stage(reporter, [(1, 0, 0, 5)])
+            unnamed = f"{path.parent}/#{path.stat().st_ino} "
+            assert unnamed in Path("/proc/self/maps").read_text()
+            reporter.close(path)
             assert await world.usage() == (5, "")
             await reporter._round()
-            mapped = [each.path for each in psutil.Process().memory_maps()]
-            assert [path for path in mapped if path.startswith(f"{world.folder}/h6")] == []
+            assert unnamed not in Path("/proc/self/maps").read_text()
 
     gc.disable()  # An idle agent makes too little garbage to start a collection.
     request.addfinalizer(gc.enable)
@@ -434,7 +433,7 @@ def test_the_second_record_of_the_last_stage_is_whole(story, tmp_path, monkeypat
         reporter._returns.clear()
         async with world.loader(), world.agent():
             assert await world.usage() == (8, "")
-            await until(lambda: not list(tmp_path.glob(f"{returns.PREFIX}-*")))
+            await until(lambda: not list(tmp_path.glob("ringserve-usage-*.*")))
 
     story(tell)
 
@@ -454,7 +453,7 @@ def test_a_node_that_restarts_often_trims_its_log_but_not_by_a_stepped_clock(tmp
 def test_rows_that_come_after_a_runs_last_entry_are_left_for_the_next_run(story):
     async def tell(world):
         async with world.agent() as reporter:
-            late = Record(await reporter.new_record(ring_id("solo"), RINGS["solo"], 0))
+            late = new_stage(reporter)[1]
             await reporter.flush()
             late.add(batch((1, 0, 0, 5)))
             del late

@@ -19,7 +19,7 @@ from ringserve.system import clock
 from ringserve.system.sql import Database
 from ringserve.usage import log
 from ringserve.usage.gaps import LOST
-from ringserve.usage.record import Record
+from ringserve.usage.record import Record, reopened
 from ringserve.usage.reporter import Reporter
 from ringserve.usage.tables import transaction
 from tests.usage.books import ended
@@ -141,13 +141,19 @@ class World:
             path.unlink()
 
     def records(self):
-        return list(self.folder.glob("h6/usage/*.record"))
+        runs = self.journal.state.runs
+        return [path for run in runs for path in self.disk.memory.glob(f"*-usage-{run}.*")]
+
+
+def new_stage(reporter, generation=1):
+    """Return a new record's name, and the stage's end of it."""
+    reader = reporter.new_record(ring_id("solo", generation), RINGS["solo"], 0)
+    return reader.path, Record(reopened(reader.mapping.fileno()))
 
 
 async def run_stage(reporter, *batches, generation=1):
     reporter.assigned(assignment(generation, ("solo",)))
-    path = await reporter.new_record(ring_id("solo", generation), RINGS["solo"], 0)
-    record = Record(path)
+    path, record = new_stage(reporter, generation)
     for each in batches:
         record.add(batch(*each))
     return path
@@ -162,14 +168,20 @@ def full(*_):
 
 
 def fill_disk(patch):
-    """Blocks that a file has already can still be written."""
-    pwrite = os.pwrite
+    """Blocks that a file has already can still be written, and shared memory has room."""
+    pwrite, fallocate = os.pwrite, os.posix_fallocate
+
+    def is_memory(file):
+        return os.fstat(file).st_dev == os.stat("/dev/shm").st_dev
 
     def in_place(file, data, offset):
-        room = os.fstat(file).st_size - offset
+        room = len(data) if is_memory(file) else os.fstat(file).st_size - offset
         return pwrite(file, data[:room], offset) if room > 0 else full()
 
-    patch.setattr(os, "posix_fallocate", full)
+    def reserve(file, offset, size):
+        return (fallocate if is_memory(file) else full)(file, offset, size)
+
+    patch.setattr(os, "posix_fallocate", reserve)
     patch.setattr(os, "pwrite", in_place)
 
 

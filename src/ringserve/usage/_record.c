@@ -16,7 +16,7 @@ typedef struct {
 } Seat;
 
 typedef struct {
-    Py_buffer seats, entries, witness;
+    Py_buffer seats, entries;
     PyObject *spare;
     unsigned int serial;
 } Record;
@@ -59,12 +59,10 @@ static int mark(Record *record, const Entry *row) {
     Seat *seat = (Seat *)record->seats.buf + number;
     if (seat->session != session_of(row) && !take_seat(record, seat, row))
         return 0;
-    /* Release stores keep the order that the agent relies on: entry, mark, witness. */
+    /* The release store keeps the order that the agent relies on: entry, then mark. */
     uint64_t mark = ((uint64_t)seat->serial << 32) + (choice_of(row) | row->position) + 1;
     if (seat->entry < COUNT(record->entries, Kept))
         __atomic_store_n(&((Kept *)record->entries.buf)[seat->entry].mark, mark, __ATOMIC_RELEASE);
-    if (seat->entry < COUNT(record->witness, uint64_t))
-        __atomic_store_n((uint64_t *)record->witness.buf + seat->entry, mark, __ATOMIC_RELEASE);
     return 1;
 }
 
@@ -72,15 +70,14 @@ static PyObject *add(PyObject *module, PyObject *arguments) {
     Py_buffer table;
     Record record;
     unsigned int left_out;
-    if (!PyArg_ParseTuple(arguments, "y*Iw*w*w*O!I", &table, &left_out, &record.seats,
-                          &record.entries, &record.witness, &PyList_Type, &record.spare,
-                          &record.serial))
+    if (!PyArg_ParseTuple(arguments, "y*Iw*w*O!I", &table, &left_out, &record.seats,
+                          &record.entries, &PyList_Type, &record.spare, &record.serial))
         return NULL;
     const Entry *rows = table.buf;
     size_t done = 0;
     while (done < COUNT(table, Entry) && (rows[done].flags & left_out || mark(&record, rows + done)))
         done++;
-    RELEASE(&table, &record.seats, &record.entries, &record.witness);
+    RELEASE(&table, &record.seats, &record.entries);
     return PyErr_Occurred() ? NULL : Py_BuildValue("nI", (Py_ssize_t)done, record.serial);
 }
 

@@ -6,7 +6,6 @@ def add(
     left_out: int,
     seats: Array,
     entries: Array,
-    witness: Array,
     spare: list[int],
     serial: int,
     /,

@@ -24,7 +24,7 @@ import struct
 import time
 import zlib
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -46,6 +46,8 @@ REPORT_BYTES = 512 << 10
 MAX_HELD_BYTES = 16 << 20
 RUN_FOLDER = re.compile(r"\d{10}-\d+(\.\w+)?")
 """Its place in order, its run, and until it is closed, the page cache that it was written in."""
+WITH_ROSTER = "_3"
+"""It ends the name of an unclosed run that kept its records in memory."""
 SEGMENT_NAME = "[0-9]" * 20 + ".segment"
 HARMLESS = {"reserve", "room", "inherit", "leftovers", "map", "read"}
 """What may fail, and be tried again, with nothing lost."""
@@ -65,28 +67,6 @@ def _mounts(folder: Path) -> list[int]:
     device = folder.stat().st_dev
     name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
     return [entry.stat().st_ino for entry in Path("/sys/fs").glob(f"*/{name}")]
-
-
-def is_ext4_or_xfs(folder: Path) -> bool:
-    """There a stalled call outlasts its killed caller, and a new mount changes `page_cache_id`."""
-    return bool(_mounts(folder))
-
-
-def forfeit(folder: Path, until: ExitStack) -> None:
-    """Keep the next run from calling this one whole, or raise `OSError`. It needs no room.
-
-    `Log.regain` undoes it, but not before `until` is closed.
-    """
-    try:
-        until.callback(os.close, descriptor := os.open(folder, os.O_RDONLY))
-        fcntl.flock(descriptor, fcntl.LOCK_SH)
-        for run in _runs_in(folder):
-            if run.suffix:
-                (run / "intact").unlink(missing_ok=True)
-    except OSError as error:
-        # A volume that has shut down works again only once it is mounted afresh.
-        if error.errno not in (errno.EROFS, errno.EIO) or not is_ext4_or_xfs(folder):
-            raise
 
 
 @dataclass(frozen=True)
@@ -133,7 +113,7 @@ class Log:
         """The end of the log, from where it is not known to be durable."""
         self._unsynced: list[Path] = []
         """What must be durable before any entry of the present segment counts as such."""
-        self._is_marked_intact = self._has_streams = self._relies_on_memory = False
+        self._is_marked_intact = self._has_streams = False
         self.end = 0
         self.lost_through = 0
         """The end of the last stretch that was given up."""
@@ -151,7 +131,7 @@ class Log:
             serial += max((int(path.name[:10]) for path in _runs_in(folder)), default=0)
             self._identify()
         self._segment_bytes = min(disk.segment_bytes, int(self._kept_bytes // 8) + 1)
-        self._own = folder / f"{serial:010d}-{run}.{self._page_cache}{self._anchor}_2"
+        self._own = folder / f"{serial:010d}-{run}.{self._page_cache}{self._anchor}{WITH_ROSTER}"
         self._unsynced += self._own, folder, folder.parent, folder.parent.parent
         self.look_back()
         self._begin_segment()
@@ -207,8 +187,8 @@ class Log:
             if segments:
                 with suppress(OSError):
                     os.truncate(last.path, end - last.start)  # Its reserve is now this run's.
-            stamp, is_format_2, _ = path.suffix[1:].partition("_2")
-            is_intact = not is_format_2 or (path / "intact").exists()
+            stamp, _, layout = path.suffix[1:].partition("_")
+            is_intact = not layout or (path / "intact").exists()
             whole = stamp == self._page_cache + self._anchor and is_intact
             self.unclosed[path] = Closed(run, end, whole, dead=stamp[16:] == self._anchor)
             self._unsynced += [each.path for each in segments[-2:]]
@@ -226,20 +206,6 @@ class Log:
                 self._has_streams = in_use
             if error:
                 raise error
-
-    def note_memory(self, *, in_use: bool) -> None:
-        """Whether some rows have no record but in memory, whose loss the next run could not see."""
-        self._relies_on_memory = in_use
-        self._mark_intact()
-
-    def regain(self, is_all_logged: Callable[[], bool]) -> None:
-        """Undo `forfeit`. The lock keeps a stage from forfeiting between the look and the mark."""
-        marker = self._own / "intact"
-        with suppress(OSError), ExitStack() as locked:
-            if self._is_marked_intact and not marker.exists():
-                locked.callback(os.close, _lock(self._folder))
-                if is_all_logged():
-                    marker.touch()
 
     def mark_closed(self) -> None:
         """Once this run's log durably says that the earlier ones are closed."""
@@ -267,7 +233,7 @@ class Log:
         self._mark_intact()
 
     def _mark_intact(self) -> None:
-        is_at_risk = self._relies_on_memory or self.errors.keys() - HARMLESS
+        is_at_risk = self.errors.keys() - HARMLESS
         is_intact = self._file is not None and not is_at_risk
         if is_intact != self._is_marked_intact:
             with suppress(OSError):

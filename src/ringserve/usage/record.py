@@ -1,7 +1,7 @@
-"""The file in which a stage records the rows that it has run.
+"""The shared memory in which a stage records the rows that it has run.
 
 A record is a header and an array of entries, one for each session, mapped by the stage and by its
-agent. It outlives both, and an entry stays until the agent has put it durably in the usage log.
+agent. It outlives both (see `roster`), and an entry stays until it is durably in the usage log.
 There is no lock, since either process may be stopped or killed at any instruction.
 
 - An entry has two words. The stage alone writes `mark`, which holds the end of the range, and the
@@ -11,12 +11,11 @@ There is no lock, since either process may be stopped or killed at any instructi
   session. It writes the mark last. Each session's marks have their own high half, so that no new
   mark equals an old one.
 
-Disk space is reserved before it is mapped, because a write to a hole on a full disk is a SIGBUS.
+Memory is reserved before it is mapped, because a write to a hole in a full tmpfs is a SIGBUS.
 With no room for a session, the stage serves on and counts it in `dropped`. The ledger then has its
 rows only from later stages, and says that reports may lack rows.
 """
 
-import errno
 import fcntl
 import mmap
 import os
@@ -31,8 +30,7 @@ import numpy.typing as npt
 from ringserve.backends.memory import untouched_memory
 from ringserve.protocol.fence import RingId
 from ringserve.rows import MAX_SESSIONS, PROBE, Table
-from ringserve.usage import _record
-from ringserve.usage.witness import Witness
+from ringserve.usage import _record, roster
 
 ENTRY = np.dtype(
     [
@@ -46,11 +44,11 @@ ENTRY = np.dtype(
         ("placement", "<u4"),
     ]
 )
-"""64 bytes, so that no entry spans two sectors, and a power loss leaves each one whole."""
 SEAT = np.dtype([("session", "<u8"), ("entry", "<u4"), ("serial", "<u4")])
 """What the stage remembers of each seat. `serial` is the high half of its session's marks."""
 HEADER_BYTES = 1024
-FIRST_BYTES = 8192
+FIRST_BYTES = 64 << 10
+"""Room for a thousand sessions. A record grows as it needs to."""
 MAX_ENTRIES = 4 << 20
 """Sessions that may be owed at once: 256 MiB."""
 MIN_SPARE = 64
@@ -63,15 +61,14 @@ NOWHERE = 0
 """The entry that takes the marks of dropped sessions. It is never read."""
 
 Marks = npt.NDArray[np.uint64]
-_NO_WITNESS: Marks = np.empty(0, np.uint64)
 
 
 class Label(msgspec.Struct, frozen=True):
     ring: RingId
     layer: int
     version: int = 2
-    witness: str = ""
-    """Where the writer keeps one, if it does."""
+    name: str = ""
+    """The path that the writer gives the record before its first row."""
 
 
 class Mapping:
@@ -82,7 +79,7 @@ class Mapping:
         self.remap()
 
     def remap(self) -> None:
-        self.memory = mmap.mmap(self._file.fileno(), 0)
+        self.memory = mmap.mmap(self.fileno(), 0)
         self.header = memoryview(self.memory)[:LABEL_AT].cast("Q")
         count = (len(self.memory) - HEADER_BYTES) // ENTRY.itemsize
         self.entries = np.frombuffer(self.memory, ENTRY, count, HEADER_BYTES)
@@ -90,21 +87,15 @@ class Mapping:
         self.confirmed: Marks = self.entries["confirmed"]
 
     def grow(self, entries: int) -> None:
-        os.posix_fallocate(self._file.fileno(), 0, HEADER_BYTES + entries * ENTRY.itemsize)
+        os.posix_fallocate(self.fileno(), 0, HEADER_BYTES + entries * ENTRY.itemsize)
         self.remap()
 
-    def read(self, offset: int, size: int) -> bytearray:
-        data = bytearray(size)
-        os.preadv(self._file.fileno(), [data], offset)
-        return data
-
-    def write(self, offset: int, data: bytes | bytearray) -> None:
-        """Through the mapping, a stalled disk would stop every thread of the process."""
-        if os.pwrite(self._file.fileno(), data, offset) < len(data):
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+    def fileno(self) -> int:
+        return self._file.fileno()
 
     def write_word(self, offset: int, word: int) -> None:
-        self.write(offset, word.to_bytes(8, "little"))
+        """A record of an earlier release is on a disk, whose stall must block only this thread."""
+        os.pwrite(self.fileno(), word.to_bytes(8, "little"), offset)
 
     def lock(self) -> None:
         """Raise `BlockingIOError` if another process, such as a dying stage, may still write."""
@@ -121,8 +112,9 @@ class Mapping:
         return msgspec.msgpack.decode(data, type=Label)
 
 
-def draft_of(path: Path) -> Path:
-    return path.with_suffix(".draft")
+def reopened(descriptor: int) -> Path:
+    """A path to an open record. Whoever opens it gets a lock of its own."""
+    return Path(f"/proc/self/fd/{descriptor}")
 
 
 def empty(label: bytes) -> bytes:
@@ -133,30 +125,15 @@ def empty(label: bytes) -> bytes:
     return (words.tobytes() + label).ljust(FIRST_BYTES, b"\0")
 
 
-def create(path: Path, label: bytes) -> None:
-    """Write an empty record, in the blank file at its `draft_of` if there is one.
-
-    `label` tells a later agent whose it is.
-    """
-    draft = draft_of(path)
-    try:
-        with draft.open("r+b" if draft.exists() else "wb") as file:
-            file.write(empty(label))
-        draft.rename(path)
-    finally:
-        draft.unlink(missing_ok=True)
-
-
 class Record:
     """The writing end. Opening it raises `OSError` if it cannot be used."""
 
     def __init__(self, path: Path) -> None:
         self._map = Mapping(path)
         self._map.lock()
-        self._witness: Witness | None = None
+        self._name = ""
         with suppress(msgspec.DecodeError):  # The agent names a damaged record.
-            if witness := self._map.label.witness:
-                self._witness = Witness(Path(witness))
+            self._name = self._map.label.name
         self._seats = np.frombuffer(untouched_memory(SEAT.itemsize * MAX_SESSIONS), SEAT)
         self._serial = 0
         self._spare: list[int] = []
@@ -174,13 +151,15 @@ class Record:
     def add(self, table: Table) -> None:
         """Record a batch that has been computed, before its output can leave."""
         while True:
-            witness = self._witness.marks if self._witness else _NO_WITNESS
             done, self._serial = _record.add(
-                table, PROBE, self._seats, self._map.entries, witness, self._spare, self._serial
+                table, PROBE, self._seats, self._map.entries, self._spare, self._serial
             )
             if done == len(table):
                 return
             table = table[done:]
+            if self._name:
+                roster.enlist(Path(self._name), self._map.fileno())
+                self._name = ""
             if time.monotonic() >= self._full_until:
                 self._find_spare()
             if not self._spare:
@@ -201,8 +180,6 @@ class Record:
                 mapping.grow(min(end + end // 4, MAX_ENTRIES))
             except OSError:
                 end = len(mapping.entries)
-        if self._witness and len(self._witness.marks) < len(mapping.entries):
-            self._witness.grow(len(mapping.entries))
         self._spare = [*free.tolist(), *range(used, end)][::-1]
         if not self._spare:
             self._full_until = time.monotonic() + RETRY_FULL_S

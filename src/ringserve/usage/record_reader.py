@@ -1,9 +1,11 @@
 """The agent's end of a record. `record` has the rules."""
 
 import math
+import os
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 from msgspec.structs import replace
@@ -13,12 +15,17 @@ from ringserve.usage.record import (
     DROPPED,
     DROPPED_CONFIRMED,
     ENTRY,
+    FIRST_BYTES,
     HEADER_BYTES,
     NOWHERE,
     USED,
+    Label,
     Mapping,
     Marks,
+    empty,
+    reopened,
 )
+from ringserve.usage.roster import Roster
 
 WINDOW = 2048
 """Entries looked at in one step, which bounds the size of an entry of the log."""
@@ -40,9 +47,10 @@ class Ranges:
 
 
 class RecordReader:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, descriptor: int | None = None) -> None:
+        """A record that has no name yet is opened by its `descriptor`."""
         self.path = path
-        self.mapping = Mapping(path)
+        self.mapping = Mapping(path if descriptor is None else reopened(descriptor))
         self.label = self.mapping.label
         self._seen: dict[int, Marks] = {}
         """The marks of each window that owed something when it was last looked at."""
@@ -50,24 +58,6 @@ class RecordReader:
     @property
     def ever_used(self) -> bool:
         return self.mapping.header[USED] > 0
-
-    def owes(self) -> bool:
-        mapping = self.mapping
-        mapping.remap()
-        has_dropped = mapping.header[DROPPED] != mapping.header[DROPPED_CONFIRMED]
-        return has_dropped or bool(np.any(mapping.marks[FIRST:] != mapping.confirmed[FIRST:]))
-
-    def is_behind(self, witnessed: Marks) -> bool:
-        """Whether it lacks something that its stage once wrote. Read the witness first."""
-        mapping = self.mapping
-        mapping.remap()
-        used = min(mapping.header[USED], len(mapping.entries))
-        slots = np.flatnonzero(witnessed[FIRST:]) + FIRST
-        if np.any(slots >= len(mapping.entries)):
-            return True
-        marks = mapping.marks[slots]
-        is_hidden = (slots >= used) & (marks != mapping.confirmed[slots])
-        return bool(np.any(is_hidden | (marks < witnessed[slots])))
 
     def close(self) -> None:
         """Also unmap it. A traceback may hold on to this object until the next collection."""
@@ -127,3 +117,13 @@ class RecordReader:
             self.mapping.write_word(HEADER_BYTES + slot * ENTRY.itemsize + CONFIRMED_AT, mark)
         if taken.parts[0].dropped:
             self.mapping.write_word(8 * DROPPED_CONFIRMED, taken.dropped)
+
+
+def new_record(roster: Roster, label: Label) -> RecordReader:
+    """Make an empty record for one writer, or raise `OSError`. It touches no disk."""
+    name, descriptor = roster.new_file(FIRST_BYTES)
+    try:
+        os.pwrite(descriptor, empty(msgspec.msgpack.encode(replace(label, name=str(name)))), 0)
+        return RecordReader(name, descriptor)
+    finally:
+        os.close(descriptor)

@@ -38,6 +38,7 @@ from ringserve.system import clock
 from ringserve.system.worker import Worker
 from ringserve.usage.log import Disk
 from ringserve.usage.record import Label
+from ringserve.usage.record_reader import RecordReader, new_record
 from ringserve.usage.returns import Returns
 from ringserve.usage.scribe import Scribe
 from ringserve.usage.streams import Streams, path_of
@@ -79,7 +80,6 @@ class Reporter:
         """The slots of requests whose ends are logged. Storage may yet drop those in silence."""
         self._has_lost = self._noted_streams = False
         self._returns: dict[RingId, Returns] = {}
-        self._memory = disk.memory
         self._ahead_s: float | None = None
         """By how much the loader's Unix time is ahead of `clock.now`."""
         self._asked = 0.0
@@ -107,10 +107,13 @@ class Reporter:
         """Take an agent's assignment, before any row of it runs."""
         self._writer.begin(partial(self._scribe.assigned, assignment))
 
-    async def new_record(self, ring_id: RingId, ring: Ring, index: int) -> Path:
-        """Make a record for one process of a stage, or raise `OSError`."""
+    def new_record(self, ring_id: RingId, ring: Ring, index: int) -> RecordReader:
+        """Make a record for one process of a stage, or raise `OSError`. It waits for no disk."""
+        assert self._scribe.roster
         label = Label(ring_id.unplaced, ring.stages[index].last_layer)
-        return await self._writer.call(partial(self._scribe.new_record, self._now(), label))
+        reader = new_record(self._scribe.roster, label)
+        self._writer.begin(partial(self._scribe.watch, self._now(), reader))
+        return reader
 
     def close(self, path: Path) -> None:
         """Nothing will write to the record again."""
@@ -120,17 +123,12 @@ class Reporter:
         """Keep a second record of batches that have left the ring's last stage, in memory."""
         ring_id = ring_id.unplaced
         if ring_id not in self._returns:
-            label = Label(ring_id, ring.stages[-1].last_layer)
-            run = self._identity.incarnation
-            self._returns[ring_id] = Returns(self._memory, run, label, self._watch)
+            self._returns[ring_id] = Returns(partial(self.new_record, ring_id, ring, -1))
         self._returns[ring_id].add(tables)
 
-    def _watch(self, path: Path) -> None:
-        self._writer.begin(partial(self._scribe.watch, self._now(), path))
-
     def ring_closed(self, ring_id: RingId) -> None:
-        if (returns := self._returns.pop(ring_id, None)) and returns.path:
-            self.close(returns.path)
+        if (returns := self._returns.pop(ring_id, None)) and returns.reader:
+            self.close(returns.reader.path)
 
     def passed(self, client: int, delivery: Delivery, *, is_last: bool) -> None:
         """Take a gateway's word at a request's first token or end, before its client hears."""

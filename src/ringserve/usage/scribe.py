@@ -12,7 +12,6 @@ A round is `checkpoint`, `log.sync` and `confirm`. Every method may block on the
 import errno
 import logging
 import math
-import os
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from functools import partial
@@ -36,13 +35,10 @@ from ringserve.protocol.usage import (
     Rings,
     Trouble,
 )
-from ringserve.usage import record, returns, streams, witness
+from ringserve.usage import roster, streams
 from ringserve.usage.delays_file import DelaysFile
-from ringserve.usage.log import HARMLESS, Disk, Log
-from ringserve.usage.record import Label
+from ringserve.usage.log import HARMLESS, WITH_ROSTER, Disk, Log
 from ringserve.usage.record_reader import Ranges, RecordReader
-from ringserve.usage.spares import Spares
-from ringserve.usage.spilling import flags_of, spill_of
 
 STEP_S = 60
 """A busy run's checkpoints are at multiples of this, and at least as old, so that most requests
@@ -58,10 +54,6 @@ FULL = errno.ENOSPC, errno.EDQUOT
 log = logging.getLogger(__name__)
 
 
-def _is_flagged(path: Path) -> bool:
-    return any(map(os.path.exists, flags_of(path)))
-
-
 class Scribe:
     def __init__(self, state_dir: Path, role: str, name: str, run: int, disk: Disk) -> None:
         self.booked: dict[int, int] = {}
@@ -75,14 +67,9 @@ class Scribe:
         self.log = Log(self._folder / "log", name, run, disk)
         self.delays_file = DelaysFile(self._folder / "delays.json")
         self._memory = disk.memory
-        self._spares = Spares(self._folder, disk.fsync)
+        self.roster = roster.Roster(disk.memory, run) if role == "agent" else None
         self._records: dict[Path, RecordReader] = {}
-        self._spills: dict[Path, RecordReader] = {}
-        """By their records. See `spilling`."""
-        self._made = 0
         self._open: set[Path] = set()
-        self._in_memory: set[Path] = set()
-        """Stages' records for which the disk had no room."""
         self._inherited: set[Path] = set()
         """An earlier agent's records."""
         self._has_inherited = False
@@ -96,11 +83,8 @@ class Scribe:
         self._unconfirmed_from = self._unconfirmed_end = 0
         self._ended: list[RecordReader] = []
         self._through = 0.0
-        self._has_stopped = False
+        self._has_stopped = self._has_closed = False
         self._look_back()
-        with suppress(OSError):  # The node must come up on a full disk, to say so.
-            if role == "agent":
-                self._spares.refill(0)
 
     def _look_back(self) -> None:
         """Take what dead runs have left. What has to wait is tried again in each round."""
@@ -120,69 +104,53 @@ class Scribe:
 
     def _inherit(self) -> None:
         unclosed = self.log.unclosed
-        paths = sorted(path for path in self._folder.iterdir() if path.suffix == ".record")
-        for closed in unclosed.values():
-            paths += returns.left_by(self._memory, closed.run)
-            paths += witness.records_of(self._memory, closed.run, self._folder)
-        self._spares.find()
-        self._inherited = set(paths) - self._records.keys()
+        self._closing = list(unclosed.values())
+        if self.roster:
+            self._inherited = self._find_records()
         self._untaken += (partial(self._take_record, path) for path in sorted(self._inherited))
         self._untaken += (partial(self._take_streams, *each) for each in unclosed.items())
-        self._closing = list(unclosed.values())
         self._has_inherited = True
+
+    def _find_records(self) -> set[Path]:
+        """Return the dead runs' records, and note a loss if there may be others."""
+        paths: set[Path] = set()
+        older = []
+        for folder, closed in self.log.unclosed.items():
+            if not folder.name.endswith(WITH_ROSTER):
+                older.append(closed.run)
+                continue
+            left, is_listed = roster.left_by(self._memory, closed.run)
+            paths |= left
+            if not is_listed:
+                self._note_loss(closed.run)
+        if older:
+            from ringserve.migrate import records
+
+            left, is_whole = records.left_by(self._folder, self._memory, older)
+            paths |= left
+            if not is_whole:
+                self._note_loss()
+            records.tidy(self._folder, self._memory, older)
+        return paths
 
     def _take_record(self, path: Path) -> None:
         try:
-            witnessed = witness.read(witness.path_of(self._memory, path))
-            reader = RecordReader(path)
-            if reader.is_behind(witnessed):
-                log.warning("the usage record %s has lost some of what was written to it", path)
-                self._note_loss()
-            self._records[path] = reader
+            self._records[path] = RecordReader(path)
         except (FileNotFoundError, ValueError, TypeError, msgspec.DecodeError) as error:
-            log.warning("the usage record %s is damaged: %s", path, error)
-            if path.suffix == ".record":  # Any other is a second one, or its run is not intact.
-                self._note_loss()
-            self._drop_companions(path)
-            path.unlink(missing_ok=True)
+            log.warning("the usage record %s is lost or damaged: %s", path, error)
+            self._note_loss()
+            roster.strike(path)
             self._inherited.discard(path)
 
-    def _note_loss(self) -> None:
-        self._closing = [replace(each, whole=False) for each in self._closing]
-        for folder in filter(Path.is_dir, self.log.unclosed):  # For a later run to see.
-            (folder / "intact").unlink(missing_ok=True)
-
-    def _drop_companions(self, path: Path) -> None:
-        if spill := self._spills.pop(path, None):
-            spill.close()
-        memory = self._memory
-        for each in *flags_of(path), spill_of(memory, path), witness.path_of(memory, path):
-            with suppress(OSError):
-                each.unlink()
-
-    def _has_spill(self, path: Path) -> bool:
-        """Any user may make a file there."""
-        with suppress(FileNotFoundError):
-            return spill_of(self._memory, path).lstat().st_uid == os.geteuid()
-        return False
-
-    def _take_spills(self, now: float, ended: list[RecordReader]) -> None:
-        for path in self._records.keys() - self._spills.keys():
-            was_flagged = _is_flagged(path)  # A stage makes its spill before that.
-            if self._has_spill(path):
-                with suppress(ValueError, TypeError, msgspec.DecodeError):  # As good as lost.
-                    self._spills[path] = RecordReader(spill_of(self._memory, path))
-            if was_flagged and path not in self._spills and path not in self._inherited:
-                self._append(Entry(now, follows_a_loss=True))
-        for path in self._inherited.intersection(reader.path for reader in ended):
-            if path not in self._spills and any(map(Path.exists, flags_of(path))):
-                log.warning("the usage record %s lacks rows that were only in memory", path)
-                self._note_loss()
-
-    def _are_spills_logged(self) -> bool:
-        unopened = self._records.keys() - self._spills.keys()
-        owing = (spill.owes() for spill in self._spills.values())
-        return not (self._untaken or any(map(self._has_spill, unopened)) or any(owing))
+    def _note_loss(self, run: int | None = None) -> None:
+        """Close this dead run, or all of them, with a gap."""
+        self._closing = [
+            replace(each, whole=False) if run in (None, each.run) else each
+            for each in self._closing
+        ]
+        for folder, closed in self.log.unclosed.items():
+            if run in (None, closed.run) and folder.is_dir():  # For a later run to see.
+                (folder / "intact").unlink(missing_ok=True)
 
     def _take_streams(self, folder: Path, closed: Closed) -> None:
         path = streams.path_of(self._memory, closed.run)
@@ -237,66 +205,25 @@ class Scribe:
         models = {ring_id.generation: self._models[ring_id.generation] for ring_id, _ in rings}
         self._append(Entry(now, rings=rings, models=tuple(models.items())))
 
-    def new_record(self, now: float, label: Label) -> Path:
-        """Make a record for one process of a stage, or raise `OSError`."""
-        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._made += 1
-        path = self._folder / f"{label.ring.generation}-{self._run:x}-{self._made}.record"
-        label = replace(label, witness=str(witness.path_of(self._memory, path)))
-        self._spares.move_one(record.draft_of(path))
-        try:
-            record.create(path, msgspec.msgpack.encode(label))
-        except OSError as error:
-            if error.errno not in FULL:
-                raise
-            path = returns.new_name(self._memory, self._run)
-            returns.create(path, replace(label, witness=""))
-            self._in_memory.add(path)
-            self.log.note_memory(in_use=True)
-        try:
-            reader = RecordReader(path)
-        except OSError:
-            self._give_up(path, is_used=False)
-            raise
-        self._begin_work(now, path)
-        self._records[path] = reader
-        self._spares.refill(len(self._open))
-        return path
-
-    def watch(self, now: float, path: Path) -> None:
-        """Take a second record, at the next checkpoint."""
-        self._begin_work(now, path)
-        self._untaken.append(partial(self._take_record, path))
-
-    def _begin_work(self, now: float, path: Path) -> None:
-        if not (self._records or self._open) and now > self._through:
+    def watch(self, now: float, reader: RecordReader) -> None:
+        """Log a new record's rows from now on."""
+        if not self._records and now > self._through:
             self._through = now
             self._append(Entry(now, through=now))
-        self._open.add(path)
+        self._open.add(reader.path)
+        self._records[reader.path] = reader
 
     def close_record(self, path: Path) -> None:
         """Nothing will write to the record again."""
         self._open.discard(path)
-        # A stage that fails at every start must not use up the spares.
-        reader = self._records.get(path)
-        has_spilled = path in self._spills or self._has_spill(path) or _is_flagged(path)
-        if reader and not (reader.ever_used or has_spilled):
-            self._release(path, is_used=False)
+        # A stage that fails at every start must not pile up records.
+        if (reader := self._records.get(path)) and not reader.ever_used:
+            self._release(path)
 
-    def _release(self, path: Path, *, is_used: bool) -> None:
+    def _release(self, path: Path) -> None:
         self._records.pop(path).close()
-        self._drop_companions(path)
         self._inherited.discard(path)
-        self._give_up(path, is_used=is_used)
-
-    def _give_up(self, path: Path, *, is_used: bool) -> None:
-        self._in_memory.discard(path)
-        self.log.note_memory(in_use=bool(self._in_memory))
-        if path.suffix != ".record":
-            with suppress(OSError):
-                path.unlink()
-        else:
-            (self._spares.take_used if is_used else self._spares.take_unused)(path)
+        roster.strike(path)
 
     def deliver(
         self, now: float, deliveries: Sequence[Delivery], left_by: int = 0, *, lost: bool = False
@@ -337,9 +264,7 @@ class Scribe:
             return
         ended = [reader for reader in self._records.values() if self._has_ended(reader)]
         with self.log.trying("map"):
-            self._take_spills(now, ended)
-            readers = [*self._records.items(), *self._spills.items()]
-            windows = {reader: reader.windows() for _, reader in readers}
+            windows = {reader: reader.windows() for reader in self._records.values()}
         if "map" in self.log.errors:
             return
         everything = last or asked > self.collected
@@ -350,9 +275,9 @@ class Scribe:
         before = math.inf if everything else through if through > self._through else -math.inf
         self._unconfirmed_from = self.log.end
         self._ended = ended
-        for path, reader in readers:
+        for path, reader in self._records.items():
             left_by = self._closing[0].run if self._closing and path in self._inherited else 0
-            began_before = math.inf if self._records[path] in ended else before
+            began_before = math.inf if reader in ended else before
             for window in windows[reader]:
                 if taken := reader.unlogged(window, began_before):
                     self._append(Entry(now, parts=taken.parts, left_by=left_by))
@@ -363,6 +288,7 @@ class Scribe:
             closed, self._closing = self._closing, []
         if last and not (self._open or self._closing or self._untaken):
             closed.append(Closed(self._run, self.log.end, whole=True))
+            self._has_closed = True
         if closed or everything or through > self._through:
             self._through = max(self._through, through)
             self._append(Entry(now, through=self._through, closed=tuple(closed), horizon=horizon))
@@ -376,11 +302,13 @@ class Scribe:
         """Take the result of `log.sync`."""
         self.log.note_synced(synced)
         self._is_confirmed()
-        self.log.regain(self._are_spills_logged)
+        if self._has_closed and self.log.synced == self.log.end:
+            roster.remove(self._memory, self._run)
         if self.log.synced >= self._closing_end and not self.log.lost_through:
             runs = [closed.run for closed in self.log.unclosed.values()]
             self.log.mark_closed()
             for run in runs:
+                roster.remove(self._memory, run)
                 with suppress(OSError):
                     streams.path_of(self._memory, run).unlink()
 
@@ -396,7 +324,7 @@ class Scribe:
                 taken.reader.confirm(taken)
         for reader in self._ended:
             if reader.path in self._records:
-                self._release(reader.path, is_used=True)
+                self._release(reader.path)
         self._unconfirmed, self._ended = [], []
         return True
 
@@ -410,6 +338,8 @@ class Scribe:
 
     def close(self) -> None:
         self.log.close()
+        if self.roster:
+            self.roster.close()
         for reader in self._records.values():
             reader.close()
 

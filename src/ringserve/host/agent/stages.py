@@ -25,6 +25,7 @@ from ringserve.protocol.control import Assignment, Staging
 from ringserve.protocol.fence import RingId, written_name
 from ringserve.protocol.handshake import Identity
 from ringserve.system import clock
+from ringserve.usage.record_reader import RecordReader
 from ringserve.usage.reporter import Reporter
 from ringserve.weights.courier import Courier
 
@@ -137,7 +138,7 @@ class Stages:
     def kill(self, ring: RingId, index: int) -> None:
         if started := self._started.get((ring, index)):
             started.process.kill()
-            if not started.record:  # A slow disk must not keep it from ending.
+            if not started.record:  # A slow fetch must not keep it from ending.
                 asyncio.get_running_loop().call_soon(self._exited, started)
 
     def run(self, order: RunStep) -> None:
@@ -157,21 +158,21 @@ class Stages:
             supervisor.awaits_weights = False
             if not self._is_current(started):
                 return
-        record: Path | None = None
+        record: RecordReader | None = None
         try:
-            record = await self._reporter.new_record(stage.ring, order.ring, stage.index)
             if self._is_current(started) and not started.process.is_over:
-                self._employ(order, started, record)
-                started.record = record
+                record = self._reporter.new_record(stage.ring, order.ring, stage.index)
+                self._employ(order, started, record.mapping.fileno())
+                started.record = record.path
                 return
         except OSError as error:
             if self._is_current(started):
                 self._said(started, Failed(f"cannot start the stage: {error}"))
         if record:
-            self._reporter.close(record)
+            self._reporter.close(record.path)
         self._exited(started)
 
-    def _employ(self, order: StartStage, started: _Started, record: Path) -> None:
+    def _employ(self, order: StartStage, started: _Started, record: int) -> None:
         stage = started.id
         plan = order.load.plan
         memory = started.memory
@@ -188,12 +189,11 @@ class Stages:
             stage.device,
             stage.blocks,
             plan.settings,
-            str(record),
             started.source,
             order.lacks,
             plan.limits.tier_blocks,
         )
-        shared = [self.pools[stage.ring].descriptor, self._flags.descriptor]
+        shared = [self.pools[stage.ring].descriptor, self._flags.descriptor, record]
         shared += memory.weights.number, memory.cache.number, memory.claim.number
         is_fresh = started.source not in (Source.KEPT, Source.ORPHAN)
         if is_fresh and (saved := self.saved(stage.ring, stage.index)) is not None:

@@ -34,7 +34,8 @@ class Source(Enum):
 
 
 class Launch(Struct, frozen=True, tag=True):
-    """Be a stage. It comes with the arena, flags, weights, cache, claim and any saved blocks."""
+    """Be a stage. With it come the arena, flags, usage record, weights, cache, claim and any saved
+    blocks."""
 
     cluster_id: str
     host: str
@@ -46,8 +47,6 @@ class Launch(Struct, frozen=True, tag=True):
     device: str
     blocks: int
     settings: dict[str, Any]
-    record: str
-    """The file in which the stage records its usage."""
     source: Source = Source.DISK
     lacks: int = 0
     """For how many of its `blocks` a new cache is to take no memory."""

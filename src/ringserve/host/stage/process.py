@@ -52,8 +52,7 @@ from ringserve.rows import Rows, Table
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.linux import die_without, has_hung_up, wake_on_time
-from ringserve.usage.record import Record
-from ringserve.usage.spilling import open_record
+from ringserve.usage.record import Record, reopened
 from ringserve.weights import process as weights_helper
 
 LOCK_WAIT_S = 5.0
@@ -156,9 +155,9 @@ def _be_stage(
         _lock_slot(job)
     setproctitle(f"ringserve stage {place}")
     wake_on_time()
-    record = open_record(Path(job.record))
+    record = Record(reopened(shared[2]))
     if loaded is None:
-        loaded = loading.load(job, born_at, *shared[2:])
+        loaded = loading.load(job, born_at, *shared[3:])
     else:
         loading.check_again(job, loaded)
     io = _BlockingIO(channel, arena, flags, loaded, record)

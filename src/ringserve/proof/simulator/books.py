@@ -38,7 +38,8 @@ from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import LOST
 from ringserve.usage.ledger import Journaled, Ledger
 from ringserve.usage.log import Disk
-from ringserve.usage.record import Label, Record
+from ringserve.usage.record import Label, Record, reopened
+from ringserve.usage.record_reader import new_record
 from ringserve.usage.runs import read_accounts
 from ringserve.usage.scribe import Scribe
 from ringserve.usage.search import Collected, Search
@@ -161,7 +162,7 @@ class Books:
         """By a loss of power, or of the whole disk."""
         self._boots[machine] = self._boots.get(machine, 0) + 1
         folder = Path(self._scratch.name, machine)
-        for path in *folder.glob("usage/*.record"), *folder.glob("ringserve-*"):
+        for path in list(folder.glob("ringserve-*")):
             path.unlink()
         if self._random.random() < 0.5:
             shutil.rmtree(folder, ignore_errors=True)
@@ -196,9 +197,11 @@ class Books:
         agent = self._agents[machine]
         run = self._follow(agent)
         if label not in run.records:
-            path = run.scribe.new_record(0, label)
+            assert run.scribe.roster
+            reader = new_record(run.scribe.roster, label)
+            run.scribe.watch(0, reader)
             self._workers.add(run.number)
-            run.records[label] = path, Record(path)
+            run.records[label] = reader.path, Record(reopened(reader.mapping.fileno()))
         run.records[label][1].add(table)
 
     def _follow(self, agent: Agent) -> _Run:
