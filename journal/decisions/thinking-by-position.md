@@ -41,4 +41,6 @@ A schema allows some spelling of each value. A mask that took every spelling wou
 
 Its first load of a Llama model stopped a gateway for 1.2 to 2.4 s. A sampling thread found the cause: importing `ml_dtypes`
 holds the interpreter's lock for 0.72 to 0.77 s, on a quiet core. Importing it at start-up would have slowed every restart.
-A gateway reads no tensor, so the import now waits for the first one. Loading a tiny tokenizer went from 0.79 to 0.09 s.
+A gateway reads no tensor, so the import now waits for the first one. The longest wait for `/live` during a first load fell
+from 1.02–1.33 s to 0.01–0.02 s, in three alternating runs of each. The first version missed that a restarted stage names
+the types of its kept weights before it reads any tensor, which a test of kept caches caught.
