@@ -1,4 +1,4 @@
-"""Opens the replicated store of 0.7.0 to 0.10.0, which was three PostgreSQL servers under Patroni.
+"""Opens the replicated store of 0.8.0 to 0.10.0, which was three PostgreSQL servers under Patroni.
 
 Two servers had each confirmed commit, and a promoted server had all of them. So among any two data
 folders, the one on the latest timeline with the longest log has every confirmed commit. The servers
@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 from ringserve.system.errors import RingserveError
 
@@ -45,18 +46,25 @@ def served(folders: Sequence[Path]) -> Iterator[str]:
         systems, ends = set(), {}
         for folder in whole:
             socket = stack.enter_context(_standby(folder))
-            with psycopg.connect(
-                host=socket, user="postgres", replication=1, autocommit=True
-            ) as db:
+            with _connect(socket, replication="true") as db:
                 [(system, timeline, end, _)] = db.execute("IDENTIFY_SYSTEM").fetchall()
             systems.add(system)
             ends[socket] = int(timeline), *(int(half, 16) for half in end.split("/"))
         if len(systems) > 1:
             raise RingserveError(f"{', '.join(map(str, whole))} are not of one store")
         latest = max(ends, key=ends.__getitem__)
-        with psycopg.connect(host=latest, user="postgres", autocommit=True) as db:
+        with _connect(latest) as db:
             db.execute("SELECT pg_promote(wait_seconds => 3600)")
-        yield psycopg.conninfo.make_conninfo(host=latest, user="ringserve", dbname="ringserve")
+        yield psycopg.conninfo.make_conninfo(
+            "user=ringserve dbname=ringserve port=5432", host=latest
+        )
+
+
+def _connect(socket: str, replication: str = "false") -> Any:
+    import psycopg
+
+    login = f"user=postgres port=5432 client_encoding=utf8 replication={replication}"
+    return psycopg.connect(login, host=socket, autocommit=True)
 
 
 @contextmanager
@@ -84,7 +92,7 @@ def _standby(folder: Path) -> Iterator[str]:
             server = subprocess.Popen(argv, stdout=output, stderr=output, cwd=home, env={})
         try:
             while server.poll() is None:
-                with suppress(psycopg.Error), psycopg.connect(host=home, user="postgres") as db:
+                with suppress(psycopg.Error), _connect(home) as db:
                     if db.execute(HAS_REPLAYED).fetchall():
                         break
                 time.sleep(0.1)
