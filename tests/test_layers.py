@@ -30,7 +30,7 @@ SHELLS = {
     "host/stage": "arena flags loading process",
     "loader": "backup commits head_memo key_store keys ledger_view replay shell stored",
     "log": "copy holder lone messages postgres reader reserve store writer",
-    "log/etcd": "client folders member peers requests store wal",
+    "log/etcd": "client folders follower member peers requests store wal",
     "protocol": "cluster credentials handshake link lobby memo_file node redial state_file tcp "
     "tls_thread trust waiting_room",
     "weights": "arrival courier depot download fetch freshness hub manifest messages peers "

@@ -182,6 +182,17 @@ async def test_an_empty_loader_copies_what_etcd_has_dropped_before_it_leads(load
 
 
 @scene
+async def test_a_loader_whose_copy_is_damaged_copies_the_log_again(loaders, _):
+    await loaders.append(b"load")
+    await loaders.trimmed()
+    await (damaged := loaders.all[0]).stop()
+    (damaged.folder / "log.sqlite").write_bytes(b"x" * 8192)
+    damaged.start()
+    await until((damaged.folder / "log.damaged").exists)
+    await damaged.has([b"load"])
+
+
+@scene
 async def test_a_full_tail_refuses_keys_and_not_the_journal(loaders, monkeypatch):
     monkeypatch.setattr(tail, "MAX_TAIL_BYTES", 10_000)
     leader = await loaders.leader()
@@ -218,24 +229,22 @@ async def test_with_no_quorum_one_loader_takes_a_turn_that_commits_nothing(loade
 
 
 async def recovers_from_the_latest_copy(loaders, old_disks):
-    first, second, _ = loaders.all
+    """Only the second loader has the last commit."""
+    first, second, third = loaders.all
     await first.stop(wipe=True)
+    await third.stop()
     await loaders.append(b"two")
-    await second.has([b"one", b"two"])
-    for loader in loaders.all:
-        await loader.stop()
+    await second.stop()
     loaders.members.kill(*ALL)
     for member in ALL:
         loaders.members.put_back(member, old_disks[member])
     loaders.members.start(*ALL)
-    for loader in loaders.all[1:] if old_disks[0] else loaders.all:
+    for loader in loaders.all:
         loader.start()
     await until(lambda: any("recover" in each.excuse for each in loaders.all if each.store))
     (await loaders.stuck()).store.give_up()
     assert (await loaders.leader()).writer.lost
     await loaders.append(b"three")
-    if not first.task:
-        first.start()
     for loader in loaders.all:
         await loader.has([b"one", b"two", b"three"])
 
@@ -249,4 +258,5 @@ async def test_a_lost_etcd_waits_for_recover_and_goes_on_from_the_latest_copy(lo
 @scene
 async def test_loaders_notice_that_every_disk_of_etcd_went_back(loaders, _):
     await loaders.append(b"one")
+    await loaders.all[2].has([b"one"])
     await recovers_from_the_latest_copy(loaders, list(map(loaders.members.copy_disk, ALL)))

@@ -19,14 +19,15 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from ringserve.log.disk import Extent
+from ringserve.log.disk import Room
 from ringserve.log.election import POLL_S, Lead, Standby
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.etcd import folders, peers, tail
 from ringserve.log.etcd.client import Client, NoAnswerError
+from ringserve.log.etcd.follower import LACKS_COMMITS, NO_PEER, Follower
 from ringserve.log.etcd.requests import GIVE_UP_S, Etcd
 from ringserve.log.etcd.tail import Change, Head, Point
-from ringserve.log.records import ZEROS, Indexes, Record
+from ringserve.log.records import Record
 from ringserve.log.store import Store, keep_idle
 from ringserve.log.writer import Writer
 from ringserve.protocol.handshake import Identity
@@ -37,6 +38,8 @@ from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.worker import Worker
 
+OLD_STORE = "patroni"
+"""In a loader's state folder. It has the data folders of a store of 0.10.0 or earlier."""
 BEAT_S = 0.5
 REPORT_S = 1.0
 TRIM_S = 5.0
@@ -46,18 +49,15 @@ STUCK_TURN_S = 30.0
 REST_S = 3.0
 """A stuck loader may be cut off from one that leads. Between its turns, nodes can find that one."""
 NO_LOG = "etcd has no log; for a new cluster run `ringserve init`, or else `ringserve recover`"
-LACKS_COMMITS = "etcd lacks commits that this loader has; run `ringserve recover`"
-NO_PEER = (
-    "the log's older records are only on other loaders; start those, or if their disks are lost "
-    "run `ringserve recover`"
-)
 LOSSES = NO_LOG, LACKS_COMMITS, NO_PEER
 
 
-def create(url: str, cluster_id: str) -> None:
+def create(url: str, cluster_id: str, *, awaits_upgrade: bool = False) -> None:
     with closing(Etcd(url, cluster_id)) as etcd:
         try:
-            etcd.apply(Change(tail.new(cluster_id, Position())))
+            etcd.apply(
+                Change(replace(tail.new(cluster_id, Position()), awaits_upgrade=awaits_upgrade))
+            )
         except DeposedError:
             raise RingserveError("etcd already holds a log") from None
 
@@ -73,19 +73,21 @@ class EtcdStore(Store):
         self._etcd = Etcd(url, identity.cluster.id)
         self._worker = Worker(self._etcd.close)
         self._standby = Standby()
-        self._last: Record | None = None
-        """The end of the own copy. None if it must be read again."""
+        self._follower = Follower(identity, self.reader, self._etcd, self._worker)
+        self._has_old_store = (state_dir / OLD_STORE).exists()
         self._stuck = ""
         self._answered_at = clock.now()
         self._reported: tuple[Point | None, float] = None, 0.0
+        self._first_beat: int | None = None
         self._rest_until = 0.0
         self._is_waiting = self._is_given_up = self._is_offered = False
         self._term: tuple[Writer, asyncio.Task[None]] | None = None
         self._proofs: list[asyncio.Event] = []
         self._silent_members: list[str] = []
+        self._shortage, self._free_bytes = "", Room().free
 
     async def run(self) -> NoReturn:
-        """`stand` does the following. This only looks for members that are away."""
+        """`stand` does the following. This only looks for absent members and a full disk."""
         etcd = self._etcd
         members = {host: Client(etcd.credential, [host], folders.ETCD_PORT) for host in etcd.hosts}
 
@@ -97,7 +99,14 @@ class EtcdStore(Store):
         with closing(Worker(lambda: None)) as worker:
             while True:
                 self._silent_members = await worker.call(lambda: list(filter(is_silent, members)))
+                with suppress(StoreError):
+                    self._shortage, self._free_bytes = await self.reader.call(self._inspect_disk)
                 await asyncio.sleep(INSPECT_S)
+
+    def _inspect_disk(self) -> tuple[str, int]:
+        shortage = (copy := self.reader.copy).shortage()
+        with copy.transaction():
+            return shortage, copy.room().free
 
     async def converse(self, link: Link) -> None:
         if link.peer.role == "loader":
@@ -108,6 +117,7 @@ class EtcdStore(Store):
     def problems(self) -> list[Problem]:
         kind = "store_lost" if self._stuck in LOSSES else "store_down"
         found = [Problem(kind, self._stuck)] if self._is_waiting else []
+        found += [Problem("disk_full", self._shortage)] if self._shortage else []
         for host in self._silent_members:
             text = f"the store's member on {host} is not serving, so no other may fail or restart"
             found.append(Problem("store_degraded", text))
@@ -140,88 +150,43 @@ class EtcdStore(Store):
         except StoreError as error:
             self._standby.store_failed(clock.now())
             self._stuck = f"etcd has no quorum in reach ({error}); start its members"
-            if clock.now() < max(self._answered_at + GIVE_UP_S, self._rest_until):
-                return f"is waiting for its store: {self._stuck}"
+            is_early = clock.now() < max(self._answered_at + GIVE_UP_S, self._rest_until)
+            excuse = f"is waiting for its store: {self._stuck}" if is_early else ""
         else:
-            self._answered_at = clock.now()
-            lead = head and Lead(head.end.position.term, head.beat, head.holder)
-            is_free = not lead or self._standby.should_claim(clock.now(), lead)
-            try:
-                self._stuck = await self._catch_up(head) if head else NO_LOG
-            except StoreError as error:
-                self._last, self._stuck = None, str(error)
-                return f"is waiting for its store: {error}"
-            if head and not is_free:
-                is_own = head.holder == self.identity.name
-                excuse = "is waiting for its own earlier lead to lapse"
-                excuse = excuse if is_own else f"is a standby, and {head.holder} leads"
-                return f"{excuse}, but {self._stuck}" if self._stuck else excuse
-            if not self._stuck:
-                return ""
-        async with peers.in_reach(self.identity) as others:
-            if any(not peer.is_stuck or peer.name < self.identity.name for peer in others):
-                return f"is waiting for its store: {self._stuck}"
-        return ""
-
-    async def _own_last(self) -> Record:
-        self._last = self._last or await self.reader.call(self.reader.copy.last_record)
-        return self._last
-
-    async def _catch_up(self, head: Head) -> str:
-        """Return why this loader is stuck, if it is."""
-        last, goal = await self._own_last(), head.end.position
-        step = tail.next_step(last.position, head)
-        if step == "peer":
+            self._answered_at, self._stuck = clock.now(), "" if head else NO_LOG
+            excuse = await self._follow_head(head) if head else ""
+        if self._stuck and not excuse:
             async with peers.in_reach(self.identity) as others:
-                peer = next((p for p in others if p.outline.has(head.base.position)), None)
-                if not peer:
-                    return NO_PEER
-                step = "tail" if peer.outline.has(last.position) else "diverged"
-                if step == "tail":
-                    await self._copy_from(peer)
-        while step == "tail" and (last := await self._own_last()).index < goal.index:
-            records = await self._worker.call(partial(self._etcd.records_after, last.index))
-            if not records or records[0].index != last.index + 1:
-                raise StoreError("etcd's tail has moved on")
-            if records[0].previous != last.digest:
-                step = "diverged"
-            else:
-                await self._add(records)
-        if step == "diverged":
-            if goal.era <= last.era:
-                return LACKS_COMMITS
-            await self._add([])  # An operator has recovered the store without this copy.
-            return await self._catch_up(head)
-        if head.end != self._reported[0] and clock.now() > self._reported[1] + REPORT_S:
+                if any(not peer.is_stuck or peer.name < self.identity.name for peer in others):
+                    return f"is waiting for its store: {self._stuck}"
+        return excuse
+
+    async def _follow_head(self, head: Head) -> str:
+        lead = Lead(head.end.position.term, head.beat, head.holder)
+        is_free = self._standby.should_claim(clock.now(), lead)
+        try:
+            self._stuck = await self._follower.catch_up(head)
+        except StoreError as error:
+            return f"is waiting for its store: {error}"
+        if not self._stuck:
+            await self._report(head.end)
+        if head.awaits_upgrade and not self._has_old_store:
+            return "is waiting for the loader that has the earlier release's store"
+        self._first_beat = head.beat if self._first_beat is None else self._first_beat
+        if is_free:
+            # Asking takes a second if a loader hangs, so a takeover from a live leader skips it.
+            if not self._stuck and head.beat == self._first_beat:
+                self._stuck = await self._follower.compare_with_peers(head)
+            return ""
+        if head.holder == self.identity.name:
+            return "is waiting for its own earlier lead to lapse"
+        return f"is a standby, and {head.holder} leads" + (self._stuck and f", but {self._stuck}")
+
+    async def _report(self, synced: Point) -> None:
+        if synced != self._reported[0] and clock.now() > self._reported[1] + REPORT_S:
             with suppress(NoAnswerError):
-                await self._worker.call(partial(self._etcd.report, self.identity.name, head.end))
-                self._reported = head.end, clock.now()
-        return ""
-
-    async def _copy_from(self, peer: peers.Peer) -> None:
-        while (last := await self._own_last()).index < peer.outline.last:
-            records, floors = await peer.records_after(last.index)
-            pairs = zip([last, *records], records, strict=False)
-            if not (records and all(one.may_precede(other, floors) for one, other in pairs)):
-                raise StoreError(f"the copy of loader {peer.name} does not continue this one")
-            await self._add(records, floors)
-
-    async def _add(self, records: Sequence[Record], floors: Indexes = ZEROS) -> None:
-        """Continue the own copy, or with no records empty it."""
-        copy, rows = self.reader.copy, [record.row() for record in records]
-        after, last = (await self._own_last()).index, records[-1] if records else Record()
-
-        def write() -> None:
-            with copy.transaction(sum(len(row.body) for row in rows)):
-                if (extent := copy.extent()).last != after:
-                    raise StoreError("the loader's copy of the log has changed under it")
-                highest = tuple(map(max, extent.floors, last.floors, floors))
-                extent = Extent(last.index, last.index, highest, is_whole=True)
-                copy.write(*((extent, after) if rows else (Extent(), 0)), rows)
-
-        self._last = None
-        await self.reader.call(write)
-        self._last = last
+                await self._worker.call(partial(self._etcd.report, self.identity.name, synced))
+                self._reported = synced, clock.now()
 
     # Leading.
 
@@ -229,7 +194,7 @@ class EtcdStore(Store):
         began = clock.now()
         while not (excuse := await self._follow()):
             if not self._stuck and (head := self._etcd.head):
-                if (last := await self._own_last()).position != head.end.position:
+                if (last := await self._follower.last()).position != head.end.position:
                     continue
                 first, claim = _opening(last), tail.claim(head, self.identity.name)
                 return await self._begin(first, [claim, *tail.commit(claim.head, [first])])
@@ -239,18 +204,12 @@ class EtcdStore(Store):
             if clock.now() > max(began, self._answered_at) + STUCK_TURN_S:
                 self._rest_until = clock.now() + REST_S
             await asyncio.sleep(POLL_S)
-        raise DeposedError(f"this loader {excuse}")
+        raise DeposedError(f"its turn has passed, since it {excuse}")
 
     async def _recover(self) -> Writer:
         """Start a new era in etcd, from the latest copy in reach."""
-        own = await self.reader.outline()
-        async with peers.in_reach(self.identity) as others:
-            latest = max(others, key=lambda peer: peer.outline.rank, default=None)
-            if latest and latest.outline.rank > own.rank:
-                if not latest.outline.has((await self._own_last()).position):
-                    await self._add([])
-                await self._copy_from(latest)
-        last, old = await self._own_last(), self._etcd.head
+        await self._follower.take_latest()
+        last, old = await self._follower.last(), self._etcd.head
         era = max(int(time.time()), last.era + 1, old.end.position.era + 1 if old else 0)
         first = _opening(last, era)
         head = tail.new(self.identity.cluster.id, last.position, self.identity.name)
@@ -272,7 +231,7 @@ class EtcdStore(Store):
         if records:
             try:
                 async with asyncio.timeout(GIVE_UP_S):
-                    await self._add(records)
+                    await self._follower.add(records)
             except TimeoutError:
                 raise StoreError("the loader's own disk does not answer") from None
 
@@ -291,7 +250,7 @@ class EtcdStore(Store):
                 news.clear()
                 proofs, self._proofs = self._proofs, []
                 holder = "" if self._is_offered else self.identity.name
-                if records := writer.take(await self._own_last()):
+                if records := writer.take(await self._follower.last()):
                     await self._apply(tail.commit(replace(head, holder=holder), records), records)
                     writer.confirmed(records[-1].position)
                     news.set()
@@ -302,6 +261,7 @@ class EtcdStore(Store):
                 if clock.now() >= trim_at:
                     # The reports of the last round, so that a third loader has time to follow too.
                     trim_at, synced = clock.now() + TRIM_S, await self._trim(writer, synced)
+                writer.free_bytes = self._free_bytes
                 is_full = head.tail_bytes > tail.MAX_TAIL_BYTES
                 writer.full = "etcd's tail is full, until a second loader syncs it" * is_full
                 with suppress(TimeoutError):

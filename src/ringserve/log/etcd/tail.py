@@ -41,6 +41,8 @@ class Head(Struct, frozen=True):
     """Every change raises it, which shows the standbys that the leader lives."""
     holder: str = ""
     """The leader's name. It is empty if the lead is free, or on offer."""
+    awaits_upgrade: bool = False
+    """Until the log has a journal, only a loader with an earlier release's store may lead."""
 
     @property
     def tail_bytes(self) -> int:
@@ -83,7 +85,9 @@ def commit(head: Head, records: Sequence[Record]) -> Iterator[Change]:
     for number, part in enumerate(parts, start=1):
         head = replace(head, beat=head.beat + 1)
         if number == len(parts):
-            head = replace(head, end=Point(last.position, head.end.written + sum(map(len, parts))))
+            end = Point(last.position, head.end.written + sum(map(len, parts)))
+            has_journal = any(record.stream == "journal" for record in records)
+            head = replace(head, end=end, awaits_upgrade=head.awaits_upgrade and not has_journal)
         yield Change(head, {key(last.index) + b"/%03d/%03d" % (number, len(parts)): part})
 
 
