@@ -8,6 +8,7 @@ import asyncio
 import socket
 import ssl
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import Any, cast
 
 READ_BYTES = 1 << 14
@@ -110,7 +111,8 @@ class _Layer(asyncio.Transport, asyncio.Protocol):
         """The other end closes first. Unread data would bring a reset, which loses last words."""
         if not self.is_closing():
             self._has_closed = True
-            self._below.write_eof()
+            with suppress(OSError):  # It has been reset already.
+                self._below.write_eof()
             self._below.resume_reading()
             asyncio.get_running_loop().call_later(CLOSE_S, self._below.abort)
 
