@@ -65,6 +65,39 @@ def test_its_members_can_be_killed_and_restarted_and_it_resumes(cluster):
     assert answered_by(cluster) == generation
 
 
+def test_unload_succeeds_with_two_of_the_three_machines_gone_and_outlasts_its_loader(cluster):
+    need_replicated_store()
+    cluster.up(cluster.plan(EAST), "--replicated")
+    survivor = next(node for node in cluster.role("loader") if node is not leaders(cluster)[0])
+    gone = [*(n for n in cluster.role("loader") if n is not survivor), *cluster.role("etcd")[:2]]
+    for node in gone:
+        cluster.kill(node)
+    wait_for(lambda: "store_down" in cluster.problems(), "a loader to answer with no quorum")
+    cluster.run("unload", 1)
+    wait_for(lambda: not cluster.stages(), "the stages to stop")
+    cluster.kill(survivor)
+    for node in gone:
+        cluster.restart(node)
+    wait_for(
+        lambda: [row["state"] for row in cluster.json("history")["loads"]] == ["retired"],
+        "another loader to journal the unload",
+    )
+    assert not cluster.stages()
+
+
+def test_recover_fills_a_lost_etcd_from_the_loaders(cluster):
+    need_replicated_store()
+    cluster.up(plan := cluster.plan(EAST), "--replicated")
+    for node in cluster.role("etcd"):
+        cluster.wipe(node)
+    for node in cluster.role("etcd"):
+        cluster.restart(node)
+    wait_for(lambda: "store_lost" in cluster.problems(), "a loader to miss the log")
+    cluster.recover()
+    assert answered_by(cluster) == 1
+    assert cluster.load(plan, "--force").generation == answered_by(cluster) > 1
+
+
 def test_a_first_start_that_was_interrupted_goes_on(cluster):
     need_replicated_store()
     plan = cluster.plan(EAST)
