@@ -93,7 +93,7 @@ def test_recover_fills_a_lost_etcd_from_the_loaders(cluster):
     for node in cluster.role("etcd"):
         cluster.restart(node)
     wait_for(lambda: "store_lost" in cluster.problems(), "a loader to miss the log")
-    cluster.recover()
+    cluster.run("recover", "--yes")
     assert answered_by(cluster) == 1
     assert cluster.load(plan, "--force").generation == answered_by(cluster) > 1
 

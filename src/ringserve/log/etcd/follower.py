@@ -5,7 +5,7 @@ from collections.abc import Sequence
 from functools import partial
 
 from ringserve.log.disk import Extent
-from ringserve.log.errors import StoreError
+from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.etcd import peers, tail
 from ringserve.log.etcd.requests import Etcd
 from ringserve.log.etcd.tail import Head
@@ -69,6 +69,8 @@ class Follower:
         end = head.end.position
         async with peers.in_reach(self._identity) as others:
             is_behind = any(peer.outline.rank > (end.era, end.term, end.index) for peer in others)
+        if is_behind and await self._worker.call(self._etcd.read_head) != head:
+            raise DeposedError("another loader has taken over")
         return LACKS_COMMITS * is_behind
 
     async def take_latest(self) -> None:

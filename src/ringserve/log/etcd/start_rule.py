@@ -6,7 +6,7 @@ Any stopped member may have an old disk, so it starts in only two ways, and othe
 - Cold: all three are stopped, as two sweeps confirm. A member with the latest log has its term
   raised above all three, and starts with one partner. The third member then starts warm.
 
-journal/decisions/replicated-store.md has the model of this rule, and the weaker rules that fail.
+journal/decisions/etcd.md has the model of this rule, and the weaker rules that fail.
 """
 
 from collections.abc import Collection, Mapping
