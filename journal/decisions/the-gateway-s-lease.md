@@ -35,6 +35,12 @@ new gateway's enrolment may be lost with the loader's disk, and the next leader 
 It takes 146 records: 144, one that may have begun before the retirement, and one for clocks that differ in rate by up to 0.7%.
 So the wait is 24 hours and 10 to 20 minutes. Time with no leader does not count, and a change of leader loses up to ten minutes.
 
+## How it was checked
+
+A real gateway and host that are paused, forgotten and woken with no loader refuse a request, under a lease of 10 s. Without the
+gateway's check they answered it. A one-off run of the simulator had a lease of 6 s, and cut a gateway and a ring off in 110 seeds.
+It then forgot the gateway and loaded other weights. No promise broke. With the loader's wait set to nothing, one seed gave a stale answer.
+
 ## What it costs
 
 `load` still exits with an error if a gateway and a whole old ring are lost, since its success says that no old weights

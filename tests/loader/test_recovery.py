@@ -3,11 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader.retirement import MEMO_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import Leave
 from tests.loader.losses import LOSSES, ON_H1, loaded
-from tests.loader.scenes import never_starts, serving
+from tests.loader.scenes import never_starts, pass_hours, serving
 from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, why
 
 
@@ -255,7 +254,7 @@ def test_a_load_is_not_complete_while_an_absent_gateway_may_use_a_lost_one(retur
     assert world.recover() == op.Done()
     assert "needs word from gateway g2" in why(world.load(new := plan("c", {"east": "h1"})))
     world.set_up(True, "g2") if returns else world.ask(op.Forget("gateway", "g2"))
-    world.run(2)
+    world.run(2) if returns else pass_hours(world, 25)
     assert isinstance(world.load(new), op.Settled)
     world["g2"].up = False
     world.restart()
@@ -274,19 +273,20 @@ def test_a_gateway_that_has_obeyed_a_recovery_is_not_awaited_by_the_next_leader(
 
 
 @pytest.mark.parametrize("when", ["in the halt", "by its list", "afterwards"])
-def test_the_memo_of_a_gateway_that_a_recovery_forgets_is_waited_out(when):
+def test_the_lease_of_a_gateway_that_a_recovery_forgets_is_waited_out(when):
     world, copy = loaded(ON_H1, "h1", "g1 g2")
     world["g2"].up = False
     world.restore(copy)
     world.run(5)
-    began = world.now
     if when == "in the halt":
         world.ask(op.Forget("gateway", "g2"))
     assert world.recover(gateways=("g1",) if when == "by its list" else None) == op.Done()
     if when == "afterwards":
         world.ask(op.Forget("gateway", "g2"))
-    assert isinstance(world.load(plan("b", {"east": "h1"})), op.Settled)
-    assert world.now - began >= MEMO_S
+    for hours in 24, 1:
+        assert "needs word from gateway g2" in why(world.load(new := plan("b", {"east": "h1"})))
+        pass_hours(world, hours)
+    assert isinstance(world.load(new), op.Settled)
 
 
 def test_the_operator_may_name_other_nodes_than_the_roster():
