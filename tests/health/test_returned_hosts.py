@@ -189,7 +189,7 @@ def test_a_host_whose_place_a_returned_one_took_is_a_spare_after_keep_hosts(load
 
 BETWEEN = {
     "rollback": roll_back,
-    "lost journal": lambda world: (world.lose_journal(), world.recover()),
+    "lost journal": lambda world: (world.restore_latest(), world.recover()),
     "failed load": lambda world: fail_a_load(world, "h1 h8", "overlap"),
     "undone load": lambda world: fail_a_load(world, "h1 h8", "swap"),
     "--keep-hosts": load_on_todays_hosts,

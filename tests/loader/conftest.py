@@ -19,7 +19,7 @@ def lose(request):
 
     def twice(world, copy):
         world.lose_journal()
-        world.recover()
+        world.recover_anyhow()
         world.run(3)
         world.lose_journal()
 

@@ -239,7 +239,7 @@ def test_a_failed_amendment_is_undone_though_the_journal_was_lost_in_its_swap(dr
     world["g1"].busy = draining
     world.ask(op.Amend(plan("a", {"west": "h1 h2"}, strategy="swap"), PIN))
     world.run(3)
-    world.lose_journal()
+    world.restore_latest()
     world.recover()
     world.run(1)
     world["g1"].busy = False
@@ -262,7 +262,7 @@ def test_a_failed_amendment_is_undone_beside_a_kept_ring_that_takes_no_request(n
     world.run(3)
     assert ("a", "h1") not in serving(world)
     if journal == "lost":
-        world.lose_journal()
+        world.restore_latest()
         world.recover()
     world.run(1)
     world["h2"].crashing_models.add("a")
@@ -283,7 +283,7 @@ def test_a_lost_journal_undoes_no_amendment_whose_ring_starts_after_all():
     world["h2"].slow_starts.add("a")
     world.ask(op.Amend(plan("a", {"west": "h1 h2"}, strategy="swap"), PIN))
     world.run(3)
-    world.lose_journal()
+    world.restore_latest()
     world.recover()
     world.run(20)
     world["h2"].slow_starts.clear()

@@ -154,7 +154,7 @@ def test_weights_that_outlive_a_failed_rollback_serve_on_and_cannot_be_amended()
 def test_rejected_weights_are_not_restored_after_a_lost_journal():
     world = rejected_in_a_swap()
     world.run(3)
-    world.lose_journal()
+    world.restore_latest()
     world.recover()
     world.run(1)
     world["h2"].crashing_models.add("b")
@@ -170,7 +170,7 @@ def test_rejected_weights_are_not_restored_after_another_failed_load(fault, jour
     world["h2"].slow_starts.clear()
     world.run(3)
     if journal == "lost":
-        world.lose_journal()
+        world.restore_latest()
         world.recover()
     getattr(world["h1"], fault).add("c")
     assert "failed" in why(world.load(plan("c", EAST, strategy="swap")))

@@ -155,7 +155,7 @@ def test_a_host_that_is_off_can_be_drained_after_a_lost_journal(host):
     world.load(plan("a", EAST, standby="h3"))
     world[host].up = False
     world.lose_journal()
-    world.recover()
+    world.recover_anyhow()
     assert world.ask(op.Drain(hosts=(host,))) == op.Done()
     assert world.ask(op.Undrain(hosts=(host,))) == op.Done()
 

@@ -212,7 +212,7 @@ def test_a_rollback_takes_no_host_that_another_model_has_taken_since(world):
 def test_a_recovery_keeps_each_models_intent(world):
     world.load(named("m", "b", "h1"))
     world.load(named("n", "y", "h2"), share=0.1)
-    world.lose_journal()
+    world.restore_latest()
     world.recover()
     assert names(world) == ("m", "n")
     assert "name a generation" in why(roll_back(world, model="m"))

@@ -63,12 +63,16 @@ def test_a_new_machine_silences_nothing_though_the_journal_has_no_address_for_it
     world = World("h1 h2" if when == "forgotten" else "h1 h2 h3", "g1 g2")
     world.load(ON_H1)
     world.set_up(False, "h1", "g2")
-    world.restart() if when == "forgotten" else world.lose_journal()
+    world.holders_away = when == "forgotten"
+    world.restart() if when == "forgotten" else world.restore_latest()
     world.run(6)
     if when != "halt":
         assert (
             world.ask(Forget("agent", name)) if when == "forgotten" else world.recover()
         ) == Done()
+    if world.holders_away:
+        world.holders_away = False
+        world.restart()
     world.run(1)
     world.nodes[name] = Node(world[name].role, name, incarnation=2, port=2)
     world.run(1)

@@ -1,7 +1,6 @@
 """A swap or a failover is a chain of reviews, so none of them may wait for a timer."""
 
 import asyncio
-from contextlib import closing
 from unittest.mock import Mock
 
 import pytest
@@ -12,7 +11,6 @@ from ringserve.loader.state import State
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Join
 from ringserve.system import clock
-from ringserve.system.sql_worker import Worker
 
 PATIENCE_S = 30
 
@@ -21,14 +19,16 @@ class EnoughError(Exception):
     pass
 
 
-def test_a_commit_and_a_nodes_news_each_bring_a_review_without_a_tick(tmp_path, monkeypatch):
+def test_a_commit_and_a_nodes_news_each_bring_a_review_without_a_tick(monkeypatch):
     monkeypatch.setattr(shell, "TICK_S", 3600)
+    monkeypatch.setattr(shell, "head_memo", Mock())
     commits = []
 
-    def commit(commit):
+    async def save(commit):
         commits.append(commit)
         if any(isinstance(entry.record, records.NodeJoined) for entry in commit.entries):
             raise EnoughError
+        return len(commits)
 
     async def join_once_all_is_quiet(leadership):
         while len(commits) < 2 or leadership.core._committing:
@@ -40,15 +40,15 @@ def test_a_commit_and_a_nodes_news_each_bring_a_review_without_a_tick(tmp_path, 
         socket = Mock(getpeername=lambda: ("127.0.0.1", 2))
         await leadership.converse(Mock(peer=peer, socket=socket, receive=lambda _: said.get()))
 
-    async def lead(worker):
-        core = Loader("l", SIGNER, 1, State(), clock.now(), 0)
-        leadership = shell.Leadership(core, 1, tmp_path)
-        store = Mock(commit=commit, weakness=str, disk_problem=str)
+    async def lead():
+        core = Loader("l", SIGNER, State(), 0, clock.now(), 0)
+        store = Mock(problems=list, holders=tuple)
+        leadership = shell.Leadership(core, store, Mock(save=save), None)
         joining = asyncio.create_task(join_once_all_is_quiet(leadership))
         try:
-            await asyncio.wait_for(leadership.run(store, worker), PATIENCE_S)
+            await asyncio.wait_for(leadership.run(), PATIENCE_S)
         finally:
             joining.cancel()
 
-    with closing(Worker(lambda: None)) as worker, pytest.raises(EnoughError):
-        asyncio.run(lead(worker))
+    with pytest.raises(EnoughError):
+        asyncio.run(lead())

@@ -66,11 +66,9 @@ def disturb(random, world, copies):
             node.known = node.mark = node.link = None
             node.incarnation += 1
         case 6:
-            copies.append((world.term, list(world.disk)))
+            copies.append(world.backup())
         case 7 if copies and random.random() < 0.5:
-            term, disk = random.choice(copies)
-            world.term, world.disk = term, list(disk)
-            world.restart()
+            world.put_back(random.choice(copies))
         case 8 if random.random() < 0.2:
             world.lose_journal()
         case 7 | 8 if world.core.state.halted:
@@ -101,7 +99,11 @@ def test_a_last_load_converges_and_every_request_is_answered(seed):
         world.ask(op.Undrain(hosts=(host,)))
     last = any_plan(random)
     given_up = set(world.core.state.given_up)
+    in_use = {host for *_, host in world.placed()}
     settled = world.load(last, force=True)
+    # A standby that ran an old stage is checked only once that has gone.
+    if settled.notes in [(f"standby {host} has not verified the weights yet",) for host in in_use]:
+        settled = world.ask(op.Wait(settled.generation))
     assert settled == op.Settled(world.core.state.highest_generation)
     world.run(1)
     saved = world.core.state.live[settled.generation].load.plan

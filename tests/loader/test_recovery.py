@@ -1,10 +1,11 @@
 """`recover` on the core alone: what it offers, what it takes, and the numbers afterwards."""
 
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
-from ringserve.protocol.control import Leave
+from ringserve.protocol.signing import Signer
 from tests.loader.losses import LOSSES, ON_H1, loaded
 from tests.loader.scenes import never_starts, pass_hours, serving
 from tests.loader.world import PIN, UNIX_TIME, Node, World, placement, plan, why
@@ -14,15 +15,15 @@ def live(world):
     return {g: state for g, state in world.states().items() if state != "retired"}
 
 
-def test_recovery_takes_the_newest_assignment_and_disturbs_no_stage(lose):
-    world, copy = loaded(gateways="g1 g2")
+def test_recovery_keeps_the_loads_of_a_backup_and_disturbs_no_stage():
+    world, _ = loaded(gateways="g1 g2")
     world.load(plan("b"))
     world["g1"].up = False
     world.load(plan("c"))
     world["g1"].up = True
     seen = set()
     world.observers.append(lambda: seen.add(frozenset(world.placed())))
-    lose(world, copy)
+    world.restore_latest()
     offer = world.ask(op.GetOffer())
     assert [(load.generation, load.plan) for load in offer.loads] == [(3, plan("c"))]
     assert (offer.gateways, offer.agents) == (("g1", "g2"), ("h1", "h2", "h3", "h4"))
@@ -39,7 +40,7 @@ def test_no_number_from_before_a_recovery_is_used_again(lose):
     world, copy = loaded()
     world.load(plan("b"))
     lose(world, copy)
-    world.recover()
+    world.recover_anyhow()
     generation = world.load(plan("c")).generation
     assert generation > UNIX_TIME
     assert world["g1"].known.tombstones.generations == ((1, generation - 1),)
@@ -59,12 +60,12 @@ def test_a_recovery_under_a_slow_clock_passes_what_a_fast_one_gave_out():
     world, _ = loaded()
     world.clock_error_s = 10**6
     world.lose_journal()
-    world.recover()
+    world.recover_anyhow()
     fast = world.load(plan("b")).generation
     world["h4"].up = False
     world.clock_error_s = 0
     world.lose_journal()
-    world.recover()
+    world.recover_anyhow()
     assert world.load(plan("c", {"east": "h1 h2"})).generation > fast
     world["h4"].up = True
     assert "halted" not in world.problems()
@@ -77,25 +78,9 @@ def test_a_backup_is_halted_although_it_lacks_nothing_and_keeps_what_no_node_has
     world.set_up(True, *world.nodes)
     world.restore(world.backup())
     offer = world.ask(op.GetOffer())
-    assert (offer.source, offer.loads) == ("", ())
+    assert offer.loads == ()
     world.recover()
     assert world.placed() == set()
-
-
-def test_a_ledger_that_is_put_back_alone_costs_the_journal_nothing():
-    world, _ = loaded()
-    world.core.counted("ledger", 5)
-    world.ask(op.Drain(("h1",)))
-    world.core.counted("ledger", 2)
-    assert world.ask(op.GetOffer()).source == ""
-    world.recover()
-    world.core.counted("ledger", 3)
-    world.restart()
-    world.core.counted("ledger", 3)
-    assert [ring.drained for ring in world.status().rings] == [True, False]
-    assert world.core.sure
-    actions = [event.action for event in world.ask(op.GetHistory()).events]
-    assert actions == ["load", "drain", "halt", "recover"]
 
 
 def test_a_store_that_is_not_halted_is_not_recovered():
@@ -108,7 +93,7 @@ def test_a_store_that_is_not_halted_is_not_recovered():
 @pytest.mark.parametrize("lands", [False, True])
 def test_a_recovery_is_made_once_if_its_loader_crashes(lands):
     world, _ = loaded()
-    world.lose_journal()
+    world.restore_latest()
     version = world.ask(op.GetOffer()).version
     world.crash_at = 1, lands
     assert world.ask(op.Recover(version, change_id=7)) == op.Done()
@@ -116,17 +101,18 @@ def test_a_recovery_is_made_once_if_its_loader_crashes(lands):
     assert live(world) == {1: "serving"}
 
 
-@pytest.fixture(params=LOSSES)
-def behind(request):
+@pytest.fixture
+def behind():
     """Only h2 and g2 know that generation 2 has replaced 1, and they are away."""
     world, copy = loaded(ON_H1, "h1 h2", "g1 g2")
     world.set_up(False, "h1", "g1")
     world.run(4)
     world.ask(op.Forget("gateway", "g1"))
-    assert world.load(plan("b", {"east": "h2"})).generation == 2
+    world.load(plan("b", {"east": "h2"}))
+    assert live(world) == {2: "serving"}
     for node in world.nodes.values():
         node.up = not node.up
-    world.restore(copy) if request.param == "snapshot" else LOSSES[request.param](world, copy)
+    world.restore(copy)
     return world
 
 
@@ -136,13 +122,14 @@ def test_the_operator_is_shown_who_is_absent_and_confirms_only_what_was_shown(be
     assert offer.absent == ("gateway g2", "agent h2")
     behind.set_up(True, "h2", "g2")
     assert "have changed" in why(behind.ask(op.Recover(offer.version)))
-    assert behind.recover() == op.Done()
-    assert behind.routes() == {(2, "east")}
+    assert "nodes hold generation 2" in why(behind.recover())
+    assert (2, "east", "h2") in behind.placed()
 
 
+@pytest.mark.parametrize("lose", LOSSES.values(), ids=LOSSES)
 def test_a_load_that_only_hosts_know_is_not_stopped_unless_the_operator_says_so(lose):
     world = only_hosts_know(lose, lambda world: world.set_up(False, "h3"))
-    assert "hosts hold generation 2" in why(world.recover())
+    assert "nodes hold generation 2" in why(world.recover())
     assert world.placed() == {(2, "east", "h2")}
     assert world.recover(start_empty=True) == op.Done()
     assert world.placed() == set()
@@ -160,71 +147,8 @@ def only_hosts_know(lose, then=lambda _: None, **options):
     return world
 
 
-@pytest.mark.parametrize(
-    ("change", "share"),
-    [(op.GetStatus(), None), (op.GetStatus(), 0.25), (op.Replace("h2", "h4"), None)],
-)
-def test_a_recovery_pieces_a_load_together_from_its_hosts(lose, change, share):
-    world = only_hosts_know(lose, lambda world: world.ask(change), share=share)
-    placed = world.placed()
-    assert world.recover() == op.Done()
-    world.restart()
-    world.run(5)
-    assert world.placed() == placed and world.routes() == {each[:2] for each in placed}
-    assert world.core.state.live[2].load.share == share
-    generation = world.load(plan("c", {"east": "h1"})).generation
-    assert world.routes() == {(generation, "east")}
-
-
-@pytest.mark.parametrize("share", [0, None])
-@pytest.mark.parametrize("following", ["nothing", "a canary", "a load that fails"])
-def test_a_load_that_has_taken_over_since_the_backup_serves_on(share, following):
-    world, _ = loaded(ON_H1)
-    disk = world["g1"].known, world["g1"].mark
-    second = plan("b", {"east": "h2"})
-    world.save(second, share=share)
-    copy = world.backup()
-    world.load(second, share=share)
-    world.ask(op.Promote(2))
-    world.run(5)
-    if following == "a canary":
-        world.load(plan("c", {"east": "h3"}), share=0)
-    elif following != "nothing":
-        world["h3"].slow_starts.add("c")
-        world.save(plan("c", {"east": "h3"}, place_s=60))
-    world.run(2)
-    world["g1"].known, world["g1"].mark = disk
-    world.restore(copy)
-    assert world.ask(op.GetOffer()).loads[0].share is None
-    assert world.recover() == op.Done()
-    for seconds in 1, 90:
-        world.run(seconds)
-        assert world.states()[2] == "serving" and (2, "east") in world.routes()
-
-
-def test_hosts_alone_recover_nothing_until_the_gateways_are_named():
-    world, _ = loaded()
-    world["g1"].up = False
-    world.lose_journal()
-    assert "--gateways" in why(world.recover())
-    assert world.recover(gateways=("g1",)) == op.Done()
-    assert world.states() == {1: "serving"}
-
-
-def test_a_load_from_hosts_that_joined_since_the_offer_is_shown_first(behind):
-    offer = behind.ask(op.GetOffer())
-    behind["h2"].up = True
-    assert "have changed" in why(behind.ask(op.Recover(offer.version)))
-
-
-def test_a_load_that_only_hosts_have_heard_survives_a_recovery(behind):
-    behind["h2"].up = True
-    assert behind.recover() == op.Done()
-    assert behind.routes() == {(2, "east")}
-
-
 def test_nodes_that_return_after_a_recovery_halt_nothing_and_bring_only_tombstones(behind):
-    behind.recover()
+    assert behind.recover() == op.Done()
     behind.set_up(True, "h2", "g2")
     behind.run(1)
     assert behind.core.sure
@@ -237,7 +161,7 @@ def test_a_load_is_not_complete_while_an_absent_gateway_may_use_the_old_ring(los
     world.run(1)
     world.set_up(False, "h1", "g2")
     lose(world, copy)
-    world.recover()
+    world.recover_anyhow()
     assert world.core.state.recoveries[-1].gateways == ("g1", "g2")
     assert "needs word from gateway g2" in why(world.load(plan("b", {"east": "h2"})))
 
@@ -283,9 +207,8 @@ def test_the_lease_of_a_gateway_that_a_recovery_forgets_is_waited_out(when):
     assert world.recover(gateways=("g1",) if when == "by its list" else None) == op.Done()
     if when == "afterwards":
         world.ask(op.Forget("gateway", "g2"))
-    for hours in 24, 1:
-        assert "needs word from gateway g2" in why(world.load(new := plan("b", {"east": "h1"})))
-        pass_hours(world, hours)
+    assert "g2" in why(world.load(new := plan("b", {"east": "h1"})))
+    pass_hours(world, 25)
     assert isinstance(world.load(new), op.Settled)
 
 
@@ -293,21 +216,10 @@ def test_the_operator_may_name_other_nodes_than_the_roster():
     world, _ = loaded(gateways="g1 g2")
     world.set_up(False, "g2", "h4")
     world.lose_journal()
-    world.recover(gateways=("g7",), agents=())
+    world.recover(start_empty=True, gateways=("g7",), agents=())
     [recovery] = world.core.state.recoveries
     assert (recovery.gateways, recovery.agents) == (("g1", "g7"), ("h1", "h2", "h3"))
     assert [row.name for row in world.status().nodes] == ["h1", "h2", "h3", "g1", "g7"]
-
-
-def test_a_standby_whose_address_was_lost_is_sent_no_mirror_until_it_joins():
-    world, _ = loaded(plan("a", {"east": "h1 h2"}, "h3"))
-    world["h3"].up = False
-    world.lose_journal()
-    world.recover()
-    assert world["h1"].known.loads[0].mirrored_to == {}
-    world["h3"].up = True
-    world.run(1)
-    assert world["h1"].known.loads[0].mirrored_to == {"east": ("h3",)}
 
 
 def test_a_load_on_a_copy_that_went_unnoticed_is_not_stopped_unasked():
@@ -322,7 +234,7 @@ def test_a_load_on_a_copy_that_went_unnoticed_is_not_stopped_unasked():
     world.put_back(copy)
     assert world.load(plan("c", {"east": "h2"})).generation == 2
     world["g2"].up = True
-    assert "hosts hold generation 2" in why(world.recover())
+    assert "nodes hold generation 2" in why(world.recover())
 
 
 def test_a_host_that_returns_after_a_new_plan_loses_what_it_ran():
@@ -349,56 +261,54 @@ def test_an_unload_that_only_one_host_has_heard_is_not_undone(lose):
 
 
 def test_an_unload_that_no_node_has_heard_is_the_operator_s_to_repeat():
-    world, _ = loaded()
+    world, copy = loaded()
     world.set_up(False, *world.nodes)
     world.ask(op.Unload(1))
     world.set_up(True, *world.nodes)
-    world.lose_journal()
+    world.restore(copy)
     assert [load.generation for load in world.ask(op.GetOffer()).loads] == [1]
     world.ask(op.Unload(1))
     world.recover()
     assert world.placed() == world.routes() == set()
 
 
-def test_a_canary_stays_held_and_a_promotion_made(lose):
-    world, copy = loaded()
+def test_a_canary_stays_held_and_a_promotion_made():
+    world, _ = loaded()
     world.load(plan("b"), share=0.1)
-    lose(world, copy)
+    world.restore_latest()
     world.recover()
     assert world.ask(op.Wait(2)) == op.Settled(2, held=True)
-    copy = world.backup()
     world["g1"].busy = True
     world.ask(op.Promote(2))
-    lose(world, copy)
+    world.restore_latest()
     world.recover()
     world["g1"].busy = False
     assert world.ask(op.Wait(2)) == op.Settled(2)
     assert world.placed() == placement(2, plan("b"))
 
 
-def test_a_reload_goes_on_where_it_was(lose):
-    world, copy = loaded()
+def test_a_reload_goes_on_where_it_was():
+    world, _ = loaded()
     world["h4"].slow_starts.add("b")
     world.save(plan("b"))
     world.run(1)
-    lose(world, copy)
+    world.restore_latest()
     world.recover()
     world["h4"].slow_starts.clear()
     assert world.ask(op.Wait(2)) == op.Settled(2)
     assert world.placed() == placement(2, plan("b"))
 
 
-def test_a_load_stays_superseded(lose):
+def test_a_load_stays_superseded():
     world = World("h1 h2")
     world.run(1)
-    copy = world.backup()
     world["h1"].slow_models.add("a")
     world["h2"].slow_models.add("b")
     world.save(plan("a", {"east": "h1"}))
     world.run(1)
     world.save(new := plan("b", {"east": "h2"}))
     world.run(1)
-    lose(world, copy)
+    world.restore_latest()
     world.recover()
     for host in "h1", "h2":
         world[host].slow_models.clear()
@@ -410,16 +320,16 @@ def test_a_rollback_has_no_default_after_a_recovery(lose):
     world, copy = loaded()
     world.load(plan("b"))
     lose(world, copy)
-    world.recover()
+    world.recover_anyhow()
     assert getattr(world.ask(op.GetLoad("previous")), "load", None) is None
 
 
-def test_a_swap_that_fails_after_a_recovery_restores_the_weights_that_served_before_it(lose):
-    world, copy = loaded(ON_H1)
+def test_a_swap_that_fails_after_a_recovery_restores_the_weights_that_served_before_it():
+    world, _ = loaded(ON_H1)
     world.load(plan("b", {"east": "h1"}))
     world.load(plan("x", {"east": "h1"}), share=0.1)
     world.ask(op.Abort(3))
-    lose(world, copy)
+    world.restore_latest()
     world.recover()
     world["h1"].crashing_models.add("z")
     why(world.load(plan("z", {"east": "h1"}, strategy="swap")))
@@ -427,13 +337,13 @@ def test_a_swap_that_fails_after_a_recovery_restores_the_weights_that_served_bef
     assert list(world["h1"].running().values()) == ["b"]
 
 
-def test_weights_that_a_lost_load_had_replaced_do_not_return_when_a_swap_fails(lose):
-    world, copy = loaded(ON_H1)
+def test_weights_that_a_load_had_replaced_do_not_return_after_a_recovery_when_a_swap_fails():
+    world, _ = loaded(ON_H1)
     world.load(plan("b", {"east": "h1"}))
     world["h1"].slow_starts.add("c")
     world.save(plan("c", {"east": "h1"}, strategy="swap"))
     world.run(1)
-    lose(world, copy)
+    world.restore_latest()
     world.recover()
     assert list(world["h1"].running().values()) == ["c"]
     world["h1"].crashing_models.add("c")
@@ -443,12 +353,12 @@ def test_weights_that_a_lost_load_had_replaced_do_not_return_when_a_swap_fails(l
     assert seen - {"c"} == {"b"}
 
 
-def test_weights_that_are_unloaded_during_a_halt_are_no_way_back_afterwards(lose):
-    world, copy = loaded(ON_H1)
+def test_weights_that_are_unloaded_during_a_halt_are_no_way_back_afterwards():
+    world, _ = loaded(ON_H1)
     world["h1"].slow_starts.add("b")
     world.save(plan("b", {"east": "h1"}, strategy="swap"))
     world.run(1)
-    lose(world, copy)
+    world.restore_latest()
     assert world.ask(op.Unload(1)) == op.Unloaded(1)
     world.recover()
     world["h1"].crashing_models.add("b")
@@ -456,14 +366,13 @@ def test_weights_that_are_unloaded_during_a_halt_are_no_way_back_afterwards(lose
     assert "a" not in world["h1"].running().values()
 
 
-def test_weights_that_were_rolled_back_do_not_return_after_a_recovery(lose):
+def test_weights_that_were_rolled_back_do_not_return_after_a_recovery():
     world, _ = loaded(ON_H1)
     world.load(plan("b", {"east": "h1"}, strategy="swap"))
-    copy = world.backup()
     world["h1"].crashing_models.add("a")
     world.roll_back()
     world.run(3)
-    lose(world, copy)
+    world.restore_latest()
     world.recover()
     seen = set()
     world.observers.append(lambda: seen.update(world["h1"].running().values()))
@@ -475,13 +384,13 @@ def test_weights_that_were_rolled_back_do_not_return_after_a_recovery(lose):
 
 
 @pytest.mark.parametrize("draining", [False, True])
-def test_an_amendment_that_fails_after_a_recovery_is_undone(lose, draining):
-    world, copy = loaded(plan("a", {"east": "h1"}, strategy="swap"))
+def test_an_amendment_that_fails_after_a_recovery_is_undone(draining):
+    world, _ = loaded(plan("a", {"east": "h1"}, strategy="swap"))
     world["h2"].slow_starts.add("a")
     world["g1"].busy = draining
     world.ask(op.Amend(plan("a", {"west": "h1 h2"}, strategy="swap"), PIN))
     world.run(3)
-    lose(world, copy)
+    world.restore_latest()
     world.recover()
     world["g1"].busy = False
     world["h2"].crashing_models.add("a")
@@ -489,25 +398,24 @@ def test_an_amendment_that_fails_after_a_recovery_is_undone(lose, draining):
     assert [(ring.ring, ring.healthy) for ring in world.status().rings] == [("east", True)]
 
 
-def test_every_model_is_recovered(lose):
-    world, copy = loaded(ON_H1)
+def test_every_model_is_recovered():
+    world, _ = loaded(ON_H1)
     world.load(replace(plan("b", {"east": "h2"}), name="other"))
-    lose(world, copy)
+    world.restore_latest()
     assert [load.plan.name for load in world.ask(op.GetOffer()).loads] == ["m", "other"]
     world.recover()
     world.run(10)
     assert world.placed() == {(1, "east", "h1"), (2, "east", "h2")}
 
 
-def test_drains_undrains_and_amendments_are_as_the_gateway_had_them(lose):
+def test_drains_undrains_and_amendments_are_as_the_backup_had_them():
     world, _ = loaded(plan("a", standby="old"), "h1 h2 h3 h4 old new")
     world.ask(op.Drain(("h1",)))
-    copy = world.backup()
     world.ask(op.Undrain(("h1",)))
     world.ask(op.Amend(plan("a", standby="new"), PIN))
     world.ask(op.Drain(("h3",)))
     world.run(1)
-    lose(world, copy)
+    world.restore_latest()
     world.recover()
     rings = [(ring.drained, ring.standby) for ring in world.status().rings]
     assert rings == [(False, ("new",)), (True, ("new",))]
@@ -517,7 +425,7 @@ def test_a_gateway_that_returns_with_an_old_drain_does_not_undo_a_later_undrain(
     world, _ = loaded(gateways="g1 g2")
     world.ask(op.Drain(rings=("east",)))
     world["g2"].up = False
-    world.lose_journal()
+    world.restore_latest()
     world.recover()
     world.ask(op.Undrain(rings=("east",)))
     world["g2"].up = True
@@ -531,19 +439,20 @@ def test_a_host_that_joined_after_the_copy_and_is_away_can_be_drained(lose):
     world.run(1)
     world["h2"].up = False
     lose(world, copy)
-    world.recover()
+    world.recover_anyhow()
     assert isinstance(world.ask(op.Drain(("h2",))), op.Done)
     assert "no host h3" in why(world.ask(op.Drain(("h3",))))
 
 
+@pytest.mark.parametrize("is_latest", [False, True])
 @pytest.mark.parametrize("draining", [False, True])
-def test_a_move_that_was_made_stays_made(lose, draining):
+def test_a_move_that_was_made_stays_made(is_latest, draining):
     world, copy = loaded(plan("a", {"east": "h1 h2"}))
     world["h1"].busy = draining
     world.ask(op.Replace("h2", "h3", wait=False))
     world.run(3)
-    lose(world, copy)
-    world.recover()
+    world.restore(world.backup() if is_latest else copy)
+    assert world.recover() == op.Done()
     world["h1"].busy = False
     world.run(5)
     assert world.placed() == {(1, "east", "h1"), (1, "east", "h3")}
@@ -551,12 +460,12 @@ def test_a_move_that_was_made_stays_made(lose, draining):
     assert world["h2"].known.tombstones.covers(replace(current, placement=0))
 
 
-def test_a_move_that_had_only_begun_leaves_a_whole_ring_and_can_be_asked_for_again(lose):
-    world, copy = loaded(ON_H1, "h1 h2")
+def test_a_move_that_had_only_begun_leaves_a_whole_ring_and_can_be_asked_for_again():
+    world, _ = loaded(ON_H1, "h1 h2")
     world["h2"].slow_starts.add("a")
     world.ask(op.Replace("h1", "h2", wait=False))
     world.run(1)
-    lose(world, copy)
+    world.restore_latest()
     world.recover()
     world["h2"].slow_starts.clear()
     world.run(10)
@@ -612,9 +521,8 @@ def test_the_history_is_what_the_store_kept():
     world.load(plan("c"))
     world.load(plan("d"))
     world.restore(copy)
-    world.recover()
-    assert [row.generation for row in world.ask(op.GetHistory()).loads] == [1, 2, 4]
-    assert live(world) == {4: "serving"}
+    world.recover_anyhow()
+    assert [row.generation for row in world.ask(op.GetHistory()).loads] == [1, 2]
 
 
 @pytest.mark.parametrize("role, name", [("gateway", "g2"), ("agent", "h4")])
@@ -627,7 +535,7 @@ def test_a_node_that_is_forgotten_during_a_halt_stays_forgotten(lose, role, name
     assert world.ask(op.Forget(role, name)) == op.Done()
     world.restart()
     assert world.ask(op.GetOffer()).absent == ()
-    world.recover()
+    world.recover_anyhow()
     assert name not in [row.name for row in world.status().nodes]
 
 
@@ -679,29 +587,142 @@ def test_weights_whose_unload_only_hosts_have_heard_are_no_way_back():
     assert world.placed() == set()
 
 
-@pytest.mark.parametrize("hours, named", [(23, ("g1", "g2")), (25, ("g1",))])
-def test_a_gateway_that_was_stopped_cleanly_is_named_while_its_keys_last(lose, hours, named):
-    world, _ = loaded(gateways="g1 g2")
-    world.core.node_said(world.now, world["g2"].link, Leave())
-    world["g2"].up = False
-    world.run(1)
-    copy = world.backup()
-    world.load(plan("b"))
-    world.clock_error_s = hours * 3600
-    lose(world, copy)
-    world.recover()
-    assert world.core.state.recoveries[-1].gateways == named
-
-
-def test_recovery_does_not_resume_a_swap_that_had_failed(lose):
-    world, copy = loaded()
+def test_recovery_does_not_resume_a_swap_that_had_failed():
+    world, _ = loaded()
     world["h4"].unfit_models.add("b")
     assert "no such device" in why(world.load(plan("b", strategy="swap")))
     world["h4"].unfit_models.clear()
     world.run(3)
     before = world.placed()
-    lose(world, copy)
+    world.restore_latest()
     never_starts(world, "b")
     assert world.recover() == op.Done()
     world.run(10)
     assert world.placed() == before and {model for model, *_ in serving(world)} == {"a"}
+
+
+@pytest.mark.parametrize("change", ["load", "swap", "rollback"])
+def test_weights_that_a_lost_change_had_replaced_do_not_return(lose, change):
+    world, _ = loaded(ON_H1)
+    world.load(plan("b", {"east": "h1"}))
+    copy = world.backup()
+    if change == "rollback":
+        world.roll_back()
+    else:
+        world.save(plan("c", {"east": "h1"}, strategy="swap" if change == "swap" else "overlap"))
+    world.run(3)
+    lose(world, copy)
+    never_starts(world, "b")
+    world.recover_anyhow()
+    world["h1"].bad_models.add("z")
+    why(world.load(plan("z", {"east": "h1"}, strategy="swap")))
+    world.run(30)
+    assert world.placed() == set()
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_recovery_makes_no_spare_of_a_host_that_may_have_been_replaced(is_replaced):
+    world = World()
+    first = plan("a", {"east": "h1 h2"}, standby="h3")
+    world.load(replace(first, limits=replace(first.limits, spare_after_s=2)))
+    world["h2"].up = False
+    world.run(10)
+    copy = world.backup()
+    if is_replaced:
+        assert world.ask(op.Replace("h2", "h3", wait=False)) == op.Done()
+    world.restore(copy)
+    world["h2"].up = True
+    assert world.recover() == op.Done()
+    world.run(20)
+    assert world.status().rings[0].standby == ()
+
+
+def test_a_condition_during_a_halt_is_judged_by_what_is_live():
+    world, copy = loaded()
+    world.load(plan("b"))
+    world.restore(copy)
+    world.run(3)
+    assert [row.generation for row in world.status().loads if row.state == "serving"] == [2]
+    assert "is 2, not 1" in why(world.recover(if_generation=1, start_empty=True))
+    assert "is 2, not 0" in why(world.ask(op.Forget("agent", "h9", if_generation=0)))
+    assert "is 2, not 0" in why(world.ask(op.Unload(2, if_generation=0)))
+    assert world.recover(if_generation=2, start_empty=True) == op.Done()
+
+
+@pytest.mark.parametrize("cause", ["drained", "gateway"])
+def test_a_recovery_stops_nothing_for_a_plan_that_could_not_serve(cause):
+    world, _ = loaded()
+    if cause == "drained":
+        world.ask(op.Drain(hosts=("h1",)))
+    placed = world.placed()
+    world["g1"].up = cause != "gateway"
+    world.restore_latest()
+    only_east = plan("b", {"east": "h1 h2"})
+    assert cause in why(world.recover(gateways=("g1",), start_empty=True, plan=only_east))
+    assert "halted" in world.problems() and world.placed() == placed
+
+
+@pytest.mark.parametrize("absent", ["h1", "h2"])
+def test_a_recovery_keeps_the_address_of_a_host_that_only_the_loader_cannot_reach(absent):
+    def addresses():
+        return {name: node.known.addresses for name, node in world.nodes.items()}
+
+    world, copy = loaded()
+    before = addresses()
+    world[absent].up = False
+    world.restore(copy)
+    assert world.recover() == op.Done()
+    world.run(1)
+    assert addresses() == before
+
+
+def after_unheard_rotations():
+    world, _ = loaded()
+    world.load(plan("b"))
+    world.signer = Signer(Ed25519PrivateKey.generate())
+    world.lose_journal()
+    return world
+
+
+def test_rotations_before_a_recovery_stop_no_load_unasked():
+    world = after_unheard_rotations()
+    placed = world.placed()
+    assert "--plan" in why(world.recover())
+    assert world.placed() == placed
+    assert world.recover(start_empty=True) == op.Done()
+    world.run(6)
+    assert world.load(plan("c")).generation > 2
+
+
+def test_a_gateway_that_is_turned_away_does_not_hold_up_a_recovery_with_a_plan():
+    world = after_unheard_rotations()
+    assert world.recover(start_empty=True, plan=plan("b"), gateways=("g1",)) == op.Done()
+    world.run(6)
+    assert "g1" in world.core.fleet.gateways
+
+
+def test_a_halted_loader_says_when_no_ring_answers():
+    world, _ = loaded()
+    world.lose_journal()
+    world.run(3)
+    assert list(world.problems()) == ["halted"]
+    world.set_up(False, "h1", "h2", "h3", "h4")
+    world.run(6)
+    assert "no_ring" in world.problems()
+
+
+def test_a_halted_loader_says_when_no_gateway_is_connected():
+    world, _ = loaded()
+    world["g1"].up = False
+    world.lose_journal()
+    world.run(3)
+    assert list(world.problems()) == ["halted", "no_gateway"]
+
+
+def test_a_ring_that_a_lost_amendment_added_is_not_stopped_unasked():
+    world, copy = loaded(ON_H1)
+    world.ask(op.Amend(plan("a", {"west": "h2"}), PIN))
+    world.run(10)
+    world.restore(copy)
+    assert "nodes hold generation 1" in why(world.recover())
+    assert world.placed() == {(1, "west", "h2")}

@@ -1,16 +1,16 @@
 """A loader believes only what a loader has signed, on the core alone."""
 
+import msgspec
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from ringserve.loader.records import RunsNoted
-from ringserve.loader.store import ENTRY
+from ringserve.loader.records import Entry, RunsNoted
 from ringserve.protocol import credentials, signing
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId, Tombstones
-from ringserve.protocol.operator import Done, Forget, Unload
+from ringserve.protocol.operator import Done, Unload
 from tests.loader.world import World, placement, plan
 
 THIEF = signing.Signer(Ed25519PrivateKey.generate())
@@ -64,7 +64,9 @@ def test_a_false_memory_changes_nothing(world, lie, disguise):
     world["h1"].known, world["h1"].link = DISGUISES[disguise](LIES[lie](world["h1"].known)), None
     world["h1"].incarnation += 1
     world.run(10)
-    records = [ENTRY.decode(entry).record for entry in world.disk[len(written) :]]
+    records = [
+        msgspec.msgpack.decode(entry, type=Entry).record for entry in world.disk[len(written) :]
+    ]
     assert all(isinstance(record, RunsNoted) for record in records), "only the new process is news"
     assert world.term == term
 
@@ -72,7 +74,7 @@ def test_a_false_memory_changes_nothing(world, lie, disguise):
 @pytest.mark.parametrize("journal", ["kept", "lost"])
 def test_a_node_whose_news_is_not_signed_is_named_and_left_as_it_is(world, journal):
     lie = world["h1"].known = LIES["retirement"](world["h1"].known)
-    world.restart() if journal == "kept" else world.lose_journal()
+    world.restart() if journal == "kept" else world.restore_latest()
     problems = {problem.kind: problem.text for problem in world.status().problems}
     assert problems.get("unsigned_news", "").startswith("agent h1 remembers changes")
     if journal == "lost":
@@ -85,24 +87,23 @@ def test_a_node_whose_news_is_not_signed_is_named_and_left_as_it_is(world, journ
 
 
 def test_a_retirement_that_a_node_heard_from_a_peer_reaches_an_old_journal(world):
-    copy, before = (world.term, list(world.disk)), {n: world[n].known for n in world.nodes}
+    copy, before = world.backup(), {n: world[n].known for n in world.nodes}
     world.ask(Unload(1))
     refusal = signing.refusal(world["h2"].known, RingId(1, 0, "east"))
     for name, known in before.items():
         world[name].mark = None
         world[name].known = signing.convinced(known, refusal) if name == "h1" else known
-    world.term, world.disk = copy
-    world.restart()
+    world.put_back(copy)
     assert world.states() == {1: "retired"}
 
 
-def test_a_lost_journal_is_recovered_after_any_number_of_rotations(world, cluster):
+def test_a_backup_is_recovered_after_any_number_of_rotations(world, cluster):
     for _ in range(3):
         world.core.sign_with(rotate(cluster))
         world.run(1)
     world.signer = rotate(cluster)  # No node hears of the last one.
-    world.lose_journal()
-    world.recover()
+    world.restore_latest()
+    assert world.recover() == Done()
     assert world.states() == {1: "serving"}
 
 
@@ -112,8 +113,8 @@ def test_a_standby_that_is_one_step_behind_believes_the_leader(world, cluster):
     credentials.rotate(cluster)
     world.core.sign_with(credentials.signer(cluster))
     world.run(1)
-    world.lose_journal()
-    world.recover()
+    world.restore_latest()
+    assert world.recover() == Done()
     assert world.states() == {1: "serving"}
 
 
@@ -124,6 +125,5 @@ def test_after_two_rotations_a_key_signs_nothing_but_its_old_memories_do_no_harm
     world["h2"].known = stolen.sign(LIES["retirement"](old))
     world.restart()
     assert world.states() == {1: "serving"} and "halted" not in world.problems()
-    world.ask(Forget("agent", "h2"))  # No node has a mark that counts, so all must join.
     world.run(1)
     assert world["h1"].known.term > old.term

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.protocol import state_file
+from ringserve.protocol.control import Seal
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.state_file import StateFile
 from tests.safeguards.rig import RETIRED, RING, assignment
@@ -37,23 +38,24 @@ def test_the_newest_assignment_is_stored_whole_once_the_disk_takes_it(tmp_path, 
 
 
 def test_a_mark_outlives_its_node(tmp_path):
-    state, mark = StateFile(tmp_path, "c"), Mark(5, 6, 7, 8, b"signed")
+    state, mark = StateFile(tmp_path, "c"), Mark(5, 6, b"signed")
 
     async def main():
         state.keep_mark(mark)
         storing = asyncio.create_task(state.store_marks())
-        await asyncio.to_thread(wait_for, (tmp_path / "mark.json").exists, "the file")
+        await asyncio.to_thread(wait_for, (tmp_path / "head.json").exists, "the file")
         storing.cancel()
 
     uvloop.run(main())
     assert StateFile(tmp_path, "c").mark == mark
-    (tmp_path / "mark.json").write_bytes(b"\xff{")
+    (tmp_path / "head.json").write_bytes(b"\xff{")
     assert StateFile(tmp_path, "c").mark is None
 
 
 def large(sequence, seed=0):
     return replace(
-        assignment("h1 h2", RING, sequence=sequence), standing=Random(seed).randbytes(300_000)
+        assignment("h1 h2", RING, sequence=sequence),
+        seal=Seal(Random(seed).randbytes(300_000), b""),
     )
 
 

@@ -8,25 +8,16 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory, Piece
-from ringserve.gateway.requests import Origin
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster, Settings
-from ringserve.protocol.control import Assignment, Bound
+from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import Tombstones
-from ringserve.protocol.keys import after_return, only_refusing
-from ringserve.protocol.operator import Save, Unload
+from ringserve.protocol.operator import Save
 from ringserve.protocol.signing import is_granted
 from tests.cli.clients import answered_by
 from tests.loader.world import PIN, World, plan
-
-OLD_KEY_COUNTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the old key may prove what a store has lost"
-)
-KEY_IS_GONE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="after two rotations a witness's word stops no stage"
-)
 
 
 @pytest.fixture
@@ -42,7 +33,6 @@ def rotated(folder, steps=3):
     return credentials.signer(folder)
 
 
-@OLD_KEY_COUNTS
 @pytest.mark.parametrize("steps", [3, 4])
 def test_after_a_rotation_with_no_loader_a_leaked_key_retires_nothing(folder, steps):
     world = World(signer=(leaked := credentials.signer(folder)))
@@ -62,82 +52,20 @@ def test_after_one_rotation_a_leaked_loader_s_key_halts_nothing(folder):
     world.run(2)
     world.signer, thief = signer, world["h2"]
     thief.known = leaked.sign(replace(thief.known, sequence=2**53))
-    thief.mark = leaked.mark(replace(thief.mark, journal=2**53))
+    thief.mark = leaked.mark(replace(thief.mark, index=2**53))
     world.restart()
     world.run(6)
     assert world.core.sure
 
 
-@OLD_KEY_COUNTS
 def test_after_one_rotation_a_leaked_loader_s_key_misleads_no_recovery(folder):
     world = World(signer=(leaked := credentials.signer(folder)))
     world.load(plan("a"))
     world.signer, thief = rotated(folder), world["h2"]
     thief.known = leaked.sign(replace(thief.known, tombstones=Tombstones(((1, 1),))))
-    world.lose_journal()
+    world.restore_latest()
     world.recover()
     assert world.states() == {1: "serving"}
-
-
-def test_an_old_store_shows_after_a_rotation_that_no_node_has_heard_of(folder):
-    world = World(signer=credentials.signer(folder))
-    world.load(plan("a"))
-    copy = world.term, list(world.disk)
-    world.ask(Unload(1))
-    world.run(1)
-    (world.term, world.disk), world.signer = copy, rotated(folder)
-    world.restart()
-    world.run(10)
-    assert "halted" in world.problems()
-    world.recover()
-    assert "serving" not in world.states().values()
-
-
-@pytest.mark.parametrize("steps", [3, 4, pytest.param(6, marks=KEY_IS_GONE)])
-def test_after_a_rotation_one_witness_keeps_an_old_store_from_undoing_an_unload(folder, steps):
-    world = World("h1 h2", signer=credentials.signer(folder))
-    world.load(plan("a", {"east": "h1 h2"}))
-    copy = world.backup()
-    world.set_up(False, "h1", "h2")
-    world.ask(Unload(1))
-    world.signer = rotated(folder, steps)
-    world.put_back(copy)
-    world.run(6)
-    world.set_up(True, "h1", "h2")
-    world.run(6)
-    assert "halted" in world.problems() and not world.placed()
-
-
-def test_after_a_rotation_a_recovery_follows_a_gateway_that_joined_before_the_halt(folder):
-    world = World("h1 h2", signer=credentials.signer(folder))
-    world.load(plan("a", {"east": "h1 h2"}))
-    copy = world.backup()
-    world.load(plan("b", {"east": "h1 h2"}))
-    world.set_up(False, "h1", "h2")
-    world.signer = rotated(folder)
-    world.put_back(copy)
-    world.run(1)
-    world.set_up(True, "h1", "h2")
-    world.run(1)
-    world.recover()
-    assert world.states().get(2) == "serving"
-
-
-@pytest.mark.parametrize("steps", [3, 5, 6, 10])
-def test_after_a_rotation_a_host_s_copy_of_a_key_still_counts(folder, steps):
-    copy = credentials.signer(folder).copy(Bound(0, bytes(16), bytes(16), 1))
-    (believed,) = rotated(folder, steps).believed_copies([copy])
-    assert believed == (copy if steps == 3 else only_refusing(copy))
-
-
-def test_a_copy_under_a_dropped_key_answers_nothing_and_yields_to_a_sound_one(folder):
-    world = World()
-    world.load(plan("a"))
-    load = world.core.state.live[1].load
-    copy = credentials.signer(folder).copy(Bound(0, bytes(16), 1, bytes(16), 1.8e9, load.load_id))
-    (doubted,) = rotated(folder, 6).believed_copies([copy])
-    assert doubted.generation and not Origin(doubted.load_id, doubted.at).matches(load)
-    assert after_return(doubted, copy) == after_return(copy, doubted) == copy
 
 
 @pytest.mark.parametrize("steps", [3, 4])
@@ -156,37 +84,20 @@ def test_after_one_rotation_a_leaked_loader_s_key_retires_nothing(folder, steps,
     assert world.core.sure and world.states() == {1: "serving"}
 
 
-def test_a_late_witness_with_the_old_key_still_shows_an_old_store(folder):
-    world = World("h1 h2", signer=credentials.signer(folder))
-    world.load(plan("a", {"east": "h1 h2"}))
-    copy = world.backup()
-    world.set_up(False, "h1", "h2")
-    world.ask(Unload(1))
-    world.set_up(True, "h1", "h2")
-    world["g1"].up, world.signer = False, rotated(folder)
-    world.put_back(copy)
-    world.run(6)
-    assert world.core.sure
-    world.restart()
-    world["g1"].up = True
-    world.run(6)
-    assert "halted" in world.problems() and not world.placed()
-
-
-@pytest.mark.parametrize("part", ["journal", "keys", "ledger"])
-def test_marks_that_most_nodes_forge_halt_no_sound_store(part):
-    world = World("h1 h2 h3 h4", "g1")
+@pytest.mark.parametrize("steps", [0, 3])
+@pytest.mark.parametrize("part", ["term", "index"])
+def test_marks_that_most_nodes_forge_halt_no_sound_store(folder, part, steps):
+    world = World("h1 h2 h3 h4", "g1", credentials.signer(folder))
     world.load(plan("a"))
     for name in "h1", "h2", "h3":
         world[name].mark = replace(world[name].mark, **{part: 2**53})
+    world.signer = rotated(folder, steps)
     world.restart()
-    for each in "keys", "ledger":
-        world.core.counted(each, 0)
     world.run(10)
     assert "halted" not in world.problems()
 
 
-def test_the_store_remembers_who_has_no_more_need_of_a_leaked_key(cluster):
+def test_a_leaked_key_retires_nothing_on_a_running_cluster(cluster):
     cluster.up(cluster.plan(ring("east", "h1", 12)), "--spare-hosts", "h2")
     leaked = credentials.signer(folder := Cluster(cluster.folder))
     cluster.kill("loader")

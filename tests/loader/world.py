@@ -209,6 +209,9 @@ class World:
         self.put_back(backup)
         self.core.halt("its log is a backup")
 
+    def restore_latest(self):
+        self.restore(self.backup())
+
     def lose_journal(self):
         self.restore([])
 
@@ -216,6 +219,11 @@ class World:
         """As an operator who confirms what is offered."""
         offer = self.ask(operator.GetOffer())
         return self.ask(operator.Recover(offer.version, **options))
+
+    def recover_anyhow(self):
+        """As an operator who names a plan if the nodes run what the journal lacks."""
+        answer = self.recover(start_empty=bool(self.ask(operator.GetOffer()).later))
+        assert answer == operator.Done()
 
     def hang_up(self, name, *, reset=False):
         """End a node's link from its side, as the end of its process or a reset does."""

@@ -8,11 +8,14 @@ from pathlib import Path
 
 import msgspec
 import pytest
+from msgspec.structs import replace
 
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import Pin
-from ringserve.loader.store import Store
-from ringserve.migrate.journal import Import
+from ringserve.loader import stored
+from ringserve.loader.state import State
+from ringserve.migrate.journal import payloads
+from ringserve.migrate.tables import Tables
 from ringserve.protocol import operator as op
 from ringserve.protocol.state_file import StateFile
 from ringserve.system.errors import RingserveError
@@ -21,18 +24,31 @@ from tests.loader.world import UNIX_TIME, World, plan, why
 WRITTEN = Path(__file__).with_name("written")
 JOURNALS = msgspec.msgpack.decode(lzma.decompress((WRITTEN / "journals.msgpack.xz").read_bytes()))
 """See `write_journals.py`. Each began with loads of a and b, unless it has a second model."""
+RECOVERED = msgspec.msgpack.decode(lzma.decompress((WRITTEN / "format-6.msgpack.xz").read_bytes()))
+"""See `write_format_6.py`."""
 PIN = Pin("stand-in", "1", 12, 8, {}, can_slow=True)
 LOAD_ID = 2**40
 """No old load has it."""
 BOTH = {"east": ("h1", "h2"), "west": ("h3", "h4")}
 
 
+def converted(entries, version=5, term=1):
+    with closing(sqlite3.connect(":memory:")) as database:
+        database.execute("CREATE TABLE leader AS SELECT ? AS format, ? AS term", (version, term))
+        database.execute("CREATE TABLE journal (sequence, entry)")
+        database.executemany("INSERT INTO journal VALUES (?, ?)", enumerate(entries, 1))
+        return converted_from(database)
+
+
+def converted_from(database):
+    return [
+        *map(msgspec.msgpack.encode, stored.decode(payloads(Tables(database), UNIX_TIME + 100)))
+    ]
+
+
 def upgraded(entries):
-    old = Import()
-    for entry in JOURNALS[entries] if isinstance(entries, str) else entries:
-        old.read(entry)
     world = World("h1 h2 h3 h4 h5")
-    world.put_back((1, map(msgspec.msgpack.encode, old.entries(UNIX_TIME + world.now))))
+    world.put_back(converted(JOURNALS[entries] if isinstance(entries, str) else entries))
     return world
 
 
@@ -179,28 +195,13 @@ def test_a_journal_in_the_first_format_with_every_kind_of_record_opens():
     assert [live.row().state for live in state.live.values()] == ["serving"]
 
 
-def cluster_of_0_4_0(folder, last_entry=1_000_000):
-    shutil.copy(WRITTEN / "0.4.0" / "journal.sqlite", folder)
-    with closing(sqlite3.connect(folder / "journal.sqlite")) as database, database:
-        database.execute("DELETE FROM journal WHERE sequence > ?", (last_entry,))
+def test_what_0_4_0_stored_opens_whole_and_can_move(tmp_path):
     world = World("h1 h2 h3 h4 h5")
     for name, node in world.nodes.items():
         node.known = StateFile(WRITTEN / "0.4.0" / name, "c").read()
-    with closing(Store(folder, "c")) as store:
-        term = store.claim(store.lead(), "l")
-    with closing(sqlite3.connect(folder / "journal.sqlite")) as database:
-        world.put_back(
-            (term, [entry for (entry,) in database.execute("SELECT entry FROM journal")])
-        )
-    return world
-
-
-@pytest.mark.parametrize("journal", ["kept", "lost"])
-def test_what_0_4_0_stored_opens_whole_and_can_move(tmp_path, journal):
-    world = cluster_of_0_4_0(tmp_path)
-    if journal == "lost":
-        world.lose_journal()
-        assert world.recover() == op.Done()
+    copy = shutil.copy(WRITTEN / "0.4.0" / "journal.sqlite", tmp_path)
+    with closing(sqlite3.connect(copy)) as database:
+        world.put_back(converted_from(database))
     assert at_rest(world) == {"b": BOTH}
     running = world.ask(op.GetLoad("newest")).load
     assert (running.plan.rings, running.plan.reload.drain_s) == (plan("b").rings, 180)
@@ -209,18 +210,21 @@ def test_what_0_4_0_stored_opens_whole_and_can_move(tmp_path, journal):
     assert world.ask(op.Replace("h2", "h5")) == op.Done()
 
 
-def test_an_old_journal_that_lacks_one_entry_of_what_a_node_has_seen_halts(tmp_path):
-    seen = StateFile(WRITTEN / "0.4.0" / "g1", "c").read().sequence
-    assert "halted" in cluster_of_0_4_0(tmp_path, last_entry=seen - 1).problems()
+@pytest.mark.parametrize("case", RECOVERED)
+def test_a_journal_that_0_10_0_had_recovered_gives_the_same_state_and_serves(case):
+    term, entries, state = RECOVERED[case]
+    world = World("h1 h2 h3 h4 h5", "g1 g2")
+    world.put_back(converted(entries, 6, term))
+    then, now = msgspec.msgpack.decode(state, type=State), world.replayed()
+    assert now == replace(then, sequence=then.sequence + 1, forgiven_term=term)
+    assert set(at_rest(world)) == {"b", "c"} and world.term > term
 
 
-def test_a_damaged_old_entry_is_named_and_nothing_is_changed(tmp_path):
-    shutil.copy(WRITTEN / "0.4.0" / "journal.sqlite", tmp_path)
-    damaged = JOURNALS["canary"][0][:-3]
-    with closing(sqlite3.connect(tmp_path / "journal.sqlite")) as database, database:
-        database.execute("UPDATE journal SET entry = ? WHERE sequence = 5", (damaged,))
-        before = list(database.iterdump())
-    with closing(Store(tmp_path, "c")) as store, pytest.raises(RingserveError, match="entry 5 is"):
-        store.claim(store.lead(), "l")
-    with closing(sqlite3.connect(tmp_path / "journal.sqlite")) as database:
-        assert list(database.iterdump()) == before
+@pytest.mark.parametrize("version", [5, 6])
+def test_a_damaged_old_entry_is_named(version):
+    entries = [*(JOURNALS["canary"] if version == 5 else RECOVERED["backup"][1])]
+    entries[4] = (
+        entries[4][:-3] if version == 5 else entries[4].replace(b"sequence\x05", b"sequence\x04")
+    )
+    with pytest.raises(RingserveError, match="entry 5 of the old journal is damaged"):
+        converted(entries, version)

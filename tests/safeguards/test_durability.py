@@ -4,14 +4,14 @@ import asyncio
 import os
 from contextlib import closing
 from pathlib import Path
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from ringserve.loader.core import Loader
 from ringserve.loader.shell import Leadership
 from ringserve.loader.state import State
-from ringserve.loader.store import DeposedError
+from ringserve.log.errors import DeposedError
 from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.state_file import StateFile
@@ -19,7 +19,6 @@ from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import write_durably
 from ringserve.system.sql import Database, StoreError
-from ringserve.system.sql_worker import Worker
 from tests.faults.scenario import in_background
 from tests.postgres import Postgres, postgres  # noqa: F401
 from tests.safeguards.rig import RING, assignment
@@ -86,10 +85,10 @@ def test_a_commit_that_gave_up_waiting_for_its_replica_has_not_succeeded():
             committing.result()
 
 
-def test_the_loader_is_not_told_of_a_commit_that_the_store_refuses(tmp_path):
-    core = Loader("l", SIGNER, 1, State(), clock.now(), 0)
+def test_the_loader_is_not_told_of_a_commit_that_the_store_refuses():
+    core = Loader("l", SIGNER, State(), 0, clock.now(), 0)
     core.committed = Mock()
-    store = Mock(**{"commit.side_effect": DeposedError("another loader has taken over")})
-    with closing(Worker(lambda: None)) as worker, pytest.raises(DeposedError):
-        asyncio.run(Leadership(core, 1, tmp_path).run(store, worker))
+    saver = AsyncMock(**{"save.side_effect": DeposedError("another loader has taken over")})
+    with pytest.raises(DeposedError):
+        asyncio.run(Leadership(core, Mock(problems=list), saver, None).run())
     assert not core.committed.called

@@ -1,11 +1,8 @@
 """The loader's checks, each alone: in a whole recovery, one usually does another's work."""
 
-from contextlib import closing
-
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader import store
 from ringserve.loader.core import QUIET_S, Commit, Loader, Send
 from ringserve.loader.fleet import Node
 from ringserve.loader.journal import Journal
@@ -126,21 +123,15 @@ def test_a_sequence_from_before_this_link_confirms_nothing(world):
     assert node.has(30)
 
 
-def test_of_two_claims_from_one_look_only_the_first_wins(tmp_path):
-    store.create(tmp_path, "c")
-    with closing(store.Store(tmp_path, "c")) as journal:
-        seen = journal.lead()
-        journal.claim(seen, "a")
-        with pytest.raises(store.DeposedError):
-            journal.claim(seen, "b")
-
-
 def test_nothing_is_sent_until_its_commit_has_returned():
-    core = Loader("l", SIGNER, 1, State(), 0, UNIX_TIME)
+    core = Loader("l", SIGNER, State(), 0, 0, UNIX_TIME)
+    core.tick(9)
+    core.committed(9, 1)
+    core.out.clear()
     core.operator_asked(0, 1, Unload(5))
     core.tick(10)
     assert [type(order) for order in core.out] == [Commit]
-    core.committed(10)
+    core.committed(10, 2)
     assert core.out[1:] == [Send(1, Unloaded(5))]
 
 

@@ -116,6 +116,8 @@ class _Request:
     """Its change is made once. Two open requests could otherwise undo each other for ever."""
     amended: int = 0
     """The generation of an amendment, since another load may come while it waits."""
+    held_reply: LoaderToOperator | None = None
+    """It leaves with the assignments that follow from its change."""
     answered: bool = False
 
 
@@ -416,7 +418,7 @@ class Loader:
         self.fleet.nodes[node.role][node.hello.name] = node
         if key not in self.fleet.heard:
             self._listen_until = max(self._listen_until, now + QUIET_S)
-        self.fleet.heard.add(key)
+        self.fleet.heard.setdefault(key, now)
         # A new machine may take over a name in DNS too, and so have the same address.
         moved = journal.state.roster(node.role).get(node.name) != join.address
         source = journal.state.sources.get(key, "")
@@ -452,7 +454,8 @@ class Loader:
         elif self.listening:
             present = all(self._has_reported(*node) for node in self._expected)
             over = now >= min(self._listen_until, self._listen_limit)
-            self.listening = not (over or (present and self._expected))
+            is_first = not (self._confirmed_term or self._is_alone)  # Its term has yet to begin.
+            self.listening = is_first or not (over or (present and self._expected))
         self._review.begin(now, keep_timers=not stalled, keep_questions=self.listening)
         self._news = False
         if self.listening:
@@ -485,7 +488,7 @@ class Loader:
         journal.unix_time = now + self._unix_offset
         if stalled or self._is_review_due(now):
             self._review_all(now, stalled=stalled)
-        if self.sure and not self.listening:
+        if self.sure and not (self.listening or self._is_saving_a_change):
             self._confirm_nodes(now)
         self._unsnapshotted += len(journal.unsaved)
         snapshot = None
@@ -507,11 +510,14 @@ class Loader:
         moves.advance(review)
         self._reconcile()
         for link, request in self._requests.items():
+            if self._is_saving_a_change and isinstance(request.message, operator.Change):
+                continue  # It must not find a load that has no rings yet.
             reconciled = self.state.sequence
             self._answer(link, request)
             if self.state.sequence != reconciled:
-                self._has_unconfirmed_change |= not isinstance(request.message, _URGENT)
-                self._reconcile()  # Nor may the next request find a load that has no rings yet.
+                self._reconcile()
+        if self._is_saving_a_change:
+            return  # No node hears of an intent that the reconciler has not seen.
         standbys.dismiss_unplanned(review)
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
@@ -553,9 +559,15 @@ class Loader:
                 node.asked_at = None
         self._asking.clear()
 
+    @property
+    def _is_saving_a_change(self) -> bool:
+        """A change has a commit to itself, and is acted on in the review after that."""
+        return self._has_unconfirmed_change and not self._is_alone
+
     def _reconcile(self) -> None:
-        if self._is_alone and self._has_unconfirmed_change:
-            return  # Or a change that may yet be lost could retire what serves.
+        # Safeguard: a change that may yet be lost starts and stops nothing
+        if self._has_unconfirmed_change:
+            return
         self._outlooks = rollout.advance(self._review)
         retirement.end_drains(self._review)
 
@@ -571,10 +583,15 @@ class Loader:
                 self._review.messages.append((node.link, control.Hold(self._signer.notices(news))))
 
     def _answer(self, link: int, request: _Request) -> None:
+        sequence = self.state.sequence
         try:
-            reply = self._carry_out(link, request)
+            reply = request.held_reply or self._carry_out(link, request)
         except RingserveError as error:
             reply = Failure(str(error))
+        if self.state.sequence != sequence and not isinstance(request.message, _URGENT):
+            self._has_unconfirmed_change = True
+            if not isinstance(reply, Progress):
+                request.held_reply, reply = reply, Progress("")
         if isinstance(request.message, operator.Forget) and isinstance(reply, operator.Done):
             self.out.append(Destroyed(request.message.role, request.message.name))
         self._tell(link, request, reply)

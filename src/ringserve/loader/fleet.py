@@ -207,8 +207,8 @@ class Fleet:
         self.nodes: dict[NodeRole, dict[str, Node]] = {"agent": {}, "gateway": {}}
         self.agents = self.nodes["agent"]
         self.gateways = self.nodes["gateway"]
-        self.heard: set[tuple[NodeRole, str]] = set()
-        """Every node that has joined this leader."""
+        self.heard: dict[tuple[NodeRole, str], float] = {}
+        """When each node first joined this leader, in that order."""
         self.caught_up: set[str] = set()
         """Hosts that have obeyed this loader. Others may run what the journal never knew of."""
         self.rivals: dict[tuple[NodeRole, str], float] = {}

@@ -12,9 +12,11 @@ from ringserve.loader import records
 from ringserve.loader.fleet import Fleet, Node
 from ringserve.loader.journal import Journal
 from ringserve.loader.state import State
-from ringserve.protocol.control import Assignment
+from ringserve.protocol.control import Assignment, RingState
+from ringserve.protocol.fence import RingId
 from ringserve.protocol.marks import TERM_STEP, Mark, next_term
 from ringserve.protocol.operator import Event, Problem
+from ringserve.protocol.plan.schema import Ring
 
 
 def lacks(state: State, mark: Mark) -> bool:
@@ -72,12 +74,24 @@ def merge(journal: Journal, known: Assignment) -> None:
         # A tombstone does not say why a load was retired, so the load counts as unloaded.
         if known.tombstones.covers_generation(live.generation):
             journal.intend(live.lineage, intents.unload(state.intent(live), live.generation))
-    theirs = {(m.generation, m.ring, m.placement): m.hosts for m in known.tombstones.moves}
     journal.retire(known.tombstones)
-    for ring in list(state.rings()) if theirs else ():
-        hosts = theirs.get((ring.id.generation, ring.id.ring, ring.id.placement))
-        if hosts and hosts != ring.ring.stage_hosts:  # A lost move had this number too.
-            journal.retire_placements(ring.next_id, ring.ring.stage_hosts)
+    for assigned in known.loads:
+        for theirs in assigned.load.plan.rings:
+            _merge_ring(journal, assigned.load.ring_id(theirs.name), theirs, assigned.states)
+
+
+def _merge_ring(journal: Journal, at: RingId, theirs: Ring, states: dict[str, RingState]) -> None:
+    """A ring's state and placement only rise, so the higher of two views is the newer."""
+    live = journal.state.live.get(at.generation)
+    ring = live.rings.get(at.ring) if live else None
+    if not ring or ring.id.unplaced != at.unplaced or ring.state == RingState.RETIRED:
+        return
+    if at.placement > ring.id.placement:
+        journal.retire_placements(at, theirs.stage_hosts)
+    elif at == ring.id and at.placement and theirs.stage_hosts != ring.ring.stage_hosts:
+        journal.retire_placements(ring.next_id, ring.ring.stage_hosts)  # Two moves had one number.
+    journal.move([ring], min(states[at.ring], RingState.SERVING))
+    journal.move([ring], states[at.ring])
 
 
 def halt(journal: Journal, why: str) -> None:

@@ -49,6 +49,9 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
     # The old stages stop after their drain, and a load that serves does not go back to placing.
     if began and all(ring.state == RingState.SERVING for ring in rings) and not going:
         phase = next(reversed(began))
+    saved_at = review.now - (review.journal.unix_time - live.load.saved_at)
+    if not (began or live.complete or live.was_held) and saved_at >= review.started_at:
+        began[phase] = saved_at  # The first phase includes the load's own commit.
     spent_s = review.now - began.setdefault(phase, review.now)
     done_bytes = total_bytes = 0
     if phase == "fetching":

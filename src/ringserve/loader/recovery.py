@@ -1,7 +1,8 @@
 """What a loader does while it cannot trust its log: `unload`, `forget`, and `recover`.
 
-Recovery keeps the loads of the log that survives, or none, and takes only tombstones from the
-nodes. It moves every number past the Unix time, where no lost commit can have used it.
+Recovery keeps the loads of the log that survives, or none. From the nodes it takes only what
+`marks.merge` always does. It moves every number past the Unix time, where no lost commit can have
+used it.
 """
 
 import zlib
@@ -91,7 +92,7 @@ def repeat(review: Review, event: operator.Event) -> None:
 def known_loads(review: Review, rows: tuple[operator.LoadRow, ...]) -> tuple[operator.LoadRow, ...]:
     """The journal's rows for `status`, and those of the loads that only nodes know."""
     found = {row.generation: row for row in rows}
-    for load in _later(review):
+    for load in [each for each in _later(review) if each.generation not in found]:
         found[load.generation] = operator.LoadRow(
             load.generation, "serving", load.plan.name, load.plan.model, load.share,
             saved_at=load.saved_at, by=load.by, reason=load.reason,
@@ -125,12 +126,17 @@ def guard(review: Review, change: operator.Change, of_generation: int = 0) -> No
 
 
 def _later(review: Review) -> list[Load]:
-    """The live loads that nodes hold, and the journal lacks."""
+    """The loads of which nodes hold a live ring that the journal lacks."""
     state = review.state
-    ids = {live.load.load_id for live in state.live.values()}
+    own = {ring.id.unplaced for ring in state.rings()}
     held = (each.load for node in review.fleet.joined() if node.known for each in node.known.loads)
-    unknown = {load.generation: load for load in held if load.load_id not in ids}
-    return [unknown[n] for n in sorted(unknown) if not state.tombstones.covers_generation(n)]
+    found = {
+        load.generation: load
+        for load in held
+        for ring in map(load.ring_id, (each.name for each in load.plan.rings))
+        if ring.unplaced not in own and not state.tombstones.covers_ring(ring.generation, ring.ring)
+    }
+    return [found[generation] for generation in sorted(found)]
 
 
 def _check_plan(review: Review, plan: Plan, offered: operator.Offer) -> None:
@@ -201,12 +207,12 @@ def check(review: Review, request: operator.Recover) -> operator.Offer:
     if offered.later:
         numbers = listed("generation", list(map(str, offered.later)))
         raise RingserveError(
-            f"nothing was changed, since nodes hold {numbers}, which the journal lacks and a "
-            "recovery would stop: name a plan with --plan, or unload that"
+            f"nothing was changed, since nodes hold {numbers}, with rings that the journal lacks "
+            "and a recovery would stop: name a plan with --plan, or unload that"
         )
     fleet = review.fleet
     doubted = sorted(f"{role} {n}" for role, n in fleet.unsigned if n not in fleet.nodes[role])
-    if doubted:
+    if len(doubted) > sum(node.known is not None for node in fleet.joined()):
         raise RingserveError(
             f"nothing was changed, since this loader cannot verify the memory of "
             f"{listed('node', doubted)}, which may know of later changes: name a plan with --plan"
@@ -231,7 +237,9 @@ def recover(review: Review, request: operator.Recover, loader: str, term: int) -
     for low, high in zip([0, *kept], [*kept, first_free], strict=True):
         journal.retire_generations(low + 1, high - 1)
     _drop_ways_back(review, start_empty=request.start_empty)
-    _end_moves_to_absent_hosts(review)
+    for ring in list(state.rings()):
+        if ring.move:  # A lost commit may have called it off.
+            moves.fail(review, ring, ring.move, "the log was recovered")
     for host in list(state.given_up):  # The operator may since have switched these off.
         standbys.dismiss(review, host)
     _enrol(review, "gateway", offered.gateways)
@@ -253,13 +261,6 @@ def _drop_ways_back(review: Review, *, start_empty: bool) -> None:
 def condition(if_generation: int | None) -> str:
     """How a recovery's entry in the history ends, by which a repeat of it is known."""
     return "" if if_generation is None else f", with --if-generation {if_generation}"
-
-
-def _end_moves_to_absent_hosts(review: Review) -> None:
-    """A lost commit has most likely given those up. Other moves go on: see `renumber_moves`."""
-    for ring in list(review.state.rings()):
-        if ring.move and (absent := review.fleet.silent(ring.substitutions().values())):
-            moves.fail(review, ring, ring.move, f"no contact with {listed('host', absent)}")
 
 
 def _enrol(review: Review, role: NodeRole, names: tuple[str, ...]) -> None:

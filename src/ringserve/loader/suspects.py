@@ -143,17 +143,19 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
     agents = [fleet.agents[host] for host in ring.hosts if host in fleet.agents]
     newest = max((agent.heard_at for agent in agents), default=0)
     words = {each.name: each.neighbours for each in agents if newest - each.heard_at <= OLD_WORD_S}
+    unseen = not any(("agent", host) in fleet.heard for host in ring.hosts)
+    # While other nodes are still arriving, a ring with no host yet may only be slow to boot.
+    since = max(fleet.heard.values(), default=review.started_at) if unseen else review.started_at
     gone = [
         host
         for host in fleet.silent(ring.hosts)
-        if review.now - fleet.hung_up_at.get(host, review.started_at) >= RESTART_S
+        if review.now - fleet.hung_up_at.get(host, since) >= RESTART_S
         and (ring.served or _is_more_than_late(review, host))
         # A misspelt name fails the load instead.
         and (host in review.state.agents or ring.state >= RingState.SERVING)
     ]
     stages = fleet.stages(ring) if ring.state >= RingState.SERVING else []
     gone = gone if gone and _is_broken(fleet, ring) else []
-    unseen = not any(("agent", host) in fleet.heard for host in ring.hosts)
     near = (fleet.agents.get(host) for host in (*ring.hosts, *ring.ring.standby))
     starved = [agent.name for agent in near if agent and agent.starved]
     return Evidence(ring.ring, gone, words, stages, unseen, starved, fleet.agents, fleet.hung_up_at)

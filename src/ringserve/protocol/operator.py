@@ -284,7 +284,7 @@ class Offer(Struct, frozen=True, tag=True):
     absent: tuple[str, ...]
     """Those of the nodes that are not in contact, each with its role."""
     later: tuple[int, ...]
-    """Live generations that some node in contact holds, and that the journal lacks."""
+    """Generations of which a node in contact holds a live ring that the journal lacks."""
 
 
 class Prefetch(Struct, frozen=True, tag=True):

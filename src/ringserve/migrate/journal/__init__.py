@@ -9,6 +9,7 @@ from xxhash import xxh3_64_digest
 
 from ringserve.migrate.journal import records, today
 from ringserve.migrate.journal.fold import State
+from ringserve.migrate.tables import Tables
 from ringserve.system.errors import RingserveError
 
 _HEADER = bytes([7])
@@ -17,7 +18,7 @@ _ENTRY = msgspec.msgpack.Decoder(records.Entry)
 _Entry = dict[str, Any]
 
 
-def payloads(old: Any, unix_time: float) -> bytes:
+def payloads(old: Tables, unix_time: float) -> bytes:
     """`old` has the tables `leader` and `journal`. Later terms begin above its last one."""
     [(version, term)] = old.execute("SELECT format, term FROM leader")
     if version > _LAST_FORMAT:
@@ -79,4 +80,4 @@ def _of_format_6(rows: Iterable[tuple[int, bytes]]) -> Iterator[_Entry]:
                 if record["address"] and adopted_places.pop(record["name"], None) == place:
                     record["stranger"] = False
             if record["type"] not in ("TermBegan", "Counted"):
-                yield _entry(sequence, entry["at"], record)
+                yield _entry(entry["sequence"], entry["at"], record)

@@ -48,7 +48,7 @@ class AuditedLoader(Loader):
     def _act(self) -> None:
         sequence, had_records = self.state.sequence, bool(self._journal.unassigned)
         super()._act()
-        if had_records or self.state.sequence != sequence:
+        if (had_records or self.state.sequence != sequence) and not self._is_saving_a_change:
             assignments = Assignments(self.state, self.term, self._signer.signers)
             for node in self.fleet.joined():
                 due = assignments.of(node.role, node.name)
