@@ -3,6 +3,7 @@
 import shutil
 import signal
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -50,7 +51,9 @@ def _throw_away_cluster(request, tmp_path_factory):
     _running.remove(cluster)
     leaked = cluster.down()
     with suppress(RingserveError):
-        head_memo.path_of(Cluster(cluster.folder).id).unlink(missing_ok=True)
+        head_memo.path_of(cluster_id := Cluster(cluster.folder).id).unlink(missing_ok=True)
+        for memo in Path("/dev/shm").glob(f"ringserve-memo-{cluster_id}-*"):
+            memo.unlink()
     assert not leaked, f"processes outlived their cluster: {leaked}\n{cluster.logs()}"
     if request.session.testsfailed == failures:
         # Every node reserves room on its disk, so a whole run would leave tens of gigabytes.
