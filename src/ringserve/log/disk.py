@@ -110,7 +110,6 @@ def answer(disk: Disk, request: Request) -> Answer:
         extent = disk.extent()
         if isinstance(request, Fetch):
             return Page(disk.page(request.after, extent.last))
-        # Safeguard: a disk takes a write only as the loader last saw it
         if isinstance(request, Write) and request.expected == extent:
             if writing_bytes is not None:
                 disk.write(request.extent, request.after, request.rows)

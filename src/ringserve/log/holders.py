@@ -33,7 +33,6 @@ class Holders:
 
     def reached(self, value: Callable[[str], int]) -> int:
         """The highest value that most of each group have."""
-        # Safeguard: most of both groups confirm
         return min(sorted(map(value, group))[(len(group) - 1) // 2] for group in self.groups)
 
     def unheard(self, copies: Collection[str], empty: Collection[str]) -> set[str]:
@@ -43,8 +42,9 @@ class Holders:
             without = group.difference(copies)
             has_most = 2 * len(without) < len(group)
             is_all_heard = without.issubset(empty) and 2 * len(without) <= len(group)
-            if LOADER in group:
-                # Safeguard: a small cluster's start hears every node
+            if group == {LOADER} != self.groups[-1]:
+                is_enough = True
+            elif LOADER in group:
                 is_enough = is_all_heard or (has_most and LOADER not in self.groups[-1])
             else:
                 is_enough = has_most

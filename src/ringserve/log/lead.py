@@ -64,6 +64,7 @@ class Lead:
         self.confirmed = witness if self.outline.has(witness) else Position()
         self._floors = own.extent.floors
         self._unconfirmed: deque[Record] = deque()
+        """Only of this term, since counting copies confirms no record of an earlier one."""
         self._recent: deque[Row] = deque()
         """The log's last rows, with no gap."""
         self._recent_bytes = 0
@@ -142,11 +143,9 @@ class Lead:
         self._peers.doubt(peer, self.outline)
         extent, outline = peer.extent, peer.outline
         assert outline
-        # Safeguard: a later term deposes
         if extent.promised > self.term:
             raise DeposedError(f"{peer.name} has promised a later term")
         is_newer = extent.is_whole and outline.own[-1].era > self._last.era
-        # Safeguard: a later log is never overwritten
         if is_newer or self.outline.lacks(extent.witness):
             raise DeposedError(f"{peer.name} knows a later log")
         is_alien = not self.outline.has(extent.witness)
@@ -172,7 +171,7 @@ class Lead:
         if not self.holders.reached(lambda name: name not in peers.forgotten):
             self._name([with_loader(named - peers.forgotten)], self._last.era + 1)
         target = self._choose(now)
-        for name in target - self._fed():
+        for name in sorted(target.difference(self._fed())):
             if progress := self._current(name):
                 progress.fill_to, progress.heard_in = self._last.index, self.begin_proof()
         self._target = target
@@ -184,13 +183,13 @@ class Lead:
         for name, peer in peers.items():
             if not self._current(name):
                 peers.ask(peer, now)
-            # Safeguard: a former holder deletes its copy last
             elif self._is_settled and name not in self._fed() and peer is not self._own:
                 self._release(peer, now)
 
     def _release(self, peer: Peer, now: float) -> None:
         if peer.said and peer.said.last and not peer.request:
-            self._progress[peer.name].sent_in = self._round
+            # New progress, so that no page which was read for the copy is written after it.
+            self._progress[peer.name] = _Progress(peer, 0, 0, 0, is_alien=False, sent_in=1)
             self._peers.write(peer, Extent(promised=self.term, witness=self._witness), 0, (), now)
 
     def _choose(self, now: float) -> frozenset[str]:
@@ -228,9 +227,6 @@ class Lead:
 
     def _confirm(self) -> None:
         index = self.holders.reached(lambda name: each.shared if (each := self._whole(name)) else 0)
-        # Safeguard: only a record of this term is confirmed by its copies
-        if index < self.outline.own[-1].index:
-            return
         while self._unconfirmed and self._unconfirmed[0].index <= index:
             record = self._unconfirmed.popleft()
             self.confirmed = record.position
@@ -265,7 +261,6 @@ class Lead:
         peer = progress.peer
         if peer.request or self._lags(progress):
             return
-        # Safeguard: a record is on the loader's disk first
         upto = self._last.index if peer is self._own else self.saved
         rows, progress.page = progress.page or self._recent_rows(progress.shared, upto), None
         last = rows[-1].index if rows else progress.shared
@@ -277,7 +272,6 @@ class Lead:
             last=last,
             confirmed=min(witness.index, last),
             floors=capped(last, kept.floors, self._floors),
-            # Safeguard: only the whole log fills an empty node
             is_whole=kept.is_whole or is_filled,
             promised=self.term,
             witness=witness,
@@ -304,8 +298,8 @@ class Lead:
             size += len(row.body)
         return rows
 
-    def _fed(self) -> frozenset[str]:
-        return (self.holders.named | self._target) - {LOADER}
+    def _fed(self) -> list[str]:
+        return sorted((self.holders.named | self._target) - {LOADER})
 
     def _current(self, name: str) -> _Progress | None:
         progress = self._progress.get(name)

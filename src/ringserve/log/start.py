@@ -62,7 +62,6 @@ class Start:
             return None
         heard = {name: peer for name, peer in peers.items() if peer.outline}
         copies = [peer for peer in heard.values() if peer.extent.is_whole]
-        # Safeguard: the latest log wins
         source = max(copies, key=lambda peer: (_outline(peer).rank, peer is own), default=None)
         best = _outline(source) if source else Outline()
         holders = Holders.of(best.own[-1])
@@ -79,7 +78,6 @@ class Start:
             if is_asked and peer.extent.promised < self._term and not peer.request:
                 peers.promise(peer, self._term, now)
         bound = {name: peer for name, peer in heard.items() if peer.extent.promised == self._term}
-        # Safeguard: most holders promise the term
         is_bound = self.gives_up or not self._awaited(holders, bound, set())
         if not (is_bound and LOADER in bound and (not source or source.name in bound)):
             return None
@@ -92,14 +90,15 @@ class Start:
         return Started(self._term, self._last, Outline(best.own[1:], best.last), new_era)
 
     def _unheard(self, holders: Holders, heard: dict[str, Peer]) -> set[str]:
-        # Safeguard: a node with no copy is not heard
         copies = {name for name, peer in heard.items() if peer.extent.is_whole}
         return holders.unheard(copies, heard.keys() | self._peers.forgotten)
 
     def _awaited(
         self, holders: Holders, heard: dict[str, Peer], witnesses: set[str]
     ) -> tuple[str, ...]:
-        unheard = self._unheard(holders, heard) - {LOADER}
+        unheard = self._unheard(holders, heard)
+        # A log that names only the loader's disk may have gone on there, whatever a node has of it.
+        unheard = unheard - {LOADER} or unheard
         forgotten = self._peers.forgotten
         # With most holders destroyed, a survivor may well know of records that it never got.
         is_lost = unheard and unheard <= forgotten
@@ -153,7 +152,6 @@ class Start:
         except BrokenSealError:
             records = []
         if not records or not all(
-            # Safeguard: a holder can leave no record out
             before.may_precede(record, source.extent.floors) and best.fits(record)
             for before, record in zip([self._last, *records], records, strict=False)
         ):

@@ -1,0 +1,61 @@
+"""No history loses or renumbers a confirmed record, and the search sees each weaker rule fail."""
+
+import inspect
+import sys
+import textwrap
+
+import pytest
+
+from ringserve.log import disk
+from ringserve.log.holders import Holders
+from ringserve.log.lead import Lead
+from ringserve.log.records import Outline
+from ringserve.log.start import Start
+from tests.log.search import first_break
+
+WEAKER = {
+    "the longest log wins": (Start, "step", "_outline(peer).rank", "_outline(peer).last"),
+    "no holder promises the term": (Start, "step", "is_bound and LOADER", "LOADER"),
+    "a node with no copy is heard": (Start, "_unheard", " if peer.extent.is_whole", ""),
+    "a former holder's word is ignored": (Start, "_awaited", "unheard | witnesses", "unheard"),
+    "a node's copy of a log with no holder will do": (Start, "_awaited", " or unheard\n", "\n"),
+    "a small cluster hears most": (Holders, "unheard", "LOADER not in self.groups[-1]", "True"),
+    "a start hears only the new holders": (
+        Holders,
+        "unheard",
+        "in self.groups:",
+        "in self.groups[-1:]:",
+    ),
+    "the new holders alone confirm": (Holders, "reached", "in self.groups", "in self.groups[-1:]"),
+    "a part of the log fills a node": (Lead, "_feed", "kept.is_whole or is_filled", "True"),
+    "a later term does not depose": (Lead, "_hear", "extent.promised > self.term", "False"),
+    "a holder is named before it is filled": (Lead, "review", " and is_ready", ""),
+    "a former holder deletes early": (Lead, "review", "elif self._is_settled and", "elif"),
+    "a tail of another term is kept": (Outline, "shared_with", " if ours == theirs", ""),
+    "a disk takes any write": (disk, "answer", " and request.expected == extent", ""),
+}
+
+
+def weaken(monkeypatch, owner, name, text, instead):
+    function = getattr(owner, name)
+    source = textwrap.dedent(inspect.getsource(function))
+    assert source.count(text) == 1
+    made = {}
+    exec(source.replace(text, instead), vars(sys.modules[function.__module__]), made)
+    monkeypatch.setattr(owner, name, made[name])
+
+
+@pytest.mark.parametrize("first", range(0, 1200, 300))
+def test_no_history_breaks_a_rule(first):
+    assert first_break(range(first, first + 300)) is None
+
+
+def test_a_page_that_was_read_before_a_copy_was_deleted_is_not_written_after_it():
+    assert first_break([11998]) is None
+
+
+@pytest.mark.parametrize("rule", WEAKER)
+def test_a_weaker_rule_is_caught(monkeypatch, rule):
+    weaken(monkeypatch, *WEAKER[rule])
+    print(found := first_break(range(2500)))
+    assert found
