@@ -12,7 +12,17 @@ from xxhash import xxh3_64_digest
 from ringserve.log import reserve
 from ringserve.log.disk import Extent, Room, every_row
 from ringserve.log.errors import DamagedError, StoreError
-from ringserve.log.records import PAGE_BYTES, STREAMS, Indexes, Outline, Record, Row, Stream
+from ringserve.log.records import (
+    PAGE_BYTES,
+    STREAMS,
+    ZEROS,
+    Indexes,
+    Outline,
+    Record,
+    Row,
+    Stream,
+    capped,
+)
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database, FileGoneError
 
@@ -39,7 +49,7 @@ class Copy:
         self.database = Database(location, name, read_only=read_only)
         path = self.database.path
         self._where = path or "the database"
-        self._cluster_id = cluster_id
+        self.cluster_id = cluster_id
         self._reserve = path.with_suffix(".reserve") if path and not read_only else None
         self._inner_bytes = 0
         """The room inside SQLite's own files, at the least."""
@@ -98,14 +108,13 @@ class Copy:
             self._inner_bytes = 0
         return reserve.shortage(self._reserve)
 
-    def shrink(self) -> None:
-        """Give the disk back the room of rows that are gone."""
-        self.database.vacuum()
+    def put_away(self) -> None:
+        """Close a file, and remove those beside it that hold room or a lock."""
         self.close()
-        for end in "reserve", "spare":
-            if self._reserve:
-                self._reserve.with_suffix(f".{end}").unlink(missing_ok=True)
         self._inner_bytes = 0
+        assert self._reserve
+        for end in "reserve", "spare", "lock":
+            self._reserve.with_suffix(f".{end}").unlink(missing_ok=True)
 
     def set_aside(self) -> Path:
         """Make this an empty disk. A file is kept under another name, which is returned."""
@@ -130,13 +139,13 @@ class Copy:
         rows = database.execute(f"SELECT * FROM log_extent{lock}")
         if not database.path and (not rows or database.execute(UNFINISHED)):
             raise StoreError("the log's tables are incomplete; let the restore finish")
-        [(version, cluster_id, extent, checksum)] = rows or [(0, self._cluster_id, None, None)]
+        [(version, cluster_id, extent, checksum)] = rows or [(0, self.cluster_id, None, None)]
         if version > FORMAT:
             raise RingserveError(
                 f"the log in {self._where} has format {version}, and this release reads up to "
                 f"{FORMAT}; upgrade ringserve"
             )
-        if cluster_id != self._cluster_id:
+        if cluster_id != self.cluster_id:
             raise RingserveError(f"the log in {self._where} belongs to another cluster")
         return msgspec.msgpack.decode(self._checked(0, extent, checksum), type=Extent)
 
@@ -162,7 +171,7 @@ class Copy:
             for table in TABLES:
                 database.execute(table.format(key="INTEGER" if database.path else "BIGINT"))
             database.execute(
-                "INSERT INTO log_extent VALUES (?, ?, ?, ?)", (FORMAT, self._cluster_id, b"", b"")
+                "INSERT INTO log_extent VALUES (?, ?, ?, ?)", (FORMAT, self.cluster_id, b"", b"")
             )
         data = msgspec.msgpack.encode(extent)
         database.execute("UPDATE log_extent SET extent = ?, checksum = ?", (data, _sum(0, data)))
@@ -197,14 +206,14 @@ class Copy:
             last = self.extent().last
             return self.page(last - 1, last)[0].record() if last else Record()
 
-    def add_confirmed(self, records: Sequence[Record]) -> None:
-        """Continue the copy with records whose order is already settled."""
-        rows = [record.row() for record in records]
+    def add_confirmed(self, records: Sequence[Record], floors: Indexes = ZEROS) -> None:
+        """Continue the copy with records whose order is settled. `floors` explain their gaps."""
+        rows, last = [record.row() for record in records], records[-1]
+        floors = capped(last.index, floors, last.floors)
         with self.transaction(sum(len(row.body) for row in rows)):
-            extent, last = self.extent(), records[-1]
-            extent = replace(extent, last=last.index, confirmed=last.index, floors=last.floors)
+            extent = replace(self.extent(), last=last.index, confirmed=last.index, floors=floors)
             self.write(replace(extent, is_whole=True), records[0].index - 1, rows)
-            self.trim(last.floors, 2 * len(rows))
+            self.trim(floors, 2 * len(rows))
 
     def close(self) -> None:
         self.database.close()

@@ -90,7 +90,8 @@ class Holder:
             if isinstance(request, Write):
                 self._holds = bool(request.extent.last)
                 if request.expected.last and not request.extent.last:
-                    copy.shrink()
+                    copy.database.vacuum()
+                    copy.put_away()
             return said
         except (RingserveError, OSError) as error:
             self._drop_if_damaged(error)

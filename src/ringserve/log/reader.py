@@ -2,13 +2,18 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
+from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
 from ringserve.log.copy import Copy
-from ringserve.log.records import STREAMS, Outline, Record, Stream
+from ringserve.log.disk import Extent
+from ringserve.log.errors import DamagedError
+from ringserve.log.records import STREAMS, Indexes, Outline, Record, Row, Stream
 from ringserve.protocol.position import Position
 from ringserve.system.sql_worker import SharedWorker
+from ringserve.system.worker import Worker
 
 POLL_S = 0.05
 
@@ -41,11 +46,17 @@ class Reader:
         self, stream: Stream, after: int, *, unconfirmed: bool = False
     ) -> list[Record]:
         """For a reader that is used on one thread, with no event loop."""
+        at = STREAMS.index(stream)
         with self.copy.transaction():
             extent = self.copy.extent()
-            upto = extent.last if unconfirmed else max(extent.confirmed, self.confirmed)
-            after = max(after, extent.floors[STREAMS.index(stream)] - 1)
-            return [row.record() for row in self.copy.page(after, min(upto, extent.last), stream)]
+            upto = extent.last if unconfirmed else self._readable(extent)
+            after = max(after, extent.floors[at] - 1)
+            page = [row.record() for row in self.copy.page(after, upto, stream)]
+            for record in page if stream == "journal" else ():
+                if record.lasts[at] > after:
+                    raise DamagedError(f"the log has lost record {record.lasts[at]}")
+                after = record.index
+            return page
 
     async def wait(self, stream: Stream, after: int) -> list[Record]:
         """The next page, once there is one."""
@@ -67,6 +78,26 @@ class Reader:
     async def has(self, position: Position) -> bool:
         """Whether a cache that has applied this record is of this log."""
         return (await self.outline()).has(position)
+
+    async def back_up(self, folder: Path) -> None:
+        """Write the confirmed records to `folder`/log.sqlite, checking each. Commits go on."""
+        backup = Copy(folder, self.copy.cluster_id)
+
+        def next_page(after: int) -> tuple[list[Row], Indexes]:
+            with self.copy.transaction():
+                extent = self.copy.extent()
+                return self.copy.page(after, self._readable(extent)), extent.floors
+
+        with closing(Worker(backup.put_away)) as worker:
+            after = 0
+            while (page := await self.call(partial(next_page, after)))[0]:
+                records = [row.record() for row in page[0]]
+                await worker.call(partial(backup.add_confirmed, records, page[1]))
+                after = records[-1].index
+            await worker.call(backup.put_away)
+
+    def _readable(self, extent: Extent) -> int:
+        return min(max(extent.confirmed, self.confirmed), extent.last)
 
     def close(self) -> None:
         self._worker.close()
