@@ -118,10 +118,10 @@ def test_open_links_of_old_credentials_end_and_the_journal_can_still_be_rebuilt(
         with pytest.raises(LinkError, match="closed"):
             uvloop.run(outstay())
         running.wipe("loader")
-        running.make_journal()
         running.run("credentials", "rotate", "--all")
         running.restart("loader")
-        assert running.recover()["generations"] == [generation]
+        wait_for(lambda: running.problems() == [] and running.all_joined(), "the loader's log")
+        assert running.json("history")["loads"][-1]["generation"] == generation
     assert running.stages() == stages
 
 

@@ -11,9 +11,11 @@ import subprocess
 import psutil
 import pytest
 
+from ringserve.log import holder
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import settle
+from tests.cli.losses import halt
 from tests.postgres import postgres  # noqa: F401
 
 EAST = ring("east", "h1 h2", 12)
@@ -45,7 +47,7 @@ def served(cluster):
 
 
 @pytest.mark.parametrize("loss", ["backup", "lost", "lost database"])
-def test_up_says_what_to_run_and_then_resumes_the_load_that_the_gateway_has(cluster, request, loss):
+def test_up_resumes_the_load_that_the_copy_holders_have(cluster, request, loss):
     server = request.getfixturevalue("postgres") if loss == "lost database" else None
     url = server and server.database()
     cluster.up(plan := cluster.plan(EAST), *(["--store", url] if url else []))
@@ -61,15 +63,28 @@ def test_up_says_what_to_run_and_then_resumes_the_load_that_the_gateway_has(clus
             server.execute(f"{verb} DATABASE {url.rpartition('/')[2]}")
     if loss == "backup":
         shutil.copytree(cluster.root / "backup", state_dir, dirs_exist_ok=True)
-    else:
-        refusal = cluster.run("up", plan, "--port", 0, check=False)
-        assert refusal.returncode == 1
-        assert cluster.json(*advice(refusal.stderr))["recovered"] is False
+    cluster.up(plan)
+    assert served(cluster) == {(2, True)}
+
+
+@pytest.mark.parametrize("survivor", ["a backup", "nothing"])
+def test_up_says_what_to_run_if_every_copy_is_lost(cluster, survivor):
+    cluster.up(plan := cluster.plan(EAST))
+    backup, state_dir = cluster.backup(), cluster.node("loader").state_dir
+    stop(cluster)
+    for path in cluster.folder.rglob("log.sqlite*"):
+        path.unlink()
+    for node in cluster.nodes:
+        shutil.rmtree(node.state_dir / holder.NAME, ignore_errors=True)
+    if survivor == "a backup":
+        shutil.copytree(backup, state_dir, dirs_exist_ok=True)
     words = start_up(cluster, plan)
     assert cluster.stages() == []
-    result = cluster.json(*words, "--yes")
-    assert (result["source"], result["generations"], result["absent"]) == ("gw1", [2], [])
-    assert served(cluster) == {(2, True)}
+    assert words[0] == ("forget" if survivor == "a backup" else "recover")
+    result = cluster.json("recover", *(["--yes"] if survivor == "a backup" else ["--plan", plan]))
+    [generation] = result["generations"]
+    assert (generation == 1, result["absent"]) == (survivor == "a backup", [])
+    assert served(cluster) == {(generation, True)}
 
 
 def test_up_with_most_of_its_nodes_left_out_says_to_forget_them(cluster):
@@ -98,15 +113,7 @@ def answered(cluster, answer):
 def test_recover_changes_nothing_until_the_operator_confirms_or_names_a_plan(cluster):
     cluster.up(cluster.plan(EAST))
     assert "not halted" in cluster.run("recover", "--yes", check=False).stderr
-    assert "stop every loader" in cluster.run("recover", "--restored", check=False).stderr
-
-    def restore():
-        cluster.kill("loader")
-        cluster.run("recover", "--restored")
-        cluster.restart("loader")
-        wait_for(lambda: cluster.problems() == ["halted"], "the loader to halt")
-
-    restore()
+    halt(cluster)
     unasked = cluster.run("recover", "--json", check=False)
     assert unasked.returncode == 2 and "pass --yes" in unasked.stderr
     assert json.loads(unasked.stdout)["generations"] == [1]
@@ -121,7 +128,7 @@ def test_recover_changes_nothing_until_the_operator_confirms_or_names_a_plan(clu
     assert answered(cluster, b"y\n").returncode == 0
     settle(cluster)
     assert cluster.stages() == stages
-    restore()
+    halt(cluster)
     [generation] = cluster.recover("--plan", cluster.plan(EAST, model=cluster.model(2)))[
         "generations"
     ]
@@ -132,10 +139,7 @@ def test_recover_changes_nothing_until_the_operator_confirms_or_names_a_plan(clu
 def test_recover_stops_nothing_for_a_plan_that_a_host_cannot_run(cluster):
     cluster.up(cluster.plan(EAST))
     stages = cluster.stages()
-    cluster.wipe("loader")
-    cluster.make_journal()
-    cluster.restart("loader")
-    wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
+    halt(cluster)
     plan = cluster.plan(EAST, model=cluster.model(2))
     with cluster.paused("loader"):
         command = cluster.spawn(cluster.argv("recover", "--plan", plan))
@@ -145,12 +149,3 @@ def test_recover_stops_nothing_for_a_plan_that_a_host_cannot_run(cluster):
     refusal = command.communicate(timeout=HANG_S)[1]
     assert "nothing was changed" in refusal and "cannot fetch the model" in refusal
     assert "halted" in cluster.problems() and cluster.stages() == stages
-
-
-def test_recover_with_yes_takes_no_absent_loader_for_a_lost_journal(cluster, tmp_path):
-    cluster.up(cluster.plan(EAST))
-    cluster.kill("loader")
-    elsewhere = tmp_path / "no loader runs here"
-    refusal = cluster.run("recover", "--yes", "--state-dir", elsewhere, check=False)
-    assert refusal.returncode == 1 and "no loader answers" in refusal.stderr
-    assert not elsewhere.exists()

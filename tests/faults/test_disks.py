@@ -81,24 +81,38 @@ def test_a_journal_that_forgot_reuses_and_revives_nothing(cluster, start, journa
     cluster.wipe("loader", old_disk)
     cluster.restart("loader")
     forgot_at = cluster.history[-1].at
-    if journal == "lost":
-        wait_for(lambda: not alive(cluster.node("loader").process), "the loader to give up")
-        refusal = cluster.run(*cluster.node("loader").argv[4:], check=False)
-        assert refusal.returncode and "recover" in refusal.stderr
-        cluster.kill("loader")
-        cluster.make_journal()
-        cluster.restart("loader")
-    wait_for(lambda: cluster.problems() == ["halted"], "the loader to halt")
     run.answers(generation=3)
-    assert cluster.recover()["generations"] == [3]
     settle(cluster)
     assert cluster.stages() == stages
     run.answers(generation=3)
     newest = reload(cluster, 4)
-    assert newest > 3
+    assert newest == 4
+    assert [load["generation"] for load in cluster.json("history")["loads"]] == [1, 2, 3, 4]
     run.answers(generation=newest)
     run.judge()
     assert generations_since(run, forgot_at) == {3, newest}
+
+
+@pytest.mark.parametrize("survivor", ["a backup", "nothing"])
+def test_a_recovery_from_the_loss_of_every_copy_reuses_and_revives_nothing(cluster, start, survivor):
+    run = start(cluster.plan(EAST, stand_in=BRISK))
+    run.load_up(30, KEYLESS)
+    backup = cluster.backup() if survivor == "a backup" else None
+    assert reload(cluster, 2) == 2
+    wait_for(lambda: len(cluster.stages()) == 4, "the old stages to go")
+    stages = cluster.stages()
+    cluster.lose_log(backup)
+    forgot_at = cluster.history[-1].at
+    wait_for(lambda: cluster.problems() == ["awaiting_copies"], "the loader to wait")
+    run.answers(generation=2)
+    assert "nodes hold generation 2" in cluster.run("recover", "--yes", check=False).stderr
+    assert cluster.stages() == stages
+    run.judge()
+    plan = cluster.plan(EAST, model=cluster.model(3), stand_in=BRISK)
+    [newest] = cluster.recover("--plan", plan)["generations"]
+    assert newest > 2 and cluster.load(plan).generation == newest
+    assert run.ask(completion()).generation == newest
+    assert generations_since(run, forgot_at) <= {2, newest}
 
 
 def test_an_old_journal_does_not_revive_what_a_paused_host_still_holds(cluster, start):
@@ -117,7 +131,6 @@ def test_an_old_journal_does_not_revive_what_a_paused_host_still_holds(cluster, 
     time.sleep(8)
     for node in ("h1", "h3", "h9", "gw1"):
         cluster.resume(node)
-    cluster.recover()
     run.answers(generation=2)
     run.judge(may_fail=["generation_retired"])
     assert {stage.generation for stage in cluster.stages()} == {2}
@@ -137,13 +150,12 @@ def test_a_restarted_gateway_remembers_what_an_old_journal_and_its_host_forgot(c
     time.sleep(10)
     assert run.ask(completion()).generation is None
     cluster.resume("h2")
-    cluster.recover()
     run.load_up(5, KEYLESS)
     run.answers(generation=2)
     run.judge(may_fail=["broken", "no_ring", "generation_retired"])
 
 
-def test_a_lost_journal_is_recovered_from_a_large_assignment_and_its_patch(cluster, start):
+def test_a_move_since_the_backup_is_recovered_with_a_large_assignment_and_its_patch(cluster, start):
     run = start(cluster.plan(ring("east", "h1", 12)), "--spare-hosts", "h2")
     absent = (ring(f"r{n}", " ".join(f"absent-{n}-{i}" for i in range(12)), 12) for n in range(200))
     cluster.run("load", cluster.plan(*absent, name="large", reload={"place_s": 600}), "--no-wait")
@@ -151,14 +163,13 @@ def test_a_lost_journal_is_recovered_from_a_large_assignment_and_its_patch(clust
     stored = StateFile(folder, Cluster(cluster.folder).id)
     wait_for(lambda: len(stored.read().loads) == 2, "the gateway to store the large load")
     whole = (folder / "assignment.json").read_bytes()
+    backup = cluster.backup()
     assert not cluster.replace("h1", "h2").error
     wait_for(lambda: stored.read().loads[0].load.placements, "the gateway to store the move")
     cluster.wipe("gw1", cluster.copy_disk("gw1"))  # So that it has no memo, as after a reboot.
     assert (folder / "assignment.json").read_bytes() == whole
-    cluster.wipe("loader")
-    cluster.make_journal()
-    for node in "loader", "gw1":
-        cluster.restart(node)
+    cluster.lose_log(backup)
+    cluster.restart("gw1")
     wait_for(cluster.all_joined, "every node to join")
     assert 1 in cluster.recover()["generations"]
     wait_for(lambda: run.ask(completion()).generation == 1, "an answer")
@@ -172,7 +183,6 @@ def test_an_unload_survives_an_old_journal(cluster, start):
     unloaded_at = cluster.unload(1).ended_at
     cluster.wipe("loader", old_disk)
     cluster.restart("loader")
-    assert cluster.recover()["generations"] == []
     run.judge()
     assert generations_since(run, unloaded_at) == set()
     assert reload(cluster, 1) > 1
@@ -257,18 +267,13 @@ def test_a_late_report_is_booked_to_its_retired_generation(cluster, start):
     run.assert_exact_usage(newer)
 
 
-@pytest.mark.parametrize("ledger", ["old", "lost"])
-def test_a_ledger_that_forgot_catches_up_from_the_hosts(cluster, start, ledger):
+def test_a_ledger_that_forgot_catches_up_from_the_hosts(cluster, start):
     run = start(cluster.plan(EAST, stand_in=BRISK))
-    old_disk = cluster.copy_disk("loader")
-    if ledger == "lost":
-        for path in old_disk.glob("ledger*"):
-            path.unlink()
+    backup = cluster.backup()
     run.load_up(30, COUNTABLE)
     run.answers(60)
     run.judge()
-    cluster.wipe("loader", old_disk)
-    cluster.restart("loader")
+    cluster.lose_log(backup)
     cluster.recover()
     accept_the_loss(cluster)
     run.judge()
@@ -280,7 +285,7 @@ def test_a_ledger_that_missed_a_whole_generation_does_not_call_its_zero_complete
     cluster, start, hosts
 ):
     run = start(cluster.plan(EAST, stand_in=BRISK))
-    old_disk = cluster.copy_disk("loader")
+    backup = cluster.backup()
     reload(cluster, 2)
     answer = run.ask(completion())
     cluster.unload(2)
@@ -288,8 +293,7 @@ def test_a_ledger_that_missed_a_whole_generation_does_not_call_its_zero_complete
     paused = cluster.role("agent") if hosts == "paused" else []
     for node in paused:
         cluster.pause(node)
-    cluster.wipe("loader", old_disk)
-    cluster.restart("loader")
+    cluster.lose_log(backup)
     cluster.recover()
     assert not usage(cluster, answer.completion).complete
     for node in paused:
@@ -302,11 +306,10 @@ def test_a_ledger_that_missed_a_whole_generation_does_not_call_its_zero_complete
 
 def test_a_resend_adds_no_rows_after_the_ledger_forgot_the_first_attempt(cluster, start):
     run = start(cluster.plan(EAST, stand_in=BRISK))
-    old_disk = cluster.copy_disk("loader")
+    backup = cluster.backup()
     first = run.ask(completion(200, 5))
     assert run.assert_exact_usage().complete
-    cluster.wipe("loader", old_disk)
-    cluster.restart("loader")
+    cluster.lose_log(backup)
     cluster.recover()
     settle(cluster)
     accept_the_loss(cluster)
@@ -322,7 +325,6 @@ def test_usage_is_not_complete_after_the_ledger_and_all_its_witnesses_forgot(clu
     assert run.ask(completion()).generation == 1 and usage(cluster).complete
     for node in "loader", "h1", "gw1":
         cluster.wipe(node)
-    cluster.make_journal()
     for node in "loader", "h1", "gw1":
         cluster.restart(node)
     assert cluster.recover()["generations"] == []
@@ -332,11 +334,9 @@ def test_usage_is_not_complete_after_the_ledger_and_all_its_witnesses_forgot(clu
     assert cluster.json("usage", "--generation", newest)["complete"]
 
 
-def test_under_a_halted_loader_a_restarted_agent_goes_on_and_a_rebooted_one_waits(cluster, start):
+def test_under_a_loader_with_no_log_a_restarted_agent_goes_on_and_a_rebooted_one_waits(cluster, start):
     run = start(cluster.plan(EAST, WEST, stand_in=BRISK))
-    cluster.wipe("loader")
-    cluster.make_journal()
-    cluster.restart("loader")
+    cluster.lose_log(cluster.backup())
     pids = {stage.pid for stage in run.stages(host="h2")}
     cluster.kill("h4", whole_host=True)
     for host in "h2", "h4":
@@ -349,43 +349,36 @@ def test_under_a_halted_loader_a_restarted_agent_goes_on_and_a_rebooted_one_wait
     assert {stage.pid for stage in run.stages(host="h2")} == pids
 
 
-def test_unload_stops_a_generation_that_a_halted_loader_never_knew(cluster, start):
+def test_unload_stops_a_generation_that_a_loader_with_no_log_never_knew(cluster, start):
     run = start(cluster.plan(EAST, stand_in=BRISK))
     assert run.ask(completion()).outcome == "complete"
-    cluster.wipe("loader")
-    cluster.make_journal()
-    cluster.restart("loader")
+    cluster.lose_log()
     unloaded = cluster.unload(1)
     assert (unloaded.error, unloaded.unconfirmed_hosts, cluster.stages()) == ("", (), [])
     assert run.health() == 503
     assert cluster.recover()["generations"] == []
 
 
-@pytest.mark.parametrize("part", ["keys", "ledger"])
-def test_a_part_that_is_deleted_while_every_node_is_off_halts_the_loader(cluster, start, part):
-    """Only the marks on the nodes' disks know of it."""
+
+
+@pytest.mark.parametrize("files", ["*.sqlite*", "log.sqlite*", "usage.sqlite*"])
+def test_files_that_are_deleted_while_every_node_is_off_cost_nothing(cluster, start, files):
     run = start(cluster.plan(ring("east", "h1", 12), stand_in=BRISK))
-    stored = cluster.node("h1").state_dir / "mark.json"
-
-    def count():
-        return json.loads(stored.read_bytes())[part] if stored.exists() else 0
-
-    before = count()
-    assert run.ask(completion(), key="k").outcome == "complete" and usage(cluster).complete
-    wait_for(lambda: count() > before, "the host to store a later mark")
+    first, report = run.ask(completion(), key="k"), usage(cluster)
+    assert first.outcome == "complete" and report.complete
     for node in cluster.nodes:
         cluster.kill(node, whole_host=True)
-    for path in cluster.node("loader").state_dir.glob(f"{part}.sqlite*"):
+    for path in cluster.node("loader").state_dir.glob(files):
         path.unlink()
     for node in cluster.nodes:
         cluster.restart(node)
-    assert cluster.recover()["generations"] == [1]
     settle(cluster)
-    assert run.ask(completion(seed=1), key="other").generation == 1
+    assert usage(cluster).stages == report.stages
+    assert run.ask(completion(), key="k").completion == first.completion
 
 
 @pytest.mark.parametrize("how", ["files replaced", "lagging replica promoted"])
-def test_a_store_that_goes_back_under_a_running_loader_halts_it_and_no_stream_notices(
+def test_a_store_that_goes_back_under_a_running_loader_catches_up_and_no_stream_notices(
     cluster, start, request, how
 ):
     options = []
@@ -419,8 +412,81 @@ def test_a_store_that_goes_back_under_a_running_loader_halts_it_and_no_stream_no
                 path.unlink()
             for path in old_disk.glob("*.sqlite*"):
                 shutil.copy(path, cluster.node("loader").state_dir)
-    wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
     run.answers(generation=2)
-    assert cluster.recover()["generations"] == [2]
+    assert not cluster.unload(7).error  # It needs a commit, so the loader has noticed by now.
+    assert [load["generation"] for load in cluster.json("history")["loads"]] == [1, 2]
+    assert "halted" not in cluster.problems()
     run.judge()
     assert cluster.stages() == stages
+
+
+def holders(cluster):
+    """Their names, once three nodes hold the log."""
+
+    def named():
+        found = cluster.json("status")["holders"]
+        return len(found) == 3 and "loader" not in found and [name.split()[1] for name in found]
+
+    return wait_for(named, "three copy holders")
+
+
+@pytest.mark.parametrize("loader", ["runs on", "restarts"])
+def test_unload_succeeds_with_most_holders_away_and_outlives_the_loaders_disk(cluster, start, loader):
+    start(cluster.plan(EAST, stand_in=BRISK), "--spare-hosts", "h9")
+    away, old_disk = holders(cluster)[:2], cluster.copy_disk("loader")
+    for name in away:
+        cluster.pause(name)
+    if loader == "restarts":
+        cluster.restart("loader")
+    result = cluster.run("unload", 1)
+    assert "has no copy yet" in result.stdout
+    assert {stage.host for stage in cluster.stages()} <= set(away)
+    kind = "copies_away" if loader == "runs on" else "awaiting_copies"
+    [text] = (each["text"] for each in cluster.json("status")["problems"] if each["kind"] == kind)
+    assert all(name in text for name in away)
+    cluster.wipe("loader", old_disk)
+    cluster.restart("loader")
+    for name in away:
+        cluster.resume(name)
+    wait_for(lambda: not cluster.stages(), "the holders' stages to stop")
+    assert reload(cluster, 2) == 2
+    assert [load["state"] for load in cluster.json("history")["loads"]] == ["retired", "serving"]
+
+
+def test_an_unload_that_no_node_has_heard_is_committed_once_the_log_starts(cluster, start):
+    start(cluster.plan(EAST, stand_in=BRISK))
+    holders(cluster)
+    for node in cluster.nodes:
+        cluster.kill(node, whole_host=True)
+    cluster.restart("loader")
+    assert cluster.json("unload", 1, "--reason", "a recall")["has_copy"] is False
+    for node in cluster.nodes:
+        cluster.restart(node)
+    pending = cluster.node("loader").state_dir / "pending.json"
+    wait_for(lambda: not pending.exists(), "the unload to be confirmed")
+    wait_for(cluster.all_joined, "every node to join")
+    assert cluster.stages() == [] and "a recall" in cluster.run("history").stdout
+    assert cluster.json("unload", 1)["has_copy"] is True
+
+
+@pytest.mark.parametrize("loader", ["runs on", "restarts"])
+def test_forgetting_most_holders_goes_on_from_the_log_that_survives(cluster, start, loader):
+    run = start(cluster.plan(ring("east", "h1", 12), stand_in=BRISK), "--spare-hosts", "h2,h3,h4")
+    first = run.ask(completion(), key="k")
+    lost = [name for name in holders(cluster) if name != "gw1"][-2:]
+    [host, *_] = (name for name in ("h1", "h2", "h3", "h4") if name not in lost)
+    for name in lost:
+        cluster.pause(name)
+    for name in lost:
+        cluster.wipe(name)
+    if loader == "restarts":
+        cluster.restart("loader")
+    wait_for(lambda: {"copies_away", "awaiting_copies"} & {*cluster.problems()}, "the problem")
+    for name in lost:
+        cluster.run("forget", "agent", name)
+    assert reload(cluster, 2, ring("east", host, 12), reload={"drain_s": 1}) == 2
+    again = run.ask(completion(), key="k")
+    assert again.status == 410 or again.completion == first.completion
+    assert not set(holders(cluster)) & set(lost)
+
+

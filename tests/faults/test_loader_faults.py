@@ -61,7 +61,7 @@ class FileWrites:
         self._cluster = cluster
 
     def _counter(self):
-        with (self._cluster.node("loader").state_dir / "journal.sqlite-shm").open("rb") as index:
+        with (self._cluster.node("loader").state_dir / "log.sqlite-shm").open("rb") as index:
             return int.from_bytes(index.read(12)[8:], "little")
 
     def kill_at(self, write, work):
@@ -90,8 +90,9 @@ class ServerWrites:
             END IF;
             RETURN NULL;
         END $$;
-        CREATE CONSTRAINT TRIGGER held AFTER INSERT ON journal
-            DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION hold();
+        CREATE CONSTRAINT TRIGGER held AFTER INSERT ON log_rows
+            DEFERRABLE INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.stream = 'journal')
+            EXECUTE FUNCTION hold();
     """
     HELD = """
         SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND objid = 77 AND NOT granted
@@ -227,7 +228,7 @@ def test_a_paused_loader_wakes_deposed_and_can_neither_command_nor_report(
     # With the store out of its reach too, it cannot even learn that it was deposed.
     cluster.pause(second)
     with psycopg.connect(store) as sql:
-        sql.execute("LOCK TABLE leader")
+        sql.execute("LOCK TABLE log_lead")
         cluster.resume(first)
         unloading = in_background(cluster.unload, 3)
         time.sleep(6)

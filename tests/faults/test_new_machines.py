@@ -10,9 +10,10 @@ def test_a_load_is_not_complete_on_the_word_of_a_forgotten_hosts_successor(clust
     new = cluster.plan(ring("east", "h2", 12), model=cluster.model(2), reload=reload)
     cluster.pause("gw2")
     cluster.pause("h1")
-    cluster.restart(cluster.role("loader")[0])
-    wait_for(lambda: "awaiting_marks" in cluster.problems(), "the loader to wait for marks")
-    cluster.run("forget", "agent", "h1")
+    with cluster.paused("gw1"), cluster.paused("h2"):  # Only then can a host in use be forgotten.
+        cluster.restart(cluster.role("loader")[0])
+        wait_for(lambda: "awaiting_copies" in cluster.problems(), "the loader to wait for copies")
+        cluster.run("forget", "agent", "h1")
     place = "--listen", "127.0.0.1:0", "--state-dir", cluster.root / "successor"
     with (cluster.root / "successor.log").open("ab") as log:
         successor = cluster.spawn(cluster.argv("agent", "--name", "h1", *place), log)

@@ -4,7 +4,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 
 
-def test_a_gateway_that_was_stopped_counts_towards_the_marks_of_most_nodes(cluster):
+def test_a_gateway_that_was_stopped_still_counts_as_a_copy_holder(cluster):
     plan = cluster.plan(ring("east", "h1", 12))
     cluster.up(plan, "--spare-hosts", "h2")
     cluster.kill("h2", whole_host=True)
@@ -14,6 +14,6 @@ def test_a_gateway_that_was_stopped_counts_towards_the_marks_of_most_nodes(clust
         "the gateway to leave",
     )
     cluster.restart(cluster.role("loader")[0])
-    wait_for(lambda: "awaiting_marks" in cluster.problems(), "the loader to wait for marks")
+    wait_for(lambda: "awaiting_copies" in cluster.problems(), "the loader to wait for copies")
     cluster.restart("gw1")
-    wait_for(lambda: "awaiting_marks" not in cluster.problems(), "two of three marks to suffice")
+    wait_for(lambda: "awaiting_copies" not in cluster.problems(), "two of three copies to suffice")

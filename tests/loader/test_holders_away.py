@@ -154,6 +154,14 @@ def test_a_holder_can_be_forgotten_although_a_ring_uses_it(has_started):
     assert world.load(plan("b", {"east": "h1"})).generation == 2
 
 
+def test_the_copy_of_a_holder_that_runs_on_an_emptied_disk_can_be_given_up():
+    world, _ = loaded()
+    restart_with_no_log(world)
+    world.core.fleet.awaited_copies = ("agent h1",)
+    assert "stays enrolled" in world.ask(op.Forget("agent", "h1")).note
+    assert (world.destroyed, world.pending) == ({"h1"}, [])
+
+
 def test_recover_gives_up_the_missing_copies_only_for_what_the_operator_was_shown():
     world, _ = loaded()
     placed = world.placed()

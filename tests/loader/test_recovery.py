@@ -207,8 +207,9 @@ def test_the_lease_of_a_gateway_that_a_recovery_forgets_is_waited_out(when):
     assert world.recover(gateways=("g1",) if when == "by its list" else None) == op.Done()
     if when == "afterwards":
         world.ask(op.Forget("gateway", "g2"))
-    assert "g2" in why(world.load(new := plan("b", {"east": "h1"})))
-    pass_hours(world, 25)
+    for hours in 24, 1:
+        assert "needs word from gateway g2" in why(world.load(new := plan("b", {"east": "h1"})))
+        pass_hours(world, hours)
     assert isinstance(world.load(new), op.Settled)
 
 

@@ -26,11 +26,12 @@ from tests.loader.small_disks import ON_A_SMALL_DISK, kept_full
 from tests.monitor.conftest import CHROMIUM
 from tests.monitor.prometheus import PROMETHEUS, RULES, SYMPTOMS, Prometheus
 from tests.monitor.statuses import fleet
+from tests.cli.losses import halt
 
 RINGS = ring("east", "h1 h1 h2", 12), ring("west", "h3 h4", 12)
 DELAY = {"batch_ms": 2}
 OF_GATEWAYS = {"ApiKeysStale", "DiskFull", "GatewayFull", "LeaseEnding"}
-OF_MARKS = {"AwaitingMarks", "Halted"}
+OF_THE_LOG = {"AwaitingCopies", "Halted"}
 OF_STANDBYS = {"HostSick", "NoStandby", "Problem"}
 
 
@@ -108,7 +109,7 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     prometheus.fires("LoadStuck", "Generation 4")
     cluster.kill("loader")
     prometheus.fires("NoLoader")
-    elsewhere = {*SYMPTOMS.values(), *OF_STANDBYS, *OF_MARKS, *OF_GATEWAYS}
+    elsewhere = {*SYMPTOMS.values(), *OF_STANDBYS, *OF_THE_LOG, *OF_GATEWAYS}
     assert prometheus.fired | elsewhere == set(re.findall(r"alert: Ringserve(\w+)", RULES))
 
 
@@ -124,15 +125,14 @@ def test_a_sick_host_and_a_standby_that_is_unfit_or_spent_raise_alerts(cluster, 
 
 
 @pytest.mark.parametrize("rings", [[ring("east", "h1", 12)]])
-def test_a_loader_that_waits_for_marks_or_is_halted_raises_an_alert(cluster, prometheus):
+def test_a_loader_that_waits_for_copies_or_is_halted_raises_an_alert(cluster, prometheus):
     cluster.pause("h1")
     cluster.restart("loader")
-    prometheus.fires("AwaitingMarks")
-    cluster.kill("loader")
-    cluster.run("recover", "--restored")
-    cluster.restart("loader")
+    prometheus.fires("AwaitingCopies")
+    cluster.resume("h1")
+    halt(cluster)
     prometheus.fires("Halted", "ringserve recover")
-    assert prometheus.fired == OF_MARKS
+    assert prometheus.fired == OF_THE_LOG
 
 
 @pytest.mark.parametrize("rings", [[ring("east", "h1", 12)]])

@@ -123,14 +123,12 @@ def test_recover_fetches_its_plans_model_before_it_stops_anything(cluster, tmp_p
         web.admits = lambda asked: SECRET in asked.path
         cluster.up(cluster.plan(*RINGS, stand_in=BRISK))
         stages = cluster.stages()
-        cluster.wipe("loader")
-        cluster.make_journal()
-        cluster.restart("loader")
-        wait_for(lambda: "halted" in cluster.problems() and cluster.all_joined(), "the halt")
+        cluster.lose_log()
+        wait_for(lambda: "awaiting_copies" in cluster.problems() and cluster.all_joined(), "the wait")
         bad = published(cluster, web, 2)
         rot_unnoticed(web, bad.model / "model.safetensors")
         error = cluster.run("recover", "--plan", bad, check=False).stderr
         assert "nothing was changed" in error and "other bytes" in error
-        assert "halted" in cluster.problems() and cluster.stages() == stages
+        assert "awaiting_copies" in cluster.problems() and cluster.stages() == stages
         [generation] = cluster.recover("--plan", published(cluster, web, 3))["generations"]
         wait_for(lambda: {s.generation for s in cluster.stages()} == {generation}, "new stages")

@@ -1,20 +1,27 @@
-"""`ringserve backup`: copy a running cluster's store into a new folder."""
+"""`ringserve backup`: copy a running cluster's log into a new folder."""
 
 import argparse
 import asyncio
 import os
 import tempfile
+import time
 from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
 
 from ringserve.cli import options
-from ringserve.cli.client import PATIENCE_S, whoami
+from ringserve.cli.client import PATIENCE_S, Client
 from ringserve.cli.terminal import show_result
-from ringserve.cli.usage import DECODER, dial_ledger
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.usage import Answer, Backup, Piece, Unanswerable
+from ringserve.loader.stored import BACKUP
+from ringserve.protocol.operator import Backup, BackupPiece, Done, Failure, Progress
+from ringserve.system import clock
 from ringserve.system.errors import RingserveError
-from ringserve.system.files import make_folder, sync_folder
+from ringserve.system.files import make_folder, sync_folder, write_durably
+
+_DECODER = msgspec.msgpack.Decoder(BackupPiece | Progress | Done | Failure)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,17 +36,18 @@ def run(args: argparse.Namespace) -> None:
         raise RingserveError(f"{folder} is not empty; name a new folder for each backup")
     if folder.is_mount():  # The finished copy is renamed into place.
         raise RingserveError(f"{folder} is a mount point; name a new folder inside it")
-    identity = Identity(Cluster(args.cluster), "operator", whoami())
+    client = Client(args.cluster)
     make_folder(folder.parent)
     # The folder gets its name last, so that a backup which was cut short never passes for one.
     with tempfile.TemporaryDirectory(dir=folder.parent, prefix=f".{folder.name}.") as scratch:
         draft = Path(scratch, "draft")
         draft.mkdir(0o700)
-        asyncio.run(_fetch(identity, draft))
-        for path in draft.iterdir():
-            with path.open("ab") as file:
-                os.fsync(file.fileno())
-        sync_folder(draft)
+        about = {"cluster_id": client.cluster.id, "taken_at": time.time()}
+        with (draft / "log.sqlite").open("wb") as file:
+            asyncio.run(_fetch(client, file))
+            file.flush()
+            os.fsync(file.fileno())
+        write_durably(draft / BACKUP, msgspec.json.encode(about))
         draft.replace(folder)
     sync_folder(folder.parent)
     sizes = {path.name: path.stat().st_size for path in sorted(folder.iterdir())}
@@ -47,20 +55,15 @@ def run(args: argparse.Namespace) -> None:
     show_result(args.json, {"folder": str(folder), "files": sizes}, done)
 
 
-async def _fetch(identity: Identity, folder: Path) -> None:
-    link = await dial_ledger(identity)
+async def _fetch(client: Client, file: BinaryIO) -> None:
+    link = await client.connect(clock.now() + PATIENCE_S)
     link.send(Backup())
     try:
-        while not isinstance(reply := await link.receive(DECODER, PATIENCE_S), Answer):
-            if isinstance(reply, Unanswerable):
-                raise RingserveError(reply.reason)
-            if isinstance(reply, Piece):
+        while not isinstance(reply := await link.receive(_DECODER, PATIENCE_S), Done):
+            if isinstance(reply, Failure):
+                raise RingserveError(reply.message)
+            if isinstance(reply, BackupPiece):
                 link.send(Backup())
-                _append(folder / reply.file, reply.data)
+                file.write(reply.data)
     finally:
         link.abort()
-
-
-def _append(path: Path, data: bytes) -> None:
-    with path.open("ab") as file:
-        file.write(data)

@@ -116,7 +116,7 @@ class Client:
         if isinstance(request, Change):
             request = msgspec.structs.replace(request, change_id=1 + secrets.randbelow(2**63 - 1))
         while True:
-            link = await self._connect(give_up_at)
+            link = await self.connect(give_up_at)
             self._patient |= isinstance(request, Change)
             try:
                 link.send(request)
@@ -140,7 +140,7 @@ class Client:
             raise RingserveError(f"the loader gave an unexpected answer: {type(reply).__name__}")
         return reply
 
-    async def _connect(self, give_up_at: float) -> Link:
+    async def connect(self, give_up_at: float) -> Link:
         causes: set[str] = set()
         dialling = asyncio.create_task(dial_loader(self._identity, "operator", causes.add))
         why = f"no answer from {', '.join(self.cluster.settings.loaders)}"

@@ -1,82 +1,68 @@
-"""Sends an operator a copy of the store's SQLite files, while they are in use.
-
-Each copy is one read transaction, so it is whole and holds up no writer. It gets a table `backup`,
-by which a loader that opens it knows that later changes are missing.
-"""
+"""Sends an operator a copy of the log's confirmed records, while commits go on."""
 
 import asyncio
-import os
-import sqlite3
-import tempfile
-import time
-from contextlib import closing
+import shutil
 from pathlib import Path
-from typing import BinaryIO
 
 import msgspec
 
+from ringserve.log.errors import StoreError
+from ringserve.log.reader import Reader
+from ringserve.protocol.control import STATUS_S
 from ringserve.protocol.link import Link
-from ringserve.protocol.usage import Backup, Piece
-from ringserve.system.sql import StoreError
+from ringserve.protocol.operator import Backup, BackupPiece, Done, Failure, Progress
 
 PIECE_BYTES = 64 << 10
 """The command takes a message that is slow to arrive for silence, so each is small."""
 UNCONFIRMED_PIECES = 64
 PATIENCE_S = 60.0
-DECODER = msgspec.msgpack.Decoder(Backup)
+_NEXT = msgspec.msgpack.Decoder(Backup)
 
 
-async def send_backup(link: Link, ledger: Path | None) -> None:
-    if ledger is None:
-        raise StoreError("it is in PostgreSQL, so copy it with pg_dump or the server's own backups")
-    found = await asyncio.to_thread(sorted, ledger.parent.glob("*.sqlite"))
-    # A file that was ever opened has a lock beside it. If it has gone, its copy fails.
-    locks = await asyncio.to_thread(sorted, ledger.parent.glob("*.lock"))
-    opened = (lock.with_suffix(".sqlite") for lock in locks if lock.stem in ("journal", "keys"))
-    unconfirmed = 0
-    for path in sorted({ledger, *found, *opened}):
+class Backups:
+    """One copy is made at a time, in the loader's state folder."""
+
+    def __init__(self, reader: Reader, state_dir: Path) -> None:
+        self._reader = reader
+        self._scratch = state_dir / "backing-up"
+        self._turn = asyncio.Lock()
+
+    async def send(self, link: Link) -> None:
+        pulses = asyncio.create_task(_pulse(link))
         try:
-            with await asyncio.to_thread(_copy, path) as copy:
-                while data := await asyncio.to_thread(copy.read, PIECE_BYTES):
-                    link.send(Piece(path.name, data))
-                    if unconfirmed < UNCONFIRMED_PIECES:
-                        unconfirmed += 1
-                    else:
-                        await link.receive(DECODER, PATIENCE_S, 4096)
-        except (OSError, sqlite3.OperationalError) as error:
-            raise StoreError(f"{path} cannot be copied beside itself: {error}") from error
-        except (sqlite3.Error, msgspec.DecodeError) as error:
-            raise StoreError(f"{path} is damaged ({error}); keep your earlier backups") from error
+            async with self._turn:
+                try:
+                    await self._clear()  # A loader that was killed may have left one.
+                    await asyncio.to_thread(self._scratch.mkdir, 0o700)
+                    await self._reader.back_up(self._scratch)
+                    await _send_file(link, self._scratch / "log.sqlite")
+                finally:
+                    await self._clear()
+        except (OSError, StoreError) as error:
+            link.send(Failure(f"the log cannot be copied to {self._scratch}: {error}"))
+        else:
+            link.send(Done())
+        finally:
+            pulses.cancel()
+
+    async def _clear(self) -> None:
+        await asyncio.to_thread(shutil.rmtree, self._scratch, ignore_errors=True)
+
+
+async def _pulse(link: Link) -> None:
+    while True:
+        await asyncio.sleep(STATUS_S)
+        link.send(Progress(""))
+
+
+async def _send_file(link: Link, path: Path) -> None:
+    unconfirmed = 0
+    with await asyncio.to_thread(path.open, "rb") as file:
+        while data := await asyncio.to_thread(file.read, PIECE_BYTES):
+            link.send(BackupPiece(data))
+            if unconfirmed < UNCONFIRMED_PIECES:
+                unconfirmed += 1
+            else:
+                await link.receive(_NEXT, PATIENCE_S, 4096)
     for _ in range(unconfirmed):
-        await link.receive(DECODER, PATIENCE_S, 4096)
-
-
-def _copy(path: Path) -> BinaryIO:
-    """The copy has no name once it is made, so that it goes with its reader."""
-    for leftover in path.parent.glob("*.copying"):
-        if leftover.stat().st_mtime < time.time() - PATIENCE_S:
-            leftover.unlink()
-    descriptor, name = tempfile.mkstemp(".copying", dir=path.parent)
-    try:
-        with (
-            closing(sqlite3.connect(f"{path.absolute().as_uri()}?mode=ro", uri=True)) as source,
-            closing(sqlite3.connect(name, isolation_level=None)) as copy,
-        ):
-            source.execute("SELECT 1 FROM sqlite_master")  # A copy would wait for a lock for ever.
-            taken_at = time.time()
-            source.backup(copy)
-            copy.execute("PRAGMA journal_mode = OFF")
-            _check(copy)
-            copy.execute("CREATE TABLE IF NOT EXISTS backup (taken_at DOUBLE PRECISION)")
-            copy.execute("INSERT INTO backup VALUES (?)", (taken_at,))
-        return open(name, "rb")
-    finally:
-        os.close(descriptor)
-        os.unlink(name)
-
-
-def _check(copy: sqlite3.Connection) -> None:
-    """SQLite copies pages without looking at them."""
-    [(verdict,)] = copy.execute("PRAGMA integrity_check(1)")
-    if verdict != "ok":
-        raise sqlite3.DatabaseError(" ".join(verdict.split()))
+        await link.receive(_NEXT, PATIENCE_S, 4096)

@@ -227,7 +227,8 @@ class Fleet:
         self.times_given_up: Counter[str] = Counter()
         self.store_problems: tuple[Problem, ...] = ()
         self.holders: tuple[str, ...] = ()
-        """Both are as the shell last found them."""
+        self.awaited_copies: tuple[str, ...] = ()
+        """These three are as the shell last found them."""
 
     def joined(self) -> list[Node]:
         return [*self.agents.values(), *self.gateways.values()]

@@ -67,6 +67,8 @@ def forget(review: Review, request: operator.Forget) -> operator.Done:
     role, name = request.role, request.name
     guard(review, request)
     if name in review.fleet.nodes[role]:
+        if f"{role} {name}" in review.fleet.awaited_copies:  # It runs on an emptied disk.
+            return operator.Done(f"{role} {name} stays enrolled, and its copy is given up")
         raise RingserveError(f"{role} {name} is connected; stop it first")
     if name not in (_roster(review, role) if review.state.halted else review.state.roster(role)):
         return operator.Done(f"no {role} named {name} is known")

@@ -14,6 +14,7 @@ from typing import Any, NoReturn, TypeVar
 import msgspec
 
 from ringserve.loader import head_memo, records, stored
+from ringserve.loader.backup import Backups
 from ringserve.loader.commits import BesideLog, ToLog
 from ringserve.loader.core import TICK_S, Loader
 from ringserve.loader.election import Isolation
@@ -36,7 +37,7 @@ from ringserve.protocol.control import (
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Hello, LinkError
 from ringserve.protocol.link import Link, serve
-from ringserve.protocol.operator import OperatorToLoader, Status
+from ringserve.protocol.operator import Backup, Failure, OperatorToLoader, Status
 from ringserve.protocol.waiting_room import WaitingRoom
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
@@ -58,7 +59,7 @@ FROM_NODE: dict[str, msgspec.msgpack.Decoder[Any]] = {
     "agent": msgspec.msgpack.Decoder(AgentToLoader),
     "gateway": msgspec.msgpack.Decoder(GatewayToLoader),
 }
-FROM_OPERATOR = msgspec.msgpack.Decoder(OperatorToLoader)
+FROM_OPERATOR = msgspec.msgpack.Decoder(OperatorToLoader | Backup)
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
@@ -73,7 +74,8 @@ class Leadership:
         self.core = core
         self.has_given_up = False
         self.answers: Answers | None = None
-        """For the ledger, which works only for a leader that has the log."""
+        self.backups: Backups | None = None
+        """Only a leader that has the log has these two."""
         self._store = store
         self._saver = saver
         self._keys = keys
@@ -99,7 +101,12 @@ class Leadership:
             if peer.purpose == "operator":
                 while True:
                     request = await link.receive(FROM_OPERATOR)
-                    core.operator_asked(clock.now(), number, request)
+                    if not isinstance(request, Backup):
+                        core.operator_asked(clock.now(), number, request)
+                    elif self.backups:
+                        await self.backups.send(link)
+                    else:
+                        link.send(Failure("the log has not started; see `ringserve status`"))
             elif peer.purpose == "control":
                 core.node_connected(clock.now(), number, peer, _source(link))
                 while True:
@@ -126,6 +133,7 @@ class Leadership:
             self.core.key_problems = self._keys.problems() if self._keys else []
             fleet, store = self.core.fleet, self._store
             fleet.store_problems, fleet.holders = tuple(store.problems()), store.holders()
+            fleet.awaited_copies = store.awaited()
             self.core.tick(clock.now())
             self._obey()
             rest_s = min(REST_FACTOR * (time.thread_time() - began), MAX_REST_S)
@@ -194,6 +202,7 @@ class LoaderNode:
         self._store = store
         self._state_dir = state_dir
         self._files = Worker(lambda: None)
+        self._backups = Backups(store.reader, state_dir)
         self._ledger = ledger
         self._waiting_room = WaitingRoom()
         self._location = location
@@ -301,9 +310,9 @@ class LoaderNode:
 
     async def _await_holders(self) -> NoReturn:
         await asyncio.sleep(HOLDERS_S)
-        while not (awaited := self._store.awaited()):
+        while not self._store.awaited():
             await asyncio.sleep(POLL_S)
-        self._explain(f"is waiting for the log of {', '.join(awaited)}")
+        self._explain("is waiting for copies of its log")
         replay = Replay(self._store.reader, self._state_dir)
         with suppress(StoreError):
             await replay.advance(unconfirmed=True)
@@ -332,6 +341,7 @@ class LoaderNode:
         saver, keys = ToLog(writer, folder, self._files), KeyService(self._location, core)
         leadership = Leadership(core, self._store, saver, keys)
         leadership.answers = Answers(core, writer)
+        leadership.backups = self._backups
         self._become(leadership)
         self._explain(f"leads, in term {core.term}")
         try:

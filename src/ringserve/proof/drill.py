@@ -70,7 +70,7 @@ class Drill:
         self._disks = {node.name: cluster.copy_disk(node) for node in cluster.nodes}
         self._slowed: set[str] = set()
         self._stop = threading.Event()
-        self._store_is_old = False
+        self._wiped: set[str] = set()
 
     def run(
         self,
@@ -119,9 +119,9 @@ class Drill:
         finally:
             self._stop.set()
             pool.shutdown(wait=False, cancel_futures=True)
-        if self._store_is_old:
-            wait_for(self._recovered, "the loader to go on from its old store", self._load_s)
-        for place in sorted(self._slowed):  # A loader with an old disk may have brought one back.
+        if self._wiped:
+            wait_for(self._recovered, "the loader to have its log", self._load_s)
+        for place in sorted(self._slowed):
             self._slow(place, 1)
         settle(cluster, self._load_s)
         # Whatever the faults left, the operator's own plan must load and answer.
@@ -196,17 +196,22 @@ class Drill:
                 usage(self.cluster)
 
     def _keep_recovering(self) -> None:
-        """The mark that halts a loader may come long after its store went back."""
+        """One lost disk needs no operator, but strikes that overlap can destroy most copies."""
         while not self._stop.wait(RECOVER_S):
-            if self._store_is_old:
+            if self._wiped:
                 self._recovered()
 
     def _recovered(self) -> bool:
-        """Run `recover` if the loader has halted. Say whether every mark is in, and it has not."""
-        said = self.cluster.run("status", "--json", check=False).stdout
-        status = json.loads(said or "{}")
-        if any(problem["kind"] == "halted" for problem in status.get("problems", ())):
-            self.cluster.run("recover", "--yes", check=False)  # The loader may be struck again.
+        """Do what `status` asks. Say whether it asks nothing, and every node is in contact."""
+        cluster = self.cluster
+        status = json.loads(cluster.run("status", "--json", check=False).stdout or "{}")
+        kinds = {problem["kind"] for problem in status.get("problems", ())}
+        if "halted" in kinds:
+            cluster.run("recover", "--yes", check=False)  # The loader may be struck again.
+        elif "awaiting_copies" in kinds and cluster.all_joined():
+            for node in map(cluster.node, sorted(self._wiped)):
+                cluster.run("forget", node.role, node.name, check=False)
+        if kinds & {"halted", "awaiting_copies"}:
             return False
         return "nodes" in status and all(node["connected"] for node in status["nodes"])
 
@@ -300,7 +305,7 @@ class Drill:
             self._disks[victim] = cluster.copy_disk(victim)
         if what != "kill":
             cluster.wipe(victim, old_disk if what == "old-disk" else None)
-            self._store_is_old |= cluster.node(victim).role == "loader"
+            self._wiped.add(victim)
         if not self._stop.wait(strike.lasts_s):
             cluster.restart(victim)
 

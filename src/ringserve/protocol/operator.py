@@ -307,6 +307,14 @@ class Recover(Change, frozen=True):
     """That plan. Nothing is retired for one that could not serve."""
 
 
+class Backup(Struct, frozen=True, tag=True):
+    """Answered by pieces of a copy of the log, and then `Done`. It is sent again for each piece."""
+
+
+class BackupPiece(Struct, frozen=True, tag=True):
+    data: bytes
+
+
 class GetStatus(Struct, frozen=True, tag=True):
     """Answered by `Status`."""
 

@@ -257,13 +257,8 @@ class Accept(Struct, frozen=True, tag=True):
     gap: Name
 
 
-class Backup(Struct, frozen=True, tag=True):
-    """Answered with a `Piece`. Sent again for the next, until an empty `Answer` comes."""
 
 
-class Piece(Struct, frozen=True, tag=True):
-    file: Annotated[str, Meta(pattern=r"\A\w+\.sqlite\Z")]
-    data: bytes
 
 
 class Lines(Struct, frozen=True, tag=True):
@@ -288,4 +283,4 @@ class Unanswerable(Struct, frozen=True, tag=True):
 NodeToLedger = Offer | Report | Trouble
 OperatorToLedger = Query | Keep | Accept
 LedgerToNode = Booked | Collect
-LedgerToOperator = Lines | Answer | Piece | Unanswerable
+LedgerToOperator = Lines | Answer | Unanswerable

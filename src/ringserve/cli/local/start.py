@@ -45,12 +45,10 @@ EXPLAIN_S = 15.0
 """How often a start that drags on says what it is waiting for."""
 STRAGGLER_S = 30.0
 """Once some ring serves, how long a resumed cluster's other rings are waited for."""
-HELD = {
-    "halted": ["recover"],
-    "store_lost": ["recover"],
-    "awaiting_copies": ["forget", "ROLE", "NAME"],
-}
-"""The problems with which a loader starts nothing, and the command that ends each."""
+HELD = "halted", "awaiting_copies"
+"""The problems with which a loader starts nothing."""
+HELD_S = 2.0
+"""Once every node has joined, such a problem lasts this long only if it needs an operator."""
 REASON = "ringserve up"
 DRAIN_S_OF_050 = 180
 LOST_S_OF_050 = 5
@@ -148,18 +146,18 @@ async def _newest(client: Client, name: str) -> tuple[Load | None, tuple[str, ..
 
 async def _wait_for_nodes(client: Client, nodes: list[Node]) -> None:
     """Any node's mark may halt the loader, and a load proves itself through every gateway."""
-    told = ""
+    told, held_s = "", 0.0
     while True:
         status = await client.ask(GetStatus(), Status)
         if _all_joined(status, nodes):
+            held_s += POLL_S
             held = next((each for each in status.problems if each.kind in HELD), None)
             if held is None:
                 return
-            if held.kind != told:
+            if held.kind != told and held_s >= HELD_S:
                 told = held.kind
-                command = shlex.join(
-                    ["ringserve", *HELD[told], "--cluster", str(client.cluster.folder)]
-                )
+                words = ["forget", "ROLE", "NAME"] if "`forget`" in held.text else ["recover"]
+                command = shlex.join(["ringserve", *words, "--cluster", str(client.cluster.folder)])
                 say(held.text)
                 say(f"`up` goes on once you have run this in another terminal: {command}")
         await asyncio.sleep(POLL_S)

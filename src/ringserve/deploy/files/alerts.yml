@@ -26,14 +26,14 @@ groups:
         expr: ringserve_problems{kind="halted"}
         labels: { severity: page }
         annotations:
-          summary: The store has lost commits. No standby takes over until you run `ringserve recover`.
+          summary: The log has lost commits. No standby takes over until you run `ringserve recover`.
 
-      - alert: RingserveAwaitingMarks
-        expr: ringserve_problems{kind="awaiting_marks"}
+      - alert: RingserveAwaitingCopies
+        expr: ringserve_problems{kind=~"awaiting_copies|copies_away"}
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: The loader starts and moves nothing until more nodes join. `ringserve status` names them.
+          summary: The log confirms nothing until more of its copy holders return. `ringserve status` names them.
 
       - alert: RingserveStoreDown
         expr: ringserve_problems{kind=~"store_down|store_lost"}
@@ -187,7 +187,7 @@ groups:
 
       - alert: RingserveProblem
         expr: >-
-          ringserve_problems{kind=~"ledger_down|keys_down|keys_awaited|usage_disk|usage_gap|clock_stepped|fetch_failing|host_problem|name_in_use|unsigned_news|tokenizer_failed|host_unreachable|standby_unfit|store_unsafe|store_degraded"}
+          ringserve_problems{kind=~"ledger_down|keys_down|keys_awaited|usage_disk|usage_gap|clock_stepped|fetch_failing|host_problem|name_in_use|unsigned_news|tokenizer_failed|host_unreachable|standby_unfit|store_degraded"}
         for: 2m
         labels: { severity: ticket }
         annotations:
