@@ -11,10 +11,10 @@ import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
 LAYERS = (
-    "client system rows backends protocol log weights usage head host gateway loader migrate "
-    "deploy proof cli"
+    "client system rows backends protocol log idempotency weights usage head host gateway "
+    "loader migrate deploy proof cli"
 )
-"""Each imports only from those before it. `migrate` has a test of its own below."""
+"""Each imports only from those before it."""
 SHELLS = {
     "gateway": "parse_pool metrics reply shell site tenants",
     "gateway/api": "",
@@ -28,9 +28,10 @@ SHELLS = {
     "host/memory": "tally",
     "host/mirror": "image sender shell",
     "host/stage": "arena flags loading process",
-    "loader": "backup commits head_memo key_store keys ledger_view replay shell stored",
     "log": "copy holder lone messages postgres reader reserve store writer",
     "log/etcd": "client folders follower member peers requests store wal",
+    "idempotency": "follower service table",
+    "loader": "backup commits head_memo ledger_view replay shell stored",
     "protocol": "cluster credentials handshake link lobby memo_file node redial state_file tcp "
     "tls_thread trust waiting_room",
     "weights": "arrival courier depot download fetch freshness hub manifest messages peers "
@@ -70,7 +71,7 @@ def test_packages_import_only_from_those_below_them():
     layers = LAYERS.split()
     assert {path.stem for path in SOURCE.glob("[!_]*")} == {*layers, "examples", "py"}
     for index, layer in enumerate(layers):
-        above = [f"ringserve.{name}" for name in layers[index + 1 :] if name != "migrate"]
+        above = [f"ringserve.{name}" for name in layers[index + 1 :]]
         for path in (*SOURCE.glob(f"{layer}.py"), *SOURCE.glob(f"{layer}/**/*.py")):
             assert within(imports(path), above) == [], path
 
@@ -122,12 +123,17 @@ def test_no_statement_needs_a_newer_sqlite_than_rhel_9_has():
     assert [text for text in strings if "RETURNING" in text] == []
 
 
-def test_only_a_function_that_has_met_old_data_imports_its_reader():
-    """No module imports `migrate` as it loads. `tests/migrate` shows that new data never does."""
-    for path in set(SOURCE.rglob("*.py")) - set((SOURCE / "migrate").rglob("*.py")):
-        statements = ast.parse(path.read_text()).body
-        at_load = [node for node in statements if isinstance(node, ast.Import | ast.ImportFrom)]
-        assert [text for text in map(ast.unparse, at_load) if "migrate" in text] == [], path
+def test_only_the_start_of_each_kind_of_node_imports_migrate():
+    found = {
+        (str(path.relative_to(SOURCE)), name)
+        for path in set(SOURCE.rglob("*.py")) - set((SOURCE / "migrate").rglob("*.py"))
+        for name in within(imports(path), ["ringserve.migrate"])
+    }
+    assert found == {
+        ("cli/loader.py", "ringserve.migrate.store.Upgrade"),
+        ("cli/agent.py", "ringserve.migrate.node.upgrading"),
+        ("cli/gateway.py", "ringserve.migrate.node.upgrading"),
+    }
 
 
 def test_tests_share_helper_modules_and_never_import_each_other():

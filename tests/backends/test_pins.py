@@ -12,6 +12,7 @@ pytest.importorskip("ringserve.backends.llama._kernel")
 pytest.importorskip("tokenizers")
 
 from ringserve.backends.answer import Options
+from ringserve.backends.earlier_pins import as_earlier_written
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.llama.backend import Llama
@@ -19,7 +20,6 @@ from ringserve.backends.reference import Reference
 from ringserve.backends.registry import adapted, renewed
 from ringserve.backends.stand_in.backend import StandIn
 from ringserve.backends.stand_in.weights import write_model
-from ringserve.migrate.pins import as_earlier_written
 from ringserve.protocol.plan.diff import same_model
 from tests.backends.models import edit_tensors, tiny_model
 

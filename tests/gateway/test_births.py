@@ -8,8 +8,8 @@ from ringserve.gateway.api.ids import digest, parse_completion_id
 from ringserve.gateway.bills import Bills
 from ringserve.gateway.births import AHEAD_S, RECENT_S
 from ringserve.gateway.instructions import Passed, ToHead
+from ringserve.idempotency.rules import after_question, answer_to
 from ringserve.protocol.control import Bind, Current
-from ringserve.protocol.keys import after_question
 from ringserve.protocol.sessions import Ended, Open
 from ringserve.protocol.usage import Delivery
 from tests.gateway.rig import LIMITS, SERVING, Rig, load
@@ -33,7 +33,7 @@ class Site(Rig):
         for bind in self.sent.pop(Bind, ()):
             held = after_question(self.store.get(bind.request), bind, self.at)
             self.store[bind.request] = held
-            self.call("from_loader", replace(held, question=bind.question))
+            self.call("from_loader", answer_to(bind, held))
 
     def start(self, key=None):
         client = self.ask("hello", key=key and str(key))

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from ringserve.idempotency.rules import after_question, answer_to
 from ringserve.protocol.control import Bind, Bound
 from ringserve.protocol.fence import Tombstones
-from ringserve.protocol.keys import after_question, after_return, answer_to
 from tests.gateway.rig import DRAINING, END, LIMITS, SERVING, WAITING, Rig, begun, load, look_up
 
 
@@ -88,7 +88,7 @@ def test_with_no_store_a_key_is_never_bound_and_its_request_is_refused_in_time()
     assert len(rig.sent[Bind]) > 1 and all(bind.only_looks for bind in rig.sent[Bind])
 
 
-@pytest.mark.parametrize("but", [None, "another asked", "a log came back", "its load lives"])
+@pytest.mark.parametrize("but", [None, "another asked", "its load lives"])
 def test_a_key_that_was_bound_only_after_its_refusal_is_free_after_a_reload(but):
     rig = Rig(load(1, a=SERVING))
     first = rig.ask("Hi", key="k")
@@ -101,8 +101,6 @@ def test_a_key_that_was_bound_only_after_its_refusal_is_free_after_a_reload(but)
         held = after_question(held, bind, 0)
     if but == "another asked":
         held = after_question(held, replace(rig.sent[Bind][0], question=5), 0)
-    elif but == "a log came back":
-        held = after_return(held, replace(held, askers=None))
     rig.assign(load(2, a=SERVING), retired=[1])
     again = rig.ask("Hi", key="k")
     lookup, retired = rig.sent[Bind][-1], Tombstones(() if but == "its load lives" else ((1, 1),))

@@ -1,6 +1,7 @@
 """Runs this release on the cluster folders that earlier ones wrote. See `write.py`."""
 
 import json
+import subprocess
 import tarfile
 from contextlib import ExitStack
 from pathlib import Path
@@ -11,7 +12,8 @@ from ringserve.proof.local import wait_for
 from ringserve.protocol.cluster import Cluster, Settings
 from tests.migrate.write import API_KEYS
 
-RELEASES = ["0.5.0", "0.6.0", "325b3d3", "0.7.0", "c23142a"]
+RELEASES = ["0.5.0", "0.6.0", "325b3d3", "0.7.0", "c23142a", "0.8.0", "0.10.0"]
+IN_POSTGRES = ["0.7.0-postgres", "0.8.0-patroni", "0.10.0-patroni"]
 
 
 def unpack(release, root):
@@ -21,7 +23,15 @@ def unpack(release, root):
     return json.loads((root / "seen.json").read_text())
 
 
-def start(cluster, *loader_options):
+def restore(root, server):
+    """Put the unpacked dump into a new database, and return its URL."""
+    url = server.database()
+    words = ["psql", "-q", "-v", "ON_ERROR_STOP=1", "-f", root / "store.sql", url]
+    subprocess.run(words, check=True, stdout=subprocess.DEVNULL)
+    return url
+
+
+def start(cluster, *loader_options, absent=()):
     """Start every node on its old state, at a new address, and give no command."""
     models = cluster.root / "models"
     for seed in (1, 2, 3):
@@ -32,12 +42,16 @@ def start(cluster, *loader_options):
         "agent": ("--model-root", models),
         "gateway": ("--model-root", models, "--api-keys", keys),
     }
+    loaders = []
     with ExitStack() as ports:
         for role in options:
             for folder in sorted(cluster.folder.glob(f"{role}-*")):
+                if folder.name.partition("-")[2] in absent:
+                    continue
                 address = f"{HOST}:{ports.enter_context(reserve(0)).getsockname()[1]}"
                 if role == "loader":
-                    Settings(Cluster(cluster.folder).id, (address,)).write(cluster.folder)
+                    loaders.append(address)
+                    Settings(Cluster(cluster.folder).id, tuple(loaders)).write(cluster.folder)
                 if role == "gateway":
                     cluster.gateways.append(f"http://{address}")
                 cluster.start(role, folder.name.partition("-")[2], address, *options[role])

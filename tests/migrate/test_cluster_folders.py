@@ -23,6 +23,7 @@ from ringserve.protocol.plan.schema import Plan
 from tests.cli import clients
 from tests.migrate import folders
 from tests.migrate.write import LINES, WEST, complete
+from tests.postgres import Postgres
 
 DAY_S = 86_400
 BILLED = ("prompt_tokens", "completion_tokens")
@@ -38,6 +39,16 @@ def only_copy(release):
     with Path(tempfile.gettempdir(), f"ringserve-tests-{release}.lock").open("a") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         yield
+
+
+@pytest.fixture
+def store_options(release):
+    """Gives the loaders' options for an unpacked cluster. Ask for it before `cluster`."""
+    if release not in folders.IN_POSTGRES:
+        yield lambda root: ()
+        return
+    with closing(Postgres()) as server:
+        yield lambda root: ("--store", folders.restore(root, server))
 
 
 def rings(status):
@@ -118,11 +129,13 @@ def ask(cluster, seed):
     return int(reply.headers["Ringserve-Generation"]), reply.json()
 
 
-@pytest.mark.parametrize("release", folders.RELEASES)
-def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(only_copy, cluster, release):
+@pytest.mark.parametrize("release", folders.RELEASES + folders.IN_POSTGRES)
+def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(
+    only_copy, store_options, cluster, release
+):
     seen = folders.unpack(release, cluster.root)
     before = assigned(cluster)
-    folders.start(cluster)
+    folders.start(cluster, *store_options(cluster.root))
     folders.wait_until_sound(cluster)
 
     status = cluster.json("status")
@@ -142,9 +155,12 @@ def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(only_copy, clust
     cluster.run("promote", 4)
     assert ask(cluster, seed=3)[0] == 4
     cluster.run("rollback")
-    assert ask(cluster, seed=1)[0] == 5
+    # These releases noted where their store was, so they would take this one for a copy.
+    is_copy = release.startswith(("0.8.0", "0.10.0"))
+    following = ask(cluster, seed=1)[0]
+    assert following > seen["at"] if is_copy else following == 5
     cluster.run("rollback", 2)
-    assert ask(cluster, seed=2)[0] == 6
+    assert ask(cluster, seed=2)[0] == following + 1
 
 
 @pytest.mark.parametrize("release", ["0.5.0", "0.7.0", "c23142a"])
@@ -188,8 +204,9 @@ def test_a_cluster_with_no_old_data_never_imports_a_reader_of_it(cluster):
         cluster.launcher.terminate()
         cluster.launcher.wait(HANG_S)
     imported = cluster.logs(lines=100_000)
-    assert "ringserve.loader.store" in imported
-    assert "ringserve.migrate" not in imported
+    assert "ringserve.migrate.store" in imported
+    assert "ringserve.migrate.journal" not in imported
+    assert "ringserve.migrate.ledger" not in imported
 
 
 @pytest.mark.parametrize("release", folders.RELEASES)

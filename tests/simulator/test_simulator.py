@@ -74,7 +74,7 @@ MUST_BE_REACHED = [
     "epoch closed",
     "stream replayed",
     "key bound elsewhere",
-    "key given back",
+    "key refused after a recovery",
     "prompt tokens cached",
     "rows repeated",
     "session overloaded",

@@ -73,9 +73,9 @@ def renewed(pin: Pin) -> Pin:
     if pin.backend == "stand-in":
         return pin
     if pin.rules is UNSET:
-        from ringserve.migrate import pins
+        from ringserve.backends import earlier_pins
 
-        return pins.renewed(pin)
+        return earlier_pins.renewed(pin)
     return replace(pin, rules=max(pin.rules, RULES))
 
 

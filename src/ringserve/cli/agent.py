@@ -6,12 +6,14 @@ SIGTERM stops it and all its processes. SIGUSR1 stops it alone, and leaves its s
 import argparse
 import gc
 import sys
+from functools import partial
 
 from ringserve.cli import options
 from ringserve.host.agent import shell
 from ringserve.host.agent.children import Children
 from ringserve.host.keeper import handover
 from ringserve.host.keeper.process import Keeper
+from ringserve.migrate.node import upgrading
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
@@ -50,9 +52,5 @@ def run(args: argparse.Namespace) -> None:
     sys.setswitchinterval(SWITCH_INTERVAL_S)
     gc.freeze()
     gc.set_threshold(20_000)  # A collection holds up every step of this host.
-    run_node(
-        identity,
-        lambda stop: shell.run(
-            identity, listener, address, state_dir, courier, children, inherited, stop
-        ),
-    )
+    given = identity, listener, address, state_dir, courier, children, inherited
+    run_node(identity, upgrading(identity, state_dir, partial(shell.run, *given)))

@@ -17,13 +17,13 @@ from ringserve.gateway.shell import Settings, Shell
 from ringserve.gateway.site import Access
 from ringserve.gateway.tenants import ApiKeys
 from ringserve.gateway.web import https
+from ringserve.migrate.node import upgrading
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity, split_address
 from ringserve.protocol.link import advertised, bind
 from ringserve.protocol.node import run_node
 from ringserve.protocol.state_file import StateFile
 from ringserve.system.errors import OptionError, RingserveError
-from ringserve.usage.key_log import KeyLog
 from ringserve.weights.courier import Courier
 
 
@@ -101,7 +101,7 @@ def run(args: argparse.Namespace) -> None:
     access_log = AccessLog(args.access_log or state_dir / FILE_NAME, tracing)
     if args.access_log:
         access_log.check()
-    stored = StateFile(state_dir, identity.cluster.id), KeyLog(state_dir), state_dir, access_log
+    stored = StateFile(state_dir, identity.cluster.id), state_dir, access_log
     courier = Courier(identity, state_dir, args.model_root, args.old_weights_gb)
     with bind(args.listen) as listener:
         address = f"{'https' if tls else 'http'}://{advertised(listener, args.advertise)}"
@@ -110,7 +110,7 @@ def run(args: argparse.Namespace) -> None:
         async def main(stop: asyncio.Event) -> None:
             await Shell(identity, settings).run(stop)
 
-        run_node(identity, main)
+        run_node(identity, upgrading(identity, state_dir, main))
 
 
 def _labels(lists: list[str]) -> set[str]:

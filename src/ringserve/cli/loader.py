@@ -14,6 +14,7 @@ from ringserve.loader.monitor import tokens
 from ringserve.loader.monitor.server import Monitor
 from ringserve.loader.shell import LoaderNode
 from ringserve.log.store import open_store
+from ringserve.migrate.store import Upgrade
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import advertised, bind
@@ -67,7 +68,8 @@ def run(args: argparse.Namespace) -> None:
     gc.freeze()
     gc.set_threshold(100_000)  # Each full collection visits every link and every status.
     ledger = LedgerProcess(identity, state_dir)
-    node = LoaderNode(open_store(identity, store, state_dir), store, state_dir, ledger)
+    opened = open_store(identity, store, state_dir)
+    node = LoaderNode(opened, store, state_dir, ledger, Upgrade(opened, store, state_dir))
     listener = bind(args.listen)
     page = bind(args.monitor)
     monitor = Monitor(

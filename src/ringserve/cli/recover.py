@@ -29,6 +29,7 @@ from ringserve.protocol.operator import (
     Settled,
     Status,
     Wait,
+    WaiveKeys,
 )
 from ringserve.protocol.plan.schema import Plan
 from ringserve.system.errors import OptionError, RingserveError
@@ -39,6 +40,8 @@ NODES_S = 10.0
 POLL_S = 0.2
 REPEAT_S = 3600
 """For this long after a recovery, `recover` is taken for a repeat of it."""
+KEYS_ACCEPTED = "Unknown idempotency keys are taken for new ones."
+KEYS_REFUSED = "Unknown idempotency keys are refused for a day, or until `recover --accept-keys`."
 GAP = "Usage has a gap up to now: see `ringserve usage`, and accept it once all are back."
 
 
@@ -55,6 +58,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             metavar="NAME,...",
             help=f"the cluster's {role}, besides those in contact (default: all that are known)",
         )
+    parser.add_argument(
+        "--accept-keys",
+        action="store_true",
+        help="do not refuse unknown idempotency keys for a day, though a resend may then be "
+        "answered and billed again; it also works after the recovery",
+    )
     changes.add_change(parser)
 
 
@@ -69,6 +78,9 @@ def run(args: argparse.Namespace) -> None:
         if str(error) != NOT_HALTED:
             raise
         args.known_so_far["cluster_id"] = cluster.id
+        if args.accept_keys and not (given or args.yes):
+            client.call(WaiveKeys(**changes.signature(args)), Done)
+            return show_result(args.json, args.known_so_far, KEYS_ACCEPTED)
         return _repeat(client, args, given)
     args.known_so_far |= {"cluster_id": cluster.id, "recovered": False, **_described(offer)}
     for line in _shown(offer):
@@ -115,6 +127,8 @@ def _finish(
 ) -> None:
     args.known_so_far["recovered"] = True
     notes: tuple[str, ...] = ()
+    if args.accept_keys:
+        client.call(WaiveKeys(**changes.signature(args)), Done)
     if given:
         # This joins the same load, and does not replace another that has come since.
         save = changes.new_save(client, *given, changes.signature(args) | {"if_generation": 0})
@@ -130,6 +144,7 @@ def _finish(
         args.known_so_far | {"generations": generations},
         f"The store is recovered. Live generations: {listed([*map(str, generations)]) or 'none'}.",
         *notes,
+        KEYS_ACCEPTED if args.accept_keys else KEYS_REFUSED,
         GAP,
     )
 

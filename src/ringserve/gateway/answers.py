@@ -215,6 +215,10 @@ class Answers:
         request = self._roster.questions.answered(message.question)
         if request is None:
             return
+        if message.refusal:
+            text = f"{message.refusal}; try again later, or send no Idempotency-Key"
+            self._roster.fail(request, ApiError("store_unavailable", text))
+            return
         request.key_state = KeyState.FREE
         if not message.generation:
             if self._take_name(request, request.input_hash, message.born):

@@ -9,8 +9,8 @@
 
 from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.requests import Request
+from ringserve.idempotency.rules import birth_at
 from ringserve.protocol.control import Load
-from ringserve.protocol.keys import birth_at
 from ringserve.protocol.usage import NEVER, Sending
 
 RECENT_S = 300.0

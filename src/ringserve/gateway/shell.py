@@ -60,13 +60,11 @@ from ringserve.protocol.control import (
     Leave,
     Load,
     LoaderToGateway,
-    SendKeys,
     Unreachable,
     Verified,
     Verify,
 )
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.keys import ForKeyLog
 from ringserve.protocol.link import Link, cause_of, dial, keep_dialling, stay_linked, try_dials
 from ringserve.protocol.memo import ASK_FIRST_S, Memos
 from ringserve.protocol.memo_file import NamedMemo
@@ -80,8 +78,6 @@ from ringserve.protocol.weights import Shares
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import LOOK_S, keep_reading
-from ringserve.usage.key_keeper import KeyKeeper
-from ringserve.usage.key_log import KeyLog
 from ringserve.usage.reporter import REAL_DISK, Reporter
 from ringserve.weights.courier import Courier
 
@@ -93,7 +89,7 @@ FLUSH_S = 2.0
 """How long a gateway that is leaving waits for its last words to be sent."""
 
 _FROM_HEAD: Decoder[HeadToGateway] = Decoder(HeadToGateway)
-_FromLoader = LoaderToGateway | ForKeyLog | SendKeys | Verify | Shares
+_FromLoader = LoaderToGateway | Verify | Shares
 FROM_LOADER: Decoder[_FromLoader] = Decoder(_FromLoader)
 log = logging.getLogger(__name__)
 
@@ -107,7 +103,6 @@ class Settings:
     courier: Courier
     grace_s: float
     state: StateFile
-    key_log: KeyLog
     state_dir: Path
     access_log: AccessLog
 
@@ -148,7 +143,6 @@ class Shell:
             self._bills,
             settings.access_log.add,
         )
-        self._keeper = KeyKeeper(settings.key_log)
         self._holder = Holder(identity, settings.state_dir)
         self._loader: Link | None = None
         self._assigned = asyncio.Event()
@@ -174,7 +168,6 @@ class Shell:
         if settings.access.keys:
             keep_reading(settings.access.keys.refresh, LOOK_S)
         self._start(stay_with_loader(self._identity, "control", self._talk_to_loader))
-        self._start(self._keeper.run(self._from_loader))
         self._start(self._reporter.run())
         self._start(self._holder.run())
         self._start(settings.courier.run())
@@ -343,13 +336,7 @@ class Shell:
             while True:
                 message = await link.receive(FROM_LOADER)
                 self._memos.heard(message, clock.now())
-                if isinstance(message, Bound):
-                    self._keeper.keep(message)
-                elif isinstance(message, ForKeyLog):
-                    self._keeper.hear(message)
-                elif isinstance(message, SendKeys):
-                    self._keeper.send_page(link.send, message)
-                elif isinstance(message, Shares):
+                if isinstance(message, Shares):
                     self._settings.courier.assign(message)
                 elif isinstance(message, Verify):
                     self._start(self._verify(link, message))
@@ -362,7 +349,6 @@ class Shell:
         if isinstance(message, Current):
             self._settings.state.keep_mark(message.mark)
         elif isinstance(message, Assignment):
-            self._keeper.serving(message.term)
             self._assigned.set()
         self._core.from_loader(clock.now(), message)
         self._settings.state.keep(self._core.rings.known)

@@ -44,6 +44,8 @@ def handle(
             return maintenance.forget(review, request)
         case operator.AcceptGap():
             return maintenance.accept_gap(review, request)
+        case operator.WaiveKeys():
+            return maintenance.waive_keys(review, request)
         case operator.Slow():
             return maintenance.slow(review, request, begun)
         case operator.CheckHosts():

@@ -25,6 +25,7 @@ import msgspec
 from msgspec.structs import replace
 
 from ringserve.host.health.slowness import SAMPLE_S
+from ringserve.idempotency.rules import Facts
 from ringserve.loader import (
     amendments,
     commands,
@@ -354,6 +355,11 @@ class Loader:
         is_begun = self._has_listened and self._confirmed_term == self.term
         return is_begun and not (self.state.halted or self.held)
 
+    def key_facts(self, now: float) -> Facts:
+        state = self.state
+        recovery = state.recovered_at, state.keys_waived
+        return Facts(self.unix_time(now), state.tombstones, *recovery, self.sure)
+
     def drop_runs(self, numbers: Iterable[int]) -> None:
         """The ledger awaits no more of their logs."""
         runs.drop(self._journal, self.fleet, numbers)
@@ -413,7 +419,7 @@ class Loader:
         if node.role == "gateway":
             self.fleet.fell_silent.pop(node.name, None)
         node.joined = True
-        node.known = known
+        node.known, node.has_memory = known, join.known is not None
         self._news = True
         self.fleet.nodes[node.role][node.hello.name] = node
         if key not in self.fleet.heard:

@@ -69,6 +69,8 @@ class Node:
     heard_awake_s: float = 0
     """`heard_at`, on a clock that leaves out the loader's own stalls."""
     joined: bool = False
+    has_memory: bool = False
+    """It joined with an assignment, whether signed or not."""
     news: object = None
     """All of its last status that a decision may rest on, unless that also runs a timer."""
     known: Assignment | None = None

@@ -156,6 +156,13 @@ def accept_gap(review: Review, request: operator.AcceptGap) -> Done:
     return Done()
 
 
+def waive_keys(review: Review, request: operator.WaiveKeys) -> Done:
+    if not review.state.keys_waived:
+        review.journal.write(records.KeysWaived())
+        note(review, request, "accept", None, "idempotency keys that may have been lost")
+    return Done()
+
+
 def slow(review: Review, request: operator.Slow, begun: bool) -> Done | Progress:
     state = review.state
     lineage = models.chosen(state, request.model)

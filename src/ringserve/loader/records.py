@@ -42,6 +42,10 @@ class Recovery(Struct, frozen=True, tag=True):
     """Those that were forgotten during the halt, or left out."""
 
 
+class KeysWaived(Struct, frozen=True, tag=True):
+    """An operator has accepted that the log may lack idempotency keys, until the next recovery."""
+
+
 class NumbersRaised(Struct, frozen=True, tag=True):
     highest_generation: int
     next_generation: int
@@ -203,7 +207,7 @@ class Noted(Struct, frozen=True, tag=True):
 
 
 Record = (
-    TermBegan | Halted | Recovery | NumbersRaised | Imported
+    TermBegan | Halted | Recovery | KeysWaived | NumbersRaised | Imported
     | LoadSaved | Intended | LoadCompleted | LoadStopped | AmendmentUndone
     | RingsAdded | RingsMoved | RingsIdle | MoveBegan | MoveCalledOff | HandedOver
     | Retired | Silenced | Waited | StagesGone

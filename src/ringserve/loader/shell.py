@@ -5,21 +5,22 @@ import itertools
 import logging
 import socket
 import time
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, NoReturn, TypeVar
+from typing import Any, NoReturn, Protocol, TypeVar
 
 import msgspec
 
+from ringserve.idempotency.follower import KeyFollower
+from ringserve.idempotency.service import KeyService
 from ringserve.loader import head_memo, records, stored
 from ringserve.loader.backup import Backups
 from ringserve.loader.commits import BesideLog, ToLog
 from ringserve.loader.core import TICK_S, Loader
 from ringserve.loader.election import Isolation
 from ringserve.loader.instructions import Close, Commit, Destroyed, GiveUp, Send
-from ringserve.loader.keys import KeyService
 from ringserve.loader.ledger_view import Answers
 from ringserve.loader.replay import Replay
 from ringserve.loader.review import listed
@@ -32,7 +33,6 @@ from ringserve.protocol.control import (
     Assignment,
     Bind,
     GatewayToLoader,
-    KeyPage,
 )
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Hello, LinkError
@@ -63,6 +63,22 @@ FROM_OPERATOR = msgspec.msgpack.Decoder(OperatorToLoader | Backup)
 
 T = TypeVar("T")
 log = logging.getLogger(__name__)
+
+
+class Upgrade(Protocol):
+    """The conversion of an earlier release's store, which `migrate` provides."""
+
+    async def prepare(self) -> None:
+        """Before each turn: make a log if there is only an old store."""
+
+    async def convert(self, writer: Writer, explain: Callable[[str], None]) -> None:
+        """Before the journal is read: append what the old store holds, unless that is done."""
+
+    async def lead(self, core: Loader, keys: KeyService, writer: Writer) -> NoReturn:
+        """During each term: hold or halt the core, as the nodes' old marks require."""
+
+    async def converse(self, link: Link) -> None:
+        """Serve a link whose purpose is `upgrade`."""
 
 
 class Leadership:
@@ -111,10 +127,10 @@ class Leadership:
                 core.node_connected(clock.now(), number, peer, _source(link))
                 while True:
                     said = await link.receive(FROM_NODE[peer.role])
-                    if not isinstance(said, Bind | KeyPage):
+                    if not isinstance(said, Bind):
                         core.node_said(clock.now(), number, said)
                         self._wake_for_news()
-                    elif self._keys and isinstance(said, Bind):
+                    elif self._keys:
                         self._keys.ask(link, said)
         except LinkError as error:
             if isinstance(error.__cause__, EOFError):
@@ -122,8 +138,6 @@ class Leadership:
             raise
         finally:
             del self._links[number]
-            if self._keys:
-                self._keys.disconnected(link)
             core.disconnected(clock.now(), number)
 
     async def _tick(self) -> NoReturn:
@@ -196,7 +210,12 @@ class Leadership:
 
 class LoaderNode:
     def __init__(
-        self, store: Store, location: str | Path, state_dir: Path, ledger: LedgerProcess
+        self,
+        store: Store,
+        location: str | Path,
+        state_dir: Path,
+        ledger: LedgerProcess,
+        upgrade: Upgrade,
     ) -> None:
         identity = self._identity = store.identity
         self._store = store
@@ -204,6 +223,8 @@ class LoaderNode:
         self._files = Worker(lambda: None)
         self._backups = Backups(store.reader, state_dir)
         self._ledger = ledger
+        self._upgrade = upgrade
+        self._keys = KeyFollower(store.reader, state_dir)
         self._waiting_room = WaitingRoom()
         self._location = location
         self._signer = credentials.signer(identity.cluster)
@@ -225,7 +246,7 @@ class LoaderNode:
         )
         jobs = links, self._stand(), self._follow_rotations(), self._courier.run()
         ledger = self._ledger.run(self._store.copy_location)
-        await _until_one_ends(*jobs, self._store.run(), ledger, stop.wait())
+        await _until_one_ends(*jobs, self._store.run(), self._keys.run(), ledger, stop.wait())
 
     def _supply(self, caller: socket.socket) -> None:
         # A node keeps its link, so one that was taken too early would hear "no" until it gave up.
@@ -269,6 +290,8 @@ class LoaderNode:
     async def _converse(self, link: Link) -> None:
         if link.peer.purpose == "copy":
             await self._store.converse(link)
+        elif link.peer.purpose == "upgrade":
+            await self._upgrade.converse(link)
         elif self._leadership:
             await self._leadership.converse(link)
 
@@ -291,11 +314,13 @@ class LoaderNode:
         while True:
             replay = Replay(store.reader, self._state_dir)
             try:
+                await self._upgrade.prepare()
                 # Before the turn: a leader that is still reading could be deposed.
                 with suppress(StoreError):
                     await replay.advance()
                 await _until_one_ends(store.stand(self._explain), replay.follow())
                 writer = await _until_one_ends(store.start(), self._await_holders())
+                await self._upgrade.convert(writer, self._explain)
                 await replay.advance()
                 await self._lead(writer, replay)
             except (StoreError, FileGoneError) as error:
@@ -338,14 +363,15 @@ class LoaderNode:
             core.halt(f"most copies of its log were lost{', and it has a backup' * is_backup}")
         self._has_given_up = False
         core.repeat(pending)
-        saver, keys = ToLog(writer, folder, self._files), KeyService(self._location, core)
-        leadership = Leadership(core, self._store, saver, keys)
+        keys = KeyService(self._keys, writer, lambda: core.key_facts(clock.now()))
+        leadership = Leadership(core, self._store, ToLog(writer, folder, self._files), keys)
         leadership.answers = Answers(core, writer)
         leadership.backups = self._backups
         self._become(leadership)
         self._explain(f"leads, in term {core.term}")
         try:
-            await _until_one_ends(leadership.run(), writer.ended(), self._offer_when_alone(core))
+            jobs = self._upgrade.lead(core, keys, writer), leadership.run()
+            await _until_one_ends(*jobs, writer.ended(), self._offer_when_alone(core))
         except asyncio.CancelledError:
             self._explain("is stopping")
             raise

@@ -31,6 +31,7 @@ class State(Struct):
     halted: str = ""
     """Why the loader commands nothing until an operator runs `recover`, or empty."""
     recoveries: tuple[records.Recovery, ...] = ()
+    keys_waived: bool = False
     """Oldest first."""
     term_ends: dict[int, int] = {}
     """The index of the log's last record in each term after `forgiven_term`, oldest first."""
@@ -94,6 +95,10 @@ class State(Struct):
 
     def roster(self, role: NodeRole) -> dict[str, str]:
         return self.agents if role == "agent" else self.gateways
+
+    @property
+    def recovered_at(self) -> float:
+        return self.recoveries[-1].at if self.recoveries else 0
 
     def nodes(self) -> list[tuple[NodeRole, str]]:
         return [(role, name) for role in get_args(NodeRole) for name in self.roster(role)]
@@ -165,6 +170,9 @@ class State(Struct):
                 self.recovery_waits = 0
                 former = (each for ring in self.rings() for each in ring.former_gateways)
                 self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways, *former}
+                self.keys_waived = False
+            case records.KeysWaived():
+                self.keys_waived = True
             case records.NumbersRaised():
                 self._raise_numbers(record.highest_generation, record.next_generation)
                 if record.forgiven_term:

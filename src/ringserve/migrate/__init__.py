@@ -1,5 +1,5 @@
-"""Readers of what earlier releases stored.
+"""Converts what earlier releases stored, once, as a node starts.
 
-Each module has frozen copies of the structs that it reads, so that today's code can change freely.
-It is imported only at the moment when old data is opened.
+A loader enters by `store.Upgrade`, and an agent or gateway by `node.upgrading`. The readers have
+frozen copies of the old structs, so that today's code can change freely.
 """

@@ -1,10 +1,14 @@
-"""A node's `assignment.json` in format 1."""
+"""A node's `assignment.json` in formats 1 to 3. Format 4 differs from 3 only in its number."""
+
+from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 from msgspec import Struct
 
-from ringserve.protocol.control import Assignment, Seal
+from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import Notice, Tombstones
+from ringserve.protocol.state_file import StateFile
 
 
 class Stored(Struct, frozen=True):
@@ -14,20 +18,26 @@ class Stored(Struct, frozen=True):
     tombstones: Tombstones
     signers: tuple[bytes, ...] = ()
     notices: tuple[Notice, ...] = ()
-    seal: Seal | None = None
 
 
 class _File(Struct):
-    known: Stored
+    version: int
+    cluster_id: str
+    known: msgspec.Raw = msgspec.Raw(b"null")
 
 
-def read(data: bytes) -> Assignment:
-    """A node needs only its numbers and tombstones. The seal carries the rest to a loader."""
-    return current(msgspec.json.decode(data, type=_File).known)
-
-
-def current(old: Stored) -> Assignment:
-    numbers = old.term, old.sequence, old.highest_generation
-    return Assignment(
-        *numbers, (), old.tombstones, {}, signers=old.signers, notices=old.notices, seal=old.seal
-    )
+def read_old(state: StateFile, state_dir: Path, cluster_id: str) -> Assignment | None:
+    """None unless the file is in an earlier format. `state` itself reports one that is damaged."""
+    with suppress(OSError, ValueError, msgspec.DecodeError):
+        found = msgspec.json.decode((state_dir / "assignment.json").read_bytes(), type=_File)
+        if found.cluster_id != cluster_id or found.version > 3:
+            return None
+        if found.version > 1:
+            return state.read()
+        # A node needs only its numbers and tombstones.
+        old = msgspec.json.decode(found.known, type=Stored)
+        numbers = old.term, old.sequence, old.highest_generation
+        return Assignment(
+            *numbers, (), old.tombstones, {}, signers=old.signers, notices=old.notices
+        )
+    return None

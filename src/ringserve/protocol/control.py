@@ -390,29 +390,11 @@ class Bound(Struct, frozen=True, tag=True):
     """The birth of the key's request. 0 in a key that was stored without one."""
     cached: int | None = None
     """The count of cached tokens that every answer states. None in a key from before 0.9.0."""
-    signature: bytes = b""
-    """The loader's, in a copy."""
-    askers: tuple[int, ...] | None = None
-    """In the store, the questions that were given this binding and have not been withdrawn. None
-    if there may be others."""
+    refusal: str = ""
+    """Why the store can give no answer for now. The other fields then mean nothing."""
 
 
-class SendKeys(Struct, frozen=True, tag=True):
-    """After a recovery: send the next page of the node's log of keys."""
-
-    recovered_at: float
-
-
-class KeyPage(Struct, frozen=True, tag=True):
-    """Answers `SendKeys`. An empty one says that the whole log has been sent."""
-
-    recovered_at: float
-    keys: tuple[Bound, ...]
-    begun_in: float
-    """The term in which the log was begun. It is infinite if there is no log."""
-
-
-AgentToLoader = Join | AgentStatus | Verified | KeyPage
+AgentToLoader = Join | AgentStatus | Verified
 LoaderToAgent = Assignment | Shares | Current | Hold | Verify
-GatewayToLoader = Join | GatewayStatus | Verified | Bind | KeyPage | Leave
+GatewayToLoader = Join | GatewayStatus | Verified | Bind | Leave
 LoaderToGateway = Assignment | Current | Hold | Bound

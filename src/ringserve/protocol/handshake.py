@@ -25,6 +25,7 @@ LENGTH = struct.Struct("<I")
 
 Purpose = Literal[
     "control",
+    "upgrade",
     "operator",
     "usage",
     "sessions",
@@ -41,6 +42,7 @@ OPENINGS = {**dict.fromkeys(FOR_WEIGHTS, WEIGHTS), "usage": USAGE + MESSAGES}
 """A loader reads the first of those two bytes, and its ledger's process the second."""
 DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "control": ("agent", "gateway"),
+    "upgrade": ("agent", "gateway"),
     "operator": ("operator",),
     "usage": ("agent", "gateway", "operator"),
     "sessions": ("gateway",),
@@ -53,6 +55,7 @@ DIALLERS: dict[Purpose, tuple[Role, ...]] = {
 }
 LISTENERS: dict[Purpose, Role] = {
     "control": "loader",
+    "upgrade": "loader",
     "operator": "loader",
     "usage": "loader",
     "sessions": "agent",

@@ -315,6 +315,10 @@ class BackupPiece(Struct, frozen=True, tag=True):
     data: bytes
 
 
+class WaiveKeys(Change, frozen=True):
+    """Stop refusing unknown idempotency keys, though the store may have lost some: `Done`."""
+
+
 class GetStatus(Struct, frozen=True, tag=True):
     """Answered by `Status`."""
 
@@ -518,7 +522,7 @@ class Failure(Struct, frozen=True, tag=True):
 
 OperatorToLoader = (
     Save | Rollback | Amend | Wait | Share | Promote | Abort | Unload
-    | Drain | Undrain | Forget | Slow | Replace | AcceptGap
+    | Drain | Undrain | Forget | Slow | Replace | AcceptGap | WaiveKeys
     | CheckHosts | GetLoad | GetStatus | GetHistory | GetOffer | Prefetch | Recover
 )  # fmt: skip
 Answer = (

@@ -20,7 +20,7 @@ from ringserve.protocol.marks import Mark
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import write_durably
 
-VERSION = 3
+VERSION = 4
 PLAIN_BYTES = 128 << 10
 STORE_RETRY_S = 5.0
 MARK_GAP_S = 2.0
@@ -100,10 +100,6 @@ class StateFile:
                 )
             if found.cluster_id != self._cluster_id:
                 raise RingserveError(f"{self._path} belongs to another cluster")
-            if found.version < 2:
-                from ringserve.migrate import assignment
-
-                return assignment.read(data)
             stored = msgspec.json.decode(data, type=_State)
             return stored.known or self._patched(patches.apply(b"", stored.packed))
         except FileNotFoundError:

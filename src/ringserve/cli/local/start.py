@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from ringserve.backends.earlier_pins import as_earlier_written
 from ringserve.backends.folder import has_arithmetic
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import renewed
@@ -179,12 +180,8 @@ async def _has_other_pin(client: Client, memory: Memory, plan: Plan, pin: Pin, l
         return False
     own = [row for row in (await client.ask(GetHistory(), History)).loads if row.reason == REASON]
     load = (await client.ask(GetLoad(own[-1].generation), Fetched)).load if own else None
-    if load:
-        pins = [load.pin]
-    else:  # The journal keeps only its newest loads.
-        from ringserve.migrate.pins import as_earlier_written
-
-        pins = list(as_earlier_written(pin, live.pin))
+    # The journal keeps only its newest loads.
+    pins = [load.pin] if load else list(as_earlier_written(pin, live.pin))
     return any(
         memory.plan in _digests(plan, each)
         and same_model(each, pin)

@@ -42,12 +42,10 @@ from ringserve.protocol.control import (
     Hold,
     Join,
     LoaderToAgent,
-    SendKeys,
     Verify,
 )
 from ringserve.protocol.fence import written_name
 from ringserve.protocol.handshake import Identity
-from ringserve.protocol.keys import ForKeyLog
 from ringserve.protocol.link import Link, serve
 from ringserve.protocol.memo import ASK_FIRST_S, Memos
 from ringserve.protocol.redial import stay_with_loader
@@ -57,8 +55,6 @@ from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
 from ringserve.system import clock, host_memory, processor
 from ringserve.system.linux import memory_file
-from ringserve.usage.key_keeper import KeyKeeper
-from ringserve.usage.key_log import KeyLog
 from ringserve.usage.reporter import Reporter
 from ringserve.weights.courier import Courier
 
@@ -67,7 +63,7 @@ LAST_WORD_S = 0.005
 SHUT_DOWN_S = 3.0
 TURN_S = 0.005
 """How long one gateway's messages may keep the event loop."""
-_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent | ForKeyLog | SendKeys)
+_FROM_LOADER = msgspec.msgpack.Decoder(LoaderToAgent)
 _FROM_GATEWAY = msgspec.msgpack.Decoder(GatewayToHead | Delivered | Unjournaled)
 log = logging.getLogger(__name__)
 
@@ -88,10 +84,9 @@ async def run(
     state = StateFile(state_dir, identity.cluster.id)
     core = AgentCore(identity.name, identity.incarnation, state.read())
     reporter = Reporter(identity, state_dir)
-    keys = KeyKeeper(KeyLog(state_dir))
     holder = Holder(identity, state_dir)
     async with asyncio.TaskGroup() as tasks:
-        helpers = children, reporter, keys, courier
+        helpers = children, reporter, courier
         shell = Shell(identity, address, core, state, tasks, *helpers, inherited)
         inherited.clear()  # Or this list would keep the memory.
         tasks.create_task(shell.go_on_alone())
@@ -112,7 +107,6 @@ async def run(
             courier.run(shell.start_weights_helper),
             reporter.run(),
             holder.run(),
-            keys.run(lambda key: None),
         ):
             tasks.create_task(work)
         log.info("listening on %s", address)
@@ -145,7 +139,6 @@ class Shell:
         tasks: asyncio.TaskGroup,
         children: Children,
         reporter: Reporter,
-        keys: KeyKeeper,
         courier: Courier,
         inherited: Sequence[Parcel],
     ) -> None:
@@ -154,7 +147,6 @@ class Shell:
         self._flags = ReadyFlags(memory_file("ringserve-flags"))
         self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, children)
         self._reporter = reporter
-        self._keys = keys
         self._children = children
         self._courier = courier
         courier.changed = self._weights_changed
@@ -273,10 +265,6 @@ class Shell:
             elif isinstance(message, Current):
                 self._core.current(message.asked_at, clock.now())
                 self._state.keep_mark(message.mark)
-            elif isinstance(message, ForKeyLog):
-                self._keys.hear(message)
-            elif isinstance(message, SendKeys):
-                self._keys.send_page(link.send, message)
             elif isinstance(message, Shares):
                 self._courier.assign(message)
             elif isinstance(message, Hold):

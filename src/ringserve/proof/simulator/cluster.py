@@ -9,7 +9,7 @@ from ringserve.proof.history import StageProcess, UnloadCommand
 from ringserve.proof.simulator import devices
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.books import Books
-from ringserve.proof.simulator.gateway import Gateway, KeyLog
+from ringserve.proof.simulator.gateway import Gateway
 from ringserve.proof.simulator.limits import Limits
 from ringserve.proof.simulator.loader import Loader, Store
 from ringserve.proof.simulator.network import Network
@@ -59,9 +59,9 @@ class Cluster:
         self.agents[name] = agent
         agent.go_on(self.books.started(agent).scribe.begin_unjournaled)
 
-    def restart_gateway(self, name: str, disk: Assignment | None, key_log: KeyLog | None) -> None:
+    def restart_gateway(self, name: str, disk: Assignment | None) -> None:
         earlier = self.gateways[name]
-        gateway = self.gateways[name] = Gateway(self.site, name, disk, key_log, earlier)
+        gateway = self.gateways[name] = Gateway(self.site, name, disk, earlier)
         gateway.mark = earlier.mark if disk else None
         gateway.go_on(self.books.started(gateway).scribe.begin_unjournaled)
 

@@ -360,14 +360,13 @@ class Faults:
         if not self._kill(gateways[name]):
             return None
         disk = gateways[name].core.rings.known if self._world.chance(0.7) else None
-        key_log = gateways[name].key_log if disk else None
         if not disk:
             self._world.history.append(
                 Fault(self._world.now, self._world.now, "wipe", "gateway", name)
             )
 
         def restart() -> None:
-            self._cluster.restart_gateway(name, disk, key_log)
+            self._cluster.restart_gateway(name, disk)
             self._cluster.note_lost_retirements()
 
         return "gateway", name, restart

@@ -1,6 +1,5 @@
 """A gateway's shell. Its clients call it directly, and it writes their exchanges to the history."""
 
-import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
@@ -28,12 +27,9 @@ from ringserve.proof.simulator.world import EPOCH_S, Args, Process
 from ringserve.protocol.control import (
     SILENT_S,
     Assignment,
-    Bound,
     Current,
-    KeyPage,
     Load,
     LoaderToGateway,
-    SendKeys,
     Verified,
     Verify,
 )
@@ -42,15 +38,6 @@ from ringserve.protocol.memo import Memos
 from ringserve.protocol.sessions import Ended, HeadToGateway, Held, Open
 from ringserve.protocol.usage import Delivered, Unjournaled
 from ringserve.protocol.weights import Shares
-
-PAGE = 5
-"""Short, so that faults come between the pages of a log."""
-
-
-@dataclass
-class KeyLog:
-    keys: list[Bound] = field(default_factory=list)
-    begun_in: float = math.inf
 
 
 @dataclass
@@ -75,7 +62,6 @@ class Gateway(Process):
         site: Site,
         name: str,
         remembered: Assignment | None = None,
-        key_log: KeyLog | None = None,
         earlier: "Gateway | None" = None,
     ) -> None:
         super().__init__(site.world, name)
@@ -83,9 +69,6 @@ class Gateway(Process):
         self.lease_until: float = earlier.lease_until if earlier else -math.inf
         if earlier and self.memo:
             self.follow(earlier)
-        self.key_log = key_log or KeyLog()
-        self._sent: tuple[float, int] = (0, 0)
-        """The recovery for which this link is sent the log, and how many keys it has had."""
         self.core = core.Gateway(self.clock, Random(site.world.random.getrandbits(64)), remembered)
         self._memos = Memos(self.memo, partial(setattr, self, "memo"))
         self.mark: Mark | None = None
@@ -114,27 +97,16 @@ class Gateway(Process):
 
     def _join(self) -> None:
         self._feed(self.core.loader_linked, self.clock, self.machine, self.mark)
-        self._sent = 0, 0
 
-    def _from_loader(self, message: LoaderToGateway | SendKeys | Verify | Shares) -> None:
+    def _from_loader(self, message: LoaderToGateway | Verify | Shares) -> None:
         self._memos.heard(message, self.clock)
         if isinstance(message, Shares):
             return  # The stand-in has no file that a gateway needs.
         if isinstance(message, Verify):
             self._loader.send(Verified(message.question))
             return
-        if isinstance(message, SendKeys):
-            start = self._sent[1] if self._sent[0] == message.recovered_at else 0
-            keys = tuple(self.key_log.keys[start : start + PAGE])
-            self._sent = message.recovered_at, start + len(keys)
-            self._loader.send(KeyPage(message.recovered_at, keys, self.key_log.begun_in))
-            return
-        if isinstance(message, Bound) and message.generation:
-            self.key_log.keys.append(message)
         if isinstance(message, Current):
             self.mark = message.mark or self.mark
-        if isinstance(message, Assignment):
-            self.key_log.begun_in = min(self.key_log.begun_in, message.term)
         self._feed(self.core.from_loader, self.clock, message)
 
     def call(self, call: Call, hang_up_s: float | None) -> None:

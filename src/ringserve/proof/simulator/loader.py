@@ -8,8 +8,8 @@ from typing import TypeVar
 import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from ringserve.idempotency.rules import Batch, Facts, Key
 from ringserve.loader import core
-from ringserve.loader.keys import named_gateways
 from ringserve.loader.records import Entry, Halted, LoadSaved, Record
 from ringserve.loader.state import State
 from ringserve.log.election import POLL_S, Lead, Standby
@@ -24,20 +24,9 @@ from ringserve.protocol.control import (
     Bind,
     Bound,
     Join,
-    KeyPage,
     Load,
-    SendKeys,
 )
-from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.keys import (
-    NONE_RETIRED,
-    after_question,
-    after_return,
-    answer_to,
-    ends_whole_log,
-    is_certain,
-)
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.signing import Signer
 
@@ -57,10 +46,9 @@ class Journal:
     """Of the log's last record."""
     ends: dict[int, int] = field(default_factory=dict)
     """The last index of each of the loaders' terms."""
-    keys: dict[bytes, Bound] = field(default_factory=dict)
+    keys: dict[bytes, Key] = field(default_factory=dict)
     """The store of keys is copied, lost and put back together with the journal."""
-    logs_sent: frozenset[tuple[float, str]] = frozenset()
-    """The time of a recovery, and a gateway that it waits for no longer."""
+    last_batch: Batch = field(default_factory=Batch)
 
 
 class Store(Process):
@@ -97,33 +85,17 @@ class Store(Process):
             state.apply(_ENTRY.decode(entry))
         return state
 
-    def bind(
-        self, bind: Bind, recovered_at: float, awaited: set[str], retired: Tombstones
-    ) -> Bound | None:
+    def bind(self, bind: Bind, facts: Facts) -> Bound:
         journal = self.journal
-        journal.index += 1
-        held = journal.keys.get(bind.request)
-        if self.lacks_logs(recovered_at, awaited) and not is_certain(held, recovered_at):
-            self.world.reached["key waits for a log"] += 1
-            return None
-        retired = NONE_RETIRED if self.lacks_logs(recovered_at, awaited) else retired
-        held = after_question(held, bind, EPOCH_S + self.world.now, retired)
-        journal.keys[bind.request] = held
-        self.world.reached["key bound elsewhere"] += held.generation not in (0, bind.generation)
-        return answer_to(bind, held)
-
-    def lacks_logs(self, recovered_at: float, gateways: set[str]) -> bool:
-        return any((recovered_at, name) not in self.journal.logs_sent for name in gateways)
-
-    def take_back(self, gateway: str, page: KeyPage, recovered_in: int) -> SendKeys | None:
-        journal = self.journal
-        journal.index += 1
-        for key in page.keys:
-            self.world.reached["key given back"] += key.request not in journal.keys
-            journal.keys[key.request] = after_return(journal.keys.get(key.request), key)
-        if ends_whole_log(page, recovered_in):
-            journal.logs_sent |= {(page.recovered_at, gateway)}
-        return SendKeys(page.recovered_at) if page.keys else None
+        batch = journal.last_batch.following(self.world.now, facts)
+        [answer] = batch.answer([bind], journal.keys, facts)
+        if batch.keys:
+            journal.index += 1
+            journal.keys |= {key.request: key for key in batch.keys}
+            journal.last_batch = batch
+        self.world.reached["key refused after a recovery"] += bool(answer.refusal)
+        self.world.reached["key bound elsewhere"] += answer.generation not in (0, bind.generation)
+        return answer
 
     def commit(self, held: int, term: int, commit: core.Commit) -> int | None:
         """Return the head, unless another loader has the lead. `held` is the log's own term."""
@@ -164,8 +136,6 @@ class Loader(Process):
         self._standby = Standby()
         self._held = 0
         self._links: dict[int, End] = {}
-        self._asked_for: dict[tuple[End, str], float] = {}
-        """For each gateway's link, the last recovery for which its log was asked for."""
         site.network.listeners[name] = self, self._accept
         self.every(TICK_S, self._tick)
         self._stand()
@@ -210,7 +180,6 @@ class Loader(Process):
             self.machine, SIGNER, state, journal.index, *times, chance=self.world.random
         )
         self.core.marks.recall(self._store.memos.get(self.machine))
-        self._asked_for.clear()
 
     def _accept(self, end: End, hello: Hello) -> bool:
         leader = self.core
@@ -223,12 +192,10 @@ class Loader(Process):
         else:
             leader.node_connected(self.clock, link, hello)
             end.on_message = partial(self._from_node, leader, link, end, hello.name)
-            if hello.role == "gateway":
-                self._asked_for[end, hello.name] = 0
         return True
 
     def _disconnected(self, leader: core.Loader, link: int, hello: Hello) -> None:
-        self._asked_for.pop((self._links.pop(link), hello.name), None)
+        del self._links[link]
         leader.peer_closed(hello)
         leader.disconnected(self.clock, link)
 
@@ -238,13 +205,10 @@ class Loader(Process):
         link: int,
         end: End,
         name: str,
-        message: core.FromNode | Bind | KeyPage,
+        message: core.FromNode | Bind,
     ) -> None:
         if isinstance(message, Bind):
             self._bind(leader, end, message)
-        elif isinstance(message, KeyPage):
-            term = leader.state.forgiven_term + 1
-            self._use_keys(leader, end, partial(self._store.take_back, name, message, term))
         else:
             leader.node_said(self.clock, link, message)
             leader.check_invariants()
@@ -254,37 +218,21 @@ class Loader(Process):
 
     def _bind(self, leader: core.Loader, end: End, bind: Bind) -> None:
         """A gateway repeats a question that gets no answer."""
-        state = leader.state
-        recovered_at = state.recoveries[-1].at if state.recoveries else 0
-        awaited = named_gateways(state.recoveries) & state.gateways.keys()
-        if leader.sure:
-            facts = recovered_at, awaited, state.tombstones
-            self._use_keys(leader, end, partial(self._store.bind, bind, *facts))
+        facts = leader.key_facts(self.clock)
 
-    def _use_keys(
-        self, leader: core.Loader, end: End, commit: Callable[[], Bound | SendKeys | None]
-    ) -> None:
         def leads() -> bool:
-            """The store of keys refuses a loader that has been deposed."""
+            """The log refuses a loader that has been deposed."""
             return leader is self.core and self._store.journal.lead.holder == self.machine
 
-        def done(answer: Bound | SendKeys | None) -> None:
-            if leads() and (isinstance(answer, SendKeys) or (answer and leader.sure)):
+        def done(answer: Bound | None) -> None:
+            if leads() and answer and leader.sure:
                 end.send(answer)
 
-        self._ask_store(lambda: commit() if leads() else None, done)
-
-    def _ask_for_logs(self, leader: core.Loader) -> None:
-        if leader.sure and leader.state.recoveries:
-            recovered_at = leader.state.recoveries[-1].at
-            for (end, name), asked_for in self._asked_for.items():
-                if asked_for != recovered_at and self._store.lacks_logs(recovered_at, {name}):
-                    self._asked_for[end, name] = recovered_at
-                    end.send(SendKeys(recovered_at))
+        if facts.is_sure:
+            self._ask_store(lambda: self._store.bind(bind, facts) if leads() else None, done)
 
     def _tick(self) -> None:
         if self.core:
-            self._ask_for_logs(self.core)
             audits = self.core.audits
             self.core.tick(self.clock)
             self.world.reached["skipped review audited"] += self.core.audits - audits

@@ -1,0 +1,1 @@
+"""Idempotency keys: their rules, their table on each loader, and the service of the leader."""

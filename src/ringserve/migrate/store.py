@@ -1,0 +1,173 @@
+"""A loader's part in the upgrade from 0.10.0 or earlier, whose store had tables in place of a log.
+
+The first leader appends the old keys and usage, fences the old store, and then appends the old
+journal. A log with no journal is converted again from the start, so a kill at any point loses
+nothing. Up to the fence, the earlier release can still open its store.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Generator, Iterator
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from typing import NoReturn
+
+import msgspec
+
+from ringserve.idempotency.service import KeyService
+from ringserve.loader.core import Loader
+from ringserve.log import store as logs
+from ringserve.log.errors import FullError, StoreError
+from ringserve.log.etcd.folders import SCHEME
+from ringserve.log.records import Stream
+from ringserve.log.writer import Writer
+from ringserve.migrate import history, keys, patroni, tables
+from ringserve.migrate.check import ALL_BEFORE, Check, Progress
+from ringserve.migrate.tables import Tables
+from ringserve.protocol.link import Link
+from ringserve.system.errors import RingserveError
+from ringserve.system.worker import Worker
+
+LAST_FORMAT = 6
+FENCE = 100
+"""This is added to the old journal's format, so that every earlier release refuses it."""
+BEAT_S = 0.2
+UNFINISHED = (
+    "SELECT relname FROM pg_class WHERE NOT relhasindex"
+    " AND oid IN (to_regclass('journal'), to_regclass('snapshots'))"
+)
+"""A dump's indexes are made last, so its restore is still under way."""
+
+log = logging.getLogger(__name__)
+
+
+class Upgrade:
+    """See `loader.shell.Upgrade` for when each method is called."""
+
+    def __init__(self, store: logs.Store, location: str | Path, state_dir: Path) -> None:
+        self._store = store
+        self._location = location
+        self._patroni = state_dir / "patroni" if str(location).startswith(SCHEME) else None
+        """For a store in etcd: the folder that has the old servers' data folders."""
+        self._cluster_id = store.identity.cluster.id
+        self._progress: Progress | None = None
+        self._check: Check | None = None
+
+    async def prepare(self) -> None:
+        if not (await self._store.reader.outline()).last:
+            with closing(Worker(lambda: None)) as worker:
+                await worker.call(self._create_log)
+
+    def _create_log(self) -> None:
+        """A fenced store has had a log. If that is missing now, it was lost."""
+        if self._patroni:
+            if self._patroni.exists() and any(self._patroni.iterdir()):
+                self._create_if_missing()
+            return
+        with tables.opened(self._location) as old:  # Its locks let one loader in at a time.
+            if 0 < self._format(old.journal) < FENCE:
+                self._create_if_missing()
+
+    def _create_if_missing(self) -> None:
+        try:
+            logs.create(self._location, self._cluster_id)
+        except RingserveError:
+            if logs.is_missing(self._location, self._cluster_id):
+                raise
+
+    def _old_location(self, stack: ExitStack) -> str | Path | None:
+        if not self._patroni:
+            return self._location
+        if not self._patroni.exists():
+            return None
+        if not (folders := sorted(self._patroni.iterdir())):
+            raise StoreError("another loader has the earlier release's store, and must convert it")
+        return stack.enter_context(patroni.served(folders))
+
+    def _format(self, journal: Tables) -> int:
+        """0 if there is no old journal."""
+        if not journal.has_table("leader"):
+            return 0
+        rows = journal.execute("SELECT format, cluster_id FROM leader")
+        where = journal.path or "the database"
+        if not rows or (not journal.path and journal.execute(UNFINISHED)):
+            raise StoreError(f"the journal in {where} is incomplete; let the restore finish")
+        [(version, cluster_id)] = rows
+        if cluster_id != self._cluster_id:
+            raise RingserveError(f"the journal in {where} belongs to another cluster")
+        return int(version)
+
+    async def convert(self, writer: Writer, explain: Callable[[str], None]) -> None:
+        reader = self._store.reader
+        if not (writer.lost or await reader.read("journal", 0)):
+            beating = asyncio.create_task(_keep_the_lead(writer))
+            try:
+                await self._append_all(writer, explain)
+            finally:
+                beating.cancel()
+        self._progress = None
+        async for page in reader.pages("upgrade", 0):
+            self._progress = msgspec.msgpack.decode(page[-1].payload, type=Progress)
+
+    async def _append_all(self, writer: Writer, explain: Callable[[str], None]) -> None:
+        payloads, begun = self._payloads(), set[Stream]()
+        with closing(Worker(payloads.close)) as worker:
+            while found := await worker.call(lambda: next(payloads, None)):
+                stream, payload = found
+                explain(f"is converting the {stream} of an earlier release's store")
+                while True:
+                    try:  # Each stream's first record releases those of an unfinished try.
+                        await writer.append(stream, payload, 0 if stream in begun else ALL_BEFORE)
+                        break
+                    except FullError as error:
+                        explain(f"is waiting for room to convert an earlier store: {error}")
+                        await asyncio.sleep(BEAT_S)
+                begun.add(stream)
+
+    def _payloads(self) -> Generator[tuple[Stream, bytes], None, None]:
+        with ExitStack() as stack:
+            if not (location := self._old_location(stack)):
+                return
+            old = stack.enter_context(tables.opened(location))
+            if not (version := self._format(old.journal) % FENCE):
+                return
+            from ringserve.migrate import journal, ledger
+
+            old.journal.execute("SAVEPOINT untouched")
+            old.journal.execute("UPDATE leader SET format = ?", (version,))
+            last = journal.payloads(old.journal, time.time())
+            past = history.read(old)
+            awaited = keys.awaited(old.keys, past)
+            yield from _of("keys", keys.payloads(old.keys, past, awaited.doubt_s))
+            yield from _of("usage", ledger.payloads(old.ledger, time.time()))
+            yield "upgrade", msgspec.msgpack.encode(Progress(past, awaited))
+            old.journal.execute("ROLLBACK TO SAVEPOINT untouched")
+            # The term deposes an old loader that is still running. No node has seen it.
+            fence = "UPDATE leader SET format = format + ?, term = term + 1 WHERE format < ?"
+            old.journal.execute(fence, (FENCE, FENCE))
+            old.journal.execute("COMMIT")
+        yield "journal", last
+
+    async def lead(self, core: Loader, keys: KeyService, writer: Writer) -> NoReturn:
+        self._check = Check(self._progress, core, keys, writer)
+        try:
+            await self._check.run()
+        finally:
+            self._check = None
+
+    async def converse(self, link: Link) -> None:
+        if self._check:
+            await self._check.converse(link)
+
+
+def _of(stream: Stream, payloads: Iterator[bytes]) -> Iterator[tuple[Stream, bytes]]:
+    return ((stream, payload) for payload in payloads)
+
+
+async def _keep_the_lead(writer: Writer) -> None:
+    """A standby would take over from a leader that commits nothing while it reads."""
+    with suppress(StoreError):  # The next append raises it too.
+        while True:
+            await writer.prove()
+            await asyncio.sleep(BEAT_S)
