@@ -126,8 +126,9 @@ class KeyService:
             batch = applied.last.following(clock.now() + self._offset, facts)
             result = decide(batch, stored, facts)
             if batch.keys or not requests:
-                payload = msgspec.msgpack.encode(batch)
-                self._newest = self._writer.submit("keys", payload, applied.expired_before)
+                # At its bound, the log takes only a record that is tiny and releases others.
+                release = 0 if batch.keys else max(1, applied.expired_before)
+                self._newest = self._writer.submit("keys", msgspec.msgpack.encode(batch), release)
                 await asyncio.shield(self._newest.confirmed)
                 self._last = batch
             return result

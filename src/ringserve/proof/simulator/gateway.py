@@ -1,5 +1,6 @@
 """A gateway's shell. Its clients call it directly, and it writes their exchanges to the history."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import partial
