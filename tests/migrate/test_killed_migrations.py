@@ -1,5 +1,7 @@
-"""A loader that dies at any statement of its stores' migration loses nothing."""
+"""A loader that dies at any point of the conversion loses nothing, and fences the old store."""
 
+import asyncio
+import fcntl
 import os
 import shutil
 import sqlite3
@@ -9,61 +11,45 @@ from itertools import count
 
 import pytest
 
-from ringserve.loader.key_store import Keys
-from ringserve.loader.store import Store
+from ringserve.log.errors import StoreError
+from ringserve.log.store import is_missing, open_store
+from ringserve.migrate import tables
+from ringserve.migrate.store import Upgrade
 from ringserve.protocol.cluster import Cluster
+from ringserve.protocol.handshake import Identity
+from ringserve.system.errors import RingserveError
 from ringserve.system.sql import Database
-from ringserve.usage.ledger import Ledger
 from tests.migrate import folders
+from tests.migrate.stores import converted
 from tests.postgres import postgres  # noqa: F401
 
 KILLED = 9
 
 
-def open_journal(folder, cluster_id, now):
-    with closing(Store(folder, cluster_id)) as store:
-        lead = store.lead()
-        state, _ = store.replay()
-        store.claim(lead, "loader")
-        store.catch_up(state)
-    return state
+def dies_at_point(number, work):
+    """Run `work` in a process that ends at once at that point. Return whether it got there.
 
-
-def open_keys(folder, cluster_id, now):
-    with closing(Keys(folder)) as keys:
-        keys.open(now)
-    return rows(folder / "keys.sqlite")
-
-
-def open_ledger(folder, cluster_id, now):
-    with closing(Database(folder, "ledger")) as database:
-        Ledger(database).open(now, has_a_past=True)
-    return rows(folder / "ledger.sqlite")
-
-
-def rows(path):
-    """Without the rows that count how often the store was opened."""
-    with closing(sqlite3.connect(path)) as database:
-        return [row for row in database.iterdump() if not row.startswith(COUNTERS)]
-
-
-COUNTERS = 'INSERT INTO "keys_clock"', 'INSERT INTO "usage_ledger"'
-
-
-def dies_before_statement(number, work):
-    """Run `work` in a process that ends at once at that statement. Return whether it got there."""
+    The points are before and after each write to the log, and each commit to the old store.
+    """
     if not (pid := os.fork()):
-        statements = count()
+        points = count()
 
         def fatal(real):
-            def execute(*args):
-                return os._exit(KILLED) if next(statements) == number else real(*args)
+            def execute(self, sql, *args):
+                is_write = sql.startswith(("UPDATE", "CREATE TABLE log_rows"))
+                self.has_written = getattr(self, "has_written", False) or is_write
+                is_point = is_write or (sql == "COMMIT" and self.has_written)
+                self.has_written &= sql != "COMMIT"
+                if is_point and next(points) == number:
+                    os._exit(KILLED)
+                rows = real(self, sql, *args)
+                return os._exit(KILLED) if is_point and next(points) == number else rows
 
             return execute
 
         try:
-            for name in "execute", "execute_many", "change":
-                setattr(Database, name, fatal(getattr(Database, name)))
+            for kind in Database, tables.Tables:
+                kind.execute = fatal(kind.execute)
             work()
             os._exit(0)
         finally:
@@ -73,41 +59,103 @@ def dies_before_statement(number, work):
     return status == KILLED
 
 
-@pytest.mark.parametrize(
-    ("part", "opened"), [("journal", open_journal), ("keys", open_keys), ("ledger", open_ledger)]
-)
-@pytest.mark.parametrize("release", ["0.5.0", "0.7.0"])
-def test_the_next_loader_finds_all_that_an_unbroken_migration_does(tmp_path, release, part, opened):
+def old_format(location):
+    with tables.opened(location) as old:
+        return old.journal.execute("SELECT format FROM leader")[0][0]
+
+
+def dump(folder):
+    rows = []
+    for name in tables.OldStore._fields:
+        with closing(sqlite3.connect(folder / f"{name}.sqlite")) as database:
+            rows += database.iterdump()
+    return rows
+
+
+def comparable(streams):
+    """The journal's last number is the old term, which the fence raises."""
+    [journal] = streams["journal"]
+    return streams | {"journal": journal.rpartition(b"forgiven_term")[0]}
+
+
+@pytest.mark.parametrize("release", ["0.5.0", "0.7.0", "0.10.0"])
+def test_the_next_loader_finds_all_that_an_unbroken_migration_does(tmp_path, release):
     now = folders.unpack(release, tmp_path)["at"]
-    cluster_id = Cluster(tmp_path / "cluster").id
-
-    def copy(name):
-        (folder := tmp_path / name).mkdir()
-        shutil.copy(tmp_path / "cluster" / "loader-loader" / f"{part}.sqlite", folder)
-        return folder
-
-    whole = opened(copy("whole"), cluster_id, now)
-    for statement in count():
-        folder = copy(str(statement))
-        if not dies_before_statement(statement, partial(opened, folder, cluster_id, now)):
+    original = tmp_path / "cluster" / "loader-loader"
+    before, version = dump(original), old_format(original)
+    whole = converted(tmp_path, shutil.copytree(original, tmp_path / "whole"), now)
+    assert all(whole.values()) and old_format(tmp_path / "whole") > 100
+    formats = set()
+    for point in count():
+        folder = shutil.copytree(original, tmp_path / str(point))
+        if not dies_at_point(point, partial(converted, tmp_path, folder, now)):
             break
-        assert opened(folder, cluster_id, now) == whole, statement
+        formats.add(found := old_format(folder))
+        assert found != version or dump(folder) == before, "the earlier release could go on"
+        assert comparable(converted(tmp_path, folder, now)) == comparable(whole), point
+        assert old_format(folder) == version + 100
         shutil.rmtree(folder)
-    assert statement > 8
+    assert point > 20 and formats == {version, version + 100}
 
 
-def test_so_does_the_next_loader_of_a_journal_in_postgres(tmp_path, postgres):  # noqa: F811
-    """Both kinds of store had the same tables, so the rows are copied from the SQLite file."""
-    now = folders.unpack("0.7.0", tmp_path)["at"]
-    cluster_id = Cluster(tmp_path / "cluster").id
-    folder, url = tmp_path / "cluster" / "loader-loader", postgres.database()
-    old = sqlite3.connect(folder / "journal.sqlite")
-    with closing(old), closing(Database(url, "journal")) as new, new.transaction():
-        for table in "leader", "journal", "snapshots":
-            sql = "SELECT sql FROM sqlite_master WHERE name = ?"
-            new.execute(old.execute(sql, (table,)).fetchone()[0])
-            for row in old.execute(f"SELECT * FROM {table}"):
-                new.execute(f"INSERT INTO {table} VALUES ({', '.join('?' * len(row))})", row)
-    work = partial(open_journal, url, cluster_id, now)
-    assert next(n for n in count() if not dies_before_statement(n, work)) > 8
-    assert work() == open_journal(folder, cluster_id, now)
+def test_so_does_the_next_loader_of_a_store_in_postgres(tmp_path, postgres, monkeypatch):  # noqa: F811
+    """Each loader dies a little later than the last, on the same database."""
+    monkeypatch.setattr("ringserve.log.election.TAKEOVER_S", 0.1)
+    now = folders.unpack("0.10.0-patroni", tmp_path)["at"]
+    whole = converted(tmp_path, folders.restore(tmp_path, postgres), now)
+    url = folders.restore(tmp_path, postgres)
+    work = partial(converted, tmp_path, url, now)
+    assert next(n for n in count(0, 3) if not dies_at_point(n, work)) > 12
+    assert comparable(work()) == comparable(whole)
+    assert old_format(url) == 106
+
+
+@pytest.fixture
+def folder(tmp_path):
+    folders.unpack("0.10.0", tmp_path)
+    return tmp_path / "cluster" / "loader-loader"
+
+
+def test_a_fenced_store_is_not_converted_again_when_its_log_is_lost(tmp_path, folder):
+    """The log's copies have all that has happened since."""
+    converted(tmp_path, folder, 0)
+    for path in folder.glob("log.*"):
+        path.unlink()
+    identity = Identity(Cluster(tmp_path / "cluster"), "loader", "loader")
+    asyncio.run(Upgrade(open_store(identity, folder, folder), folder, folder).prepare())
+    assert is_missing(folder, Cluster(tmp_path / "cluster").id)
+
+
+def test_a_store_that_an_earlier_release_still_has_open_is_left_alone(tmp_path, folder):
+    with (folder / "keys.lock").open() as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        with pytest.raises(StoreError, match="in use by a loader of an earlier release"):
+            converted(tmp_path, folder, 0)
+    assert old_format(folder) == 6
+
+
+@pytest.mark.parametrize("part", tables.OldStore._fields)
+def test_a_damaged_file_is_named_and_nothing_is_fenced(tmp_path, folder, part):
+    sound = (path := folder / f"{part}.sqlite").read_bytes()
+    path.write_bytes(b"x" * len(sound))
+    with pytest.raises(RingserveError, match=f"{part}.sqlite is damaged"):
+        converted(tmp_path, folder, 0)
+    path.write_bytes(sound)
+    assert old_format(folder) == 6 and all(converted(tmp_path, folder, 0).values())
+
+
+def test_another_cluster_s_store_is_refused(tmp_path, folder):
+    folders.unpack("0.8.0", other := tmp_path / "other")
+    with pytest.raises(RingserveError, match="another cluster"):
+        converted(other, folder, 0)
+
+
+@pytest.mark.parametrize("table", ["journal", "keys"])
+def test_a_dump_that_is_half_restored_is_not_converted(tmp_path, postgres, table):  # noqa: F811
+    folders.unpack("0.10.0-patroni", tmp_path)
+    with tables.opened(url := folders.restore(tmp_path, postgres)) as old:
+        old.journal.execute(f"ALTER TABLE {table} DROP CONSTRAINT {table}_pkey")
+        old.journal.execute("COMMIT")
+    with pytest.raises(StoreError, match="let the restore finish"):
+        converted(tmp_path, url, 0)
+    assert old_format(url) == 6

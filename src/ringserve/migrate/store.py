@@ -33,11 +33,8 @@ LAST_FORMAT = 6
 FENCE = 100
 """This is added to the old journal's format, so that every earlier release refuses it."""
 BEAT_S = 0.2
-UNFINISHED = (
-    "SELECT relname FROM pg_class WHERE NOT relhasindex"
-    " AND oid IN (to_regclass('journal'), to_regclass('snapshots'))"
-)
-"""A dump's indexes are made last, so its restore is still under way."""
+HAS_INDEX = "SELECT 1 FROM pg_index WHERE indrelid = to_regclass('journal')"
+"""A dump's indexes are made last, so with none its restore is still under way."""
 
 log = logging.getLogger(__name__)
 
@@ -55,9 +52,9 @@ class Upgrade:
         self._check: Check | None = None
 
     async def prepare(self) -> None:
-        if not (await self._store.reader.outline()).last:
-            with closing(Worker(lambda: None)) as worker:
-                await worker.call(self._create_log)
+        reader = self._store.reader
+        if not (await reader.outline()).last:
+            await reader.call(self._create_log)
 
     def _create_log(self) -> None:
         """A fenced store has had a log. If that is missing now, it was lost."""
@@ -70,6 +67,7 @@ class Upgrade:
                 self._create_if_missing()
 
     def _create_if_missing(self) -> None:
+        self._store.reader.copy.close()  # It has the lock of an empty file, which a kill may leave.
         try:
             logs.create(self._location, self._cluster_id)
         except RingserveError:
@@ -91,7 +89,7 @@ class Upgrade:
             return 0
         rows = journal.execute("SELECT format, cluster_id FROM leader")
         where = journal.path or "the database"
-        if not rows or (not journal.path and journal.execute(UNFINISHED)):
+        if not rows or not (journal.path or journal.execute(HAS_INDEX)):
             raise StoreError(f"the journal in {where} is incomplete; let the restore finish")
         [(version, cluster_id)] = rows
         if cluster_id != self._cluster_id:
