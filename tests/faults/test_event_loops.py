@@ -5,7 +5,6 @@ import os
 import signal
 import socket
 import sys
-import time
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -14,7 +13,6 @@ import httpx
 from ringserve.cli.local.ports import reserve
 from ringserve.proof.local import HANG_S, RINGSERVE, wait_for
 from ringserve.proof.plans import ring
-from ringserve.usage import key_log
 from tests.backends.models import tiny_model
 from tests.certificates import certificate
 from tests.cli.clients import answered_by, more_answers, unharmed_traffic
@@ -108,14 +106,12 @@ def test_a_gateway_serves_and_exits_with_its_log_and_its_files_blocked(cluster, 
         # Opening a named pipe that has no other end hangs, as on a mount that has stopped.
         os.mkfifo(hung := tmp_path / "hung")
         hung.rename(keys)
-        wait_for((state / "keys").exists, "the gateway to begin its log of keys")
-        os.mkfifo(state / "keys" / f"{int(time.time() // 3600) + 1}{key_log.SUFFIX}")
         body = {"prompt": "hello", "max_tokens": 4}
         headers = {"Authorization": "Bearer k", "Idempotency-Key": "a key"}
         keyed = httpx.post(
             f"http://{address}/v1/completions", json=body, headers=headers, timeout=HANG_S
         )
-        assert keyed.json()["error"]["code"] == "store_unavailable"
+        assert keyed.status_code == 200
         assert answered_by(cluster, {"Authorization": "Bearer k"}) == 1
         gateway.send_signal(signal.SIGTERM)
         assert gateway.wait(HANG_S) == 0

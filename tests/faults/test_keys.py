@@ -1,17 +1,20 @@
 """A key of the client's own, while the loader is away or its store is lost."""
 
-import sqlite3
+import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 
 import httpx
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from ringserve.gateway.api.ids import key_nonce, parse_completion_id
+from ringserve.idempotency.rules import Batch
+from ringserve.log.reader import Reader
 from ringserve.proof.local import wait_for
-from ringserve.proof.plans import ring
-from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle
+from ringserve.protocol.cluster import Cluster
 from tests.faults.scenario import BRISK, EAST, completion
 from tests.usage.bills import serves
 
@@ -30,150 +33,142 @@ def test_a_key_that_was_never_answered_is_free_after_a_reload(cluster, start):
     assert next(each for each in tries if each.status != 503).generation == 2
 
 
-def test_a_key_that_was_bound_and_never_answered_is_free_after_a_reload(cluster, start):
-    def withdrawn():
-        with closing(sqlite3.connect(cluster.node("loader").state_dir / "keys.sqlite")) as store:
-            sql = "SELECT 1 FROM keys WHERE generation = 1 AND askers = x'90' AND request = ?"
-            return store.execute(sql, (key_nonce("default", "k"),)).fetchall()
+def logged(cluster, key):
+    """Each state of that key in the loader's log, as its generation and askers."""
+    folder, request = cluster.node("loader").state_dir, key_nonce("default", key)
+    reader = Reader.beside_loader(folder, Cluster(cluster.folder).id)
+    with closing(reader), closing(reader.copy):
+        records = reader.read_blocking("keys", 0)
+    keys = (k for r in records for k in msgspec.msgpack.decode(r.payload, type=Batch).keys)
+    return [(each.generation, each.askers) for each in keys if each.request == request]
 
-    run = start(cluster.plan(EAST, stand_in=BRISK, limits={"queue_s": 3}))
-    wait_for(lambda: run.ask(completion(), key="answered").generation, "keys to be bound")
-    folder = cluster.node("gw1").state_dir / "keys"
-    aside = folder.rename(folder.with_name("aside"))
-    folder.touch()  # The gateway can log no key, and so answers under none.
-    assert run.ask(completion(), key="k").error == "store_unavailable"
-    wait_for(withdrawn, "the gateway to withdraw its question")
-    folder.unlink()
-    aside.rename(folder)
+
+def test_a_key_that_was_bound_and_never_answered_is_free_after_a_reload(cluster, start):
+    run = start(cluster.plan(EAST, stand_in={"batch_ms": 100}, limits={"queue_s": 1}))
+    wait_for(lambda: run.ask(completion(2, 1), key="answered").generation, "keys to be bound")
+    with ThreadPoolExecutor(1) as pool:
+        asking = pool.submit(run.ask, completion(2, 1, seed=1), key="k")
+        wait_for(lambda: logged(cluster, "k"), "the lookup, a second before the first token")
+        with cluster.paused("loader"):
+            assert asking.result().error == "store_unavailable"
+    wait_for(lambda: (1, ()) in logged(cluster, "k"), "the gateway to withdraw its question")
     cluster.load(cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK))
     settle(cluster)
-    assert run.ask(completion(), key="k").generation == 2
-    assert run.ask(completion(), key="answered").status == 410
-
-
-def lose_the_store(cluster, run, how, tables=TABLES):
-    """Answer under a key at gw1, load other weights, and take the store back to before both."""
-    old_disk = cluster.copy_disk("loader")
-    first = run.ask(completion(), key="k")
-    assert first.generation == 1
-    cluster.load(cluster.plan(EAST, model=cluster.model(2), **tables))
-    cluster.kill("gw1")
-    cluster.wipe("loader", old_disk if how == "old" else None)
-    if how == "empty":
-        cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
-    return first
-
-
-def await_keys(cluster, *, awaited):
-    wait_for(lambda: ("keys_awaited" in cluster.problems()) == awaited, "the wait for key logs")
+    assert run.ask(completion(2, 1, seed=1), key="k").generation == 2
+    assert run.ask(completion(2, 1), key="answered").status == 410
 
 
 def answer_of(run, body, key, gateway=1):
     """The first outcome that is no 503."""
-    tries = (run.ask(body, key=key, gateway=gateway) for _ in range(30))
-    return next(each for each in tries if each.status != 503)
+    return wait_for(
+        lambda: (outcome := run.ask(body, key=key, gateway=gateway)).status != 503 and outcome,
+        "an answer or a final refusal",
+    )
 
 
+def await_holders(cluster):
+    wait_for(lambda: len(cluster.json("status")["holders"]) == 3, "three copies of the log")
+    return [name.split()[1] for name in cluster.json("status")["holders"]]
+
+
+@pytest.mark.parametrize("gateway", ["dead", "emptied"])
 @pytest.mark.parametrize("how", ["old", "empty"])
-def test_a_key_that_the_store_lost_comes_back_from_its_gateway(cluster, start, how):
+def test_a_key_outlives_the_loader_s_disk_and_its_gateway(cluster, start, how, gateway):
     run = start(cluster.plan(EAST, **TABLES), "--gateways", 2)
-    first = lose_the_store(cluster, run, how)
-    for node in cluster.node("gw2"), *cluster.role("agent"):
-        for copy in node.state_dir.glob("keys/*.v4"):
-            copy.unlink()
+    await_holders(cluster)
+    old_disk = cluster.copy_disk("loader")
+    first = run.ask(completion(), key="k")
+    assert first.generation == 1
+    cluster.load(cluster.plan(EAST, model=cluster.model(2), **TABLES))
+    cluster.kill("gw1")
+    cluster.wipe("loader", old_disk if how == "old" else None)
+    if gateway == "emptied":
+        cluster.wipe("gw1")
+        cluster.restart("gw1")
     cluster.restart("loader")
-    wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
-    assert run.ask(first.body, key="k", gateway=1).status == 503
-    wait_for(lambda: cluster.run("recover", "--yes", check=False).returncode == 0, "recovery")
-    await_keys(cluster, awaited=True)
-    assert run.ask(first.body, key="k", gateway=1).error == "store_unavailable"
-    assert run.ask(first.body, gateway=1).generation == 2
-    cluster.restart("gw1")
-    await_keys(cluster, awaited=False)
     assert answer_of(run, first.body, "k").status == 410
     assert answer_of(run, first.body, "new").generation == 2
+    assert not {"halted", "keys_awaited"} & set(cluster.problems())
     run.judge(may_fail=["store_unavailable"])
 
 
-def test_a_key_that_is_lost_with_the_store_and_its_gateway_comes_back_from_another(cluster, start):
-    run = start(cluster.plan(EAST, **TABLES), "--gateways", 2)
-    first = lose_the_store(cluster, run, "old")
-    cluster.wipe("gw1")
-    for node in "gw1", "loader":
-        cluster.restart(node)
-    cluster.recover()
-    settle(cluster)
-    assert run.ask(first.body, key="unknown", gateway=1).error == "store_unavailable"
-    process = cluster.node("gw1").process
-    process.terminate()  # A gateway that only stops has not been forgotten.
-    wait_for(lambda: not alive(process), "the gateway to stop")
-    assert run.ask(first.body, key="unknown", gateway=1).error == "store_unavailable"
-    cluster.run("forget", "gateway", "gw1")
-    await_keys(cluster, awaited=False)
-    cluster.restart("gw1")
-    assert answer_of(run, first.body, "k").status == 410
-
-
-def send(cluster):
-    url, key = f"{cluster.gateways[0]}/v1/completions", {"Idempotency-Key": "k"}
+def send(cluster, key="k", may_refuse=True):
+    url, headers = f"{cluster.gateways[0]}/v1/completions", {"Idempotency-Key": key} if key else {}
     body = {"model": "m", "prompt": "Hi", "max_tokens": 2}
     wait_for(lambda: serves(cluster), "the gateway")
     while (
-        reply := httpx.post(url, json=body, headers=key, timeout=120, trust_env=False)
-    ).status_code == 503:
+        reply := httpx.post(url, json=body, headers=headers, timeout=120, trust_env=False)
+    ).status_code == 503 and may_refuse:
         pass
-    return reply.json().get("id")
+    return reply.json().get("id") or reply.json()["error"]["message"]
 
 
-def test_keys_that_are_lost_before_any_mark_has_counted_them_come_back(cluster):
-    """As at an upgrade from a release that had no marks."""
+@pytest.mark.parametrize("agents", ["up", "down"])
+def test_the_key_that_a_dying_loader_has_just_bound_outlives_its_disk(cluster, agents):
+    cluster.up(cluster.plan(EAST, **TABLES))
+    await_holders(cluster)
+    send(cluster, "earlier")
+    old_disk = cluster.copy_disk("loader")
+    first = send(cluster)
+    cluster.wipe("loader", old_disk)
+    down = cluster.role("agent") if agents == "down" else []
+    for agent in down:
+        cluster.kill(agent)
+    for node in "loader", *down:
+        cluster.restart(node)
+    assert first.startswith("cmpl-") and send(cluster) == first
+
+
+def test_keys_outlive_every_cache_and_mark(cluster):
     cluster.up(cluster.plan(EAST, **TABLES))
     first = send(cluster)
-    nodes = [node.name for node in cluster.nodes]
-    for name in nodes:
-        cluster.kill(name)
-    for name in nodes:
-        for pattern in "keys.sqlite*", "mark.*", "assignment.*":
-            for path in cluster.node(name).state_dir.glob(pattern):
+    for node in cluster.nodes:
+        cluster.kill(node)
+    for node in cluster.nodes:
+        for pattern in "idempotency.sqlite*", "head.*", "assignment.*":
+            for path in node.state_dir.glob(pattern):
                 path.unlink()
-        cluster.restart(name)
-    assert first and send(cluster) == first
+        cluster.restart(node)
+    assert first.startswith("cmpl-") and send(cluster) == first
     assert "halted" not in cluster.problems()
 
 
-def test_a_lone_gateway_s_key_gets_no_second_answer_when_both_disks_are_lost(cluster):
-    cluster.up(cluster.plan(EAST, **TABLES))
+def test_a_lone_gateway_s_key_gets_no_second_answer_when_every_copy_of_it_is_lost(cluster):
+    cluster.up(cluster.plan(EAST, **TABLES | {"limits": {"queue_s": 600}}))
+    await_holders(cluster)
+    known = send(cluster, "known")
     old_disk = cluster.copy_disk("loader")
-    first = send(cluster)
+    lost = send(cluster)
     cluster.wipe("gw1")
     cluster.wipe("loader", old_disk)
-    cluster.run("recover", "--restored", "--state-dir", cluster.node("loader").state_dir)
-    cluster.restart("loader")
-    cluster.recover()
-    cluster.run("forget", "gateway", "gw1")
-    await_keys(cluster, awaited=False)
-    cluster.restart("gw1")
-    assert first and send(cluster) == first
-
-
-def test_absent_hosts_copies_are_awaited_if_the_gateway_was_forgotten_in_the_halt(cluster):
-    cluster.up(cluster.plan(ring("east", "h3", 12), **TABLES), "--spare-hosts", "h1,h2")
-    old_disk = cluster.copy_disk("loader")
-    first = send(cluster)
-    for host in "h1", "h2":
-        cluster.kill(host, whole_host=True)
-    cluster.wipe("gw1")
-    cluster.wipe("loader", old_disk)
-    cluster.run("recover", "--restored", "--state-dir", cluster.node("loader").state_dir)
-    cluster.restart("loader")
-    wait_for(lambda: "halted" in cluster.problems(), "the halt")
-    cluster.run("forget", "gateway", "gw1")
-    cluster.recover()
-    wait_for(lambda: "key log of hosts h1, h2" in cluster.run("status").stdout, "the wait")
-    for node in "h1", "h2", "gw1":
+    for agent in cluster.role("agent"):
+        cluster.kill(agent)
+        shutil.rmtree(agent.state_dir / "log-copy", ignore_errors=True)
+    for node in cluster.nodes:
         cluster.restart(node)
-    await_keys(cluster, awaited=False)
-    assert first and send(cluster) == first
+    wait_for(lambda: "awaiting_copies" in cluster.problems(), "the loader to wait")
+    assert "refused for a day" in cluster.run("recover", "--yes").stdout
+    for _ in range(2):
+        assert send(cluster, "known") == known and send(cluster, None).startswith("cmpl-")
+        assert "may have lost idempotency keys" in send(cluster, may_refuse=False)
+        assert "keys_awaited" in cluster.problems()
+        cluster.restart("loader")
+    cluster.run("recover", "--accept-keys")
+    assert "keys_awaited" not in cluster.problems()
+    assert send(cluster, "known") == known
+    assert (again := send(cluster)).startswith("cmpl-") and again != lost
+
+
+def test_a_key_is_answered_though_its_gateway_s_disk_fails(cluster, start):
+    run = start(cluster.plan(EAST, **TABLES))
+    await_holders(cluster)
+    folder = cluster.node("gw1").state_dir
+    with cluster.paused("gw1"):
+        folder.rename(folder.with_name("aside"))
+        folder.touch()
+    first = answer_of(run, completion(), "k", gateway=0)
+    assert first.outcome == "complete"
+    assert answer_of(run, completion(), "k", gateway=0).completion == first.completion
 
 
 def test_a_gateway_that_has_restarted_learns_the_horizon_from_the_ledger(cluster, start):
@@ -192,46 +187,3 @@ def test_a_gateway_that_has_restarted_learns_the_horizon_from_the_ledger(cluster
     assert born_earlier(0).completion == first.completion
     assert born_earlier(1).outcome == "complete"
     assert born_earlier(8).error == "resend_expired"
-
-
-@pytest.mark.parametrize("agents", ["up", "down"])
-def test_a_store_that_loses_only_the_key_that_its_dying_loader_has_just_bound_is_noticed(
-    cluster, start, agents
-):
-    run = start(cluster.plan(EAST, **TABLES))
-    wait_for(lambda: run.ask(completion(seed=1), key="first").generation, "keys to be bound")
-    path, old = cluster.node("loader").state_dir / "keys.sqlite", sqlite3.connect(":memory:")
-    with closing(sqlite3.connect(path)) as store:
-        store.backup(old)
-    first = run.ask(completion(max_tokens=1), key="k")
-    assert first.generation == 1
-    cluster.kill("loader")
-    down = cluster.role("agent") if agents == "down" else []
-    for agent in down:
-        cluster.kill(agent)
-    with closing(old), closing(sqlite3.connect(path)) as store:
-        old.backup(store)
-    cluster.restart("loader")
-    wait_for(lambda: "halted" in cluster.problems(), "the loader to halt")
-    # The mark of each second may have reached an agent too, which may then report first.
-    witness = "gateway gw1" if down else ""
-    assert f"the key store lacks commits that {witness}" in cluster.run("status").stdout
-    for agent in down:
-        cluster.restart(agent)
-    wait_for(cluster.all_joined, "every node to join")
-    cluster.recover()
-    settle(cluster)
-    await_keys(cluster, awaited=False)
-    assert answer_of(run, first.body, "k", gateway=0).completion == first.completion
-
-
-def test_a_lost_key_costs_no_request_if_its_gateway_is_there_for_the_recovery(cluster, start):
-    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2)
-    first = lose_the_store(cluster, run, "old", {"stand_in": BRISK})
-    for node in "gw1", "loader":
-        cluster.restart(node)
-    cluster.recover()
-    settle(cluster)
-    assert run.ask(first.body, key="k", gateway=1).status == 410
-    assert run.ask(first.body, key="new", gateway=1).generation == 2
-    run.judge()

@@ -31,7 +31,7 @@ def restore(root, server):
     return url
 
 
-def start(cluster, *loader_options, absent=()):
+def start(cluster, *loader_options, absent=(), wait=True):
     """Start every node on its old state, at a new address, and give no command."""
     models = cluster.root / "models"
     for seed in (1, 2, 3):
@@ -55,7 +55,12 @@ def start(cluster, *loader_options, absent=()):
                 if role == "gateway":
                     cluster.gateways.append(f"http://{address}")
                 cluster.start(role, folder.name.partition("-")[2], address, *options[role])
-        wait_for(cluster.all_joined, "every node to join")
+        wait_for(cluster.all_joined if wait else cluster.problems, "the nodes to join")
+
+
+def wait_for_logs(cluster, *nodes):
+    sent = [f"{node} has sent its log" for node in nodes]
+    wait_for(lambda: all(each in cluster.logs(lines=1000) for each in sent), "the logs of keys")
 
 
 def wait_until_sound(cluster):

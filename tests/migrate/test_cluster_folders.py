@@ -1,14 +1,11 @@
 """A cluster that an earlier release stopped starts under this one, whole and with no command."""
 
-import fcntl
 import json
 import shutil
 import sqlite3
-import tempfile
 import time
 from collections import Counter
 from contextlib import closing
-from pathlib import Path
 
 import pytest
 
@@ -22,23 +19,11 @@ from ringserve.proof.plans import ring
 from ringserve.protocol.plan.schema import Plan
 from tests.cli import clients
 from tests.migrate import folders
+from tests.migrate.clients import DAY_S, resend_all
 from tests.migrate.write import LINES, WEST, complete
 from tests.postgres import Postgres
 
-DAY_S = 86_400
 BILLED = ("prompt_tokens", "completion_tokens")
-
-
-@pytest.fixture
-def only_copy(release):
-    """Wait until no other test runs this release's cluster. Ask for it before `cluster`.
-
-    Copies of a cluster share its id and its hosts' names, so their stages want the same device
-    slots of this machine. Two copies can each get some, and then neither serves.
-    """
-    with Path(tempfile.gettempdir(), f"ringserve-tests-{release}.lock").open("a") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        yield
 
 
 @pytest.fixture
@@ -99,26 +84,6 @@ def check_exports(cluster, seen, lines=LINES):
     for export in (each for each in seen["exports"] if each["words"][2] in lines):
         if not details_expired or export["since"] % 3600 == export["until"] % 3600 == 0:
             assert cluster.run(*export["words"]).stdout == export["text"], export["words"]
-
-
-def resend_all(cluster, seen):
-    """Return the resends that were rightly taken for new requests, since their keys had expired."""
-    age_s = time.time() - seen["at"]
-    new = []
-    for request in seen["requests"]:
-        first = request["answer"]
-        key = request["headers"].get("Idempotency-Key")
-        headers = request["headers"] | {"Idempotency-Key": key or first["id"]}
-        reply = complete(cluster.gateways[0], request["tenant"], request["body"], headers)
-        if reply.status_code != 200:
-            assert reply.status_code == 410, reply.text
-            assert request["generation"] < 3 or age_s > DAY_S - 3600, reply.text
-        elif reply.json()["id"] == first["id"]:
-            assert reply.json()["choices"] == first["choices"]
-        else:
-            assert key and age_s > DAY_S - 3600, f"{first['id']} got a second answer"
-            new.append(request | {"answer": reply.json()})
-    return new
 
 
 def ask(cluster, seed):
@@ -188,8 +153,7 @@ def test_keys_that_were_put_back_just_before_the_upgrade_return_from_the_logs(
     with closing(sqlite3.connect(cluster.folder / "loader-loader/keys.sqlite")) as keys, keys:
         assert keys.execute("DELETE FROM keys").rowcount
     folders.start(cluster)
-    sent = [f"gateway {name} has sent its log" for name in ("gw1", "gw2")]
-    wait_for(lambda: all(each in cluster.logs(lines=1000) for each in sent), "both logs")
+    folders.wait_for_logs(cluster, "gateway gw1", "gateway gw2")
     folders.wait_until_sound(cluster)
     resend_all(cluster, seen)
 
