@@ -34,7 +34,7 @@ from ringserve.protocol.usage import (
     Rings,
     Trouble,
 )
-from ringserve.usage import roster, streams
+from ringserve.usage import earlier_records, roster, streams
 from ringserve.usage.log import HARMLESS, WITH_ROSTER, Disk, Log
 from ringserve.usage.record_reader import Ranges, RecordReader
 
@@ -121,13 +121,11 @@ class Scribe:
             if not is_listed:
                 self._note_loss(closed.run)
         if older:
-            from ringserve.migrate import records
-
-            left, is_whole = records.left_by(self._folder, self._memory, older)
+            left, is_whole = earlier_records.left_by(self._folder, self._memory, older)
             paths |= left
             if not is_whole:
                 self._note_loss()
-            records.tidy(self._folder, self._memory, older)
+            earlier_records.tidy(self._folder, self._memory, older)
         return paths
 
     def _take_record(self, path: Path) -> None:
