@@ -79,7 +79,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The loader: one review, one commit](decisions/loader.md) | 2027-01-05 | `loader` | In part: [The intent](decisions/intent.md) replaced its rollouts, and [marks](decisions/marks.md) its merging |
 | [One intent and one reconciler](decisions/intent.md) | 2027-01-08 | `loader` | Stands |
 | [Marks: how the loader learns that its store has lost commits](decisions/marks.md) | 2027-01-08 | `loader` | Stands |
-| [The replicated store: commands within 30 s of any one fault](decisions/replicated-store.md) | 2027-01-08 | `loader` | Stands |
+| [The replicated store: commands within 30 s of any one fault](decisions/replicated-store.md) | 2027-01-08 | `loader` | Replaced by [etcd](decisions/etcd.md) |
+| [The replicated store on etcd](decisions/etcd.md) | 2027-01-10 | `log` | Stands |
 | [Importing an old journal](decisions/importing-old-journals.md) | 2027-01-08 | `loader` | Stands |
 | [A load proves itself](decisions/proving-a-load.md) | 2027-01-06 | `loader` | Stands |
 | [Moving stages within a generation](decisions/moves.md) | 2027-01-06 | `loader` | In part: [sick hosts](decisions/sick-hosts.md) replaced when a host is given up |

@@ -13,9 +13,11 @@ from ringserve.cli.local.start import EXPLAIN_S
 from ringserve.cli.terminal import say
 from ringserve.log.etcd import folders, member
 from ringserve.log.etcd.client import Client, Credential, NoAnswerError
+from ringserve.log.etcd.store import OLD_STORE
 from ringserve.protocol.cluster import SETTINGS_FILE
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
+from ringserve.system.files import make_folder, sync_folder
 
 POLL_S = 0.3
 ROLE = "etcd"
@@ -34,6 +36,7 @@ def lay_out(args: argparse.Namespace, folder: Path, memory: Memory) -> list[Node
     drawn = f"127.{1 + secrets.randbelow(254)}.{secrets.randbelow(256)}"
     hosts = [f"{known.stem if known else drawn}.{number}" for number in (1, 2, 3)]
     memory.store = folders.write(folder / "store", hosts, in_place=True)
+    _hand_over_postgres(folder)
     nodes = []
     for number, host in enumerate(hosts, start=1):
         state_dir = str(folder / f"{ROLE}-etcd{number}")
@@ -41,6 +44,14 @@ def lay_out(args: argparse.Namespace, folder: Path, memory: Memory) -> list[Node
         argv += [str(folder / "store" / host), "--state-dir", state_dir]
         nodes.append(Node(ROLE, f"etcd{number}", f"{host}:{folders.ETCD_PORT}", state_dir, argv))
     return nodes
+
+
+def _hand_over_postgres(folder: Path) -> None:
+    """Up to 0.10.0 the members ran PostgreSQL. The first loader converts their data."""
+    for data in folder.glob("postgres-db*/data") if (folder / SETTINGS_FILE).exists() else ():
+        make_folder(target := folder / "loader-loader" / OLD_STORE)
+        data.rename(target / data.parent.name)
+        sync_folder(target)
 
 
 async def wait_for_quorum(url: str) -> None:

@@ -40,6 +40,10 @@ class Etcd:
         self.head = self._checked(found[0][1]) if found else None
         return self.head
 
+    def was_patronis(self) -> bool:
+        """Whether these members served a store of 0.10.0 or earlier."""
+        return bool(_pairs(self._insist("kv/range", key=b"/service/ringserve/initialize")))
+
     def _checked(self, data: bytes) -> Head:
         fields = msgspec.msgpack.decode(data)
         if fields["format"] > tail.FORMAT:

@@ -49,11 +49,15 @@ STUCK_TURN_S = 30.0
 REST_S = 3.0
 """A stuck loader may be cut off from one that leads. Between its turns, nodes can find that one."""
 NO_LOG = "etcd has no log; for a new cluster run `ringserve init`, or else `ringserve recover`"
+UPGRADE = "follow the upgrade steps of 0.11.0 in the changelog"
+NOT_UPGRADED = f"the store's data is still in PostgreSQL; {UPGRADE}"
 LOSSES = NO_LOG, LACKS_COMMITS, NO_PEER
 
 
 def create(url: str, cluster_id: str, *, awaits_upgrade: bool = False) -> None:
     with closing(Etcd(url, cluster_id)) as etcd:
+        if not awaits_upgrade and etcd.was_patronis():
+            raise RingserveError(f"etcd has served an earlier store; {UPGRADE}")
         try:
             etcd.apply(
                 Change(replace(tail.new(cluster_id, Position()), awaits_upgrade=awaits_upgrade))
@@ -153,15 +157,20 @@ class EtcdStore(Store):
             is_early = clock.now() < max(self._answered_at + GIVE_UP_S, self._rest_until)
             excuse = f"is waiting for its store: {self._stuck}" if is_early else ""
         else:
-            self._answered_at, self._stuck = clock.now(), "" if head else NO_LOG
-            excuse = await self._follow_head(head) if head else ""
+            self._answered_at = clock.now()
+            excuse = await (self._follow_head(head) if head else self._miss_the_log())
         if self._stuck and not excuse:
             async with peers.in_reach(self.identity) as others:
                 if any(not peer.is_stuck or peer.name < self.identity.name for peer in others):
                     return f"is waiting for its store: {self._stuck}"
         return excuse
 
+    async def _miss_the_log(self) -> str:
+        self._stuck = NOT_UPGRADED if await self._worker.call(self._etcd.was_patronis) else NO_LOG
+        return ""
+
     async def _follow_head(self, head: Head) -> str:
+        self._stuck = ""
         lead = Lead(head.end.position.term, head.beat, head.holder)
         is_free = self._standby.should_claim(clock.now(), lead)
         try:
