@@ -10,6 +10,7 @@ from pathlib import Path
 
 from ringserve.deploy.machine import SETTINGS, STATE
 from ringserve.log import store
+from ringserve.log.errors import StoreError
 from ringserve.log.etcd.folders import ON_A_LOADER
 from ringserve.protocol.cluster import Cluster
 from ringserve.system import store_url
@@ -58,7 +59,7 @@ def create(root: Path) -> bool:
         try:
             store.create(location, cluster.id)
             return True
-        except RingserveError:
+        except StoreError:
             if isinstance(location, Path) or time.monotonic() > give_up_at:
                 raise
         time.sleep(1)
