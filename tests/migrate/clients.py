@@ -2,7 +2,7 @@
 
 import time
 
-from tests.migrate.write import complete
+from tests.migrate.write import LINES, complete
 
 DAY_S = 86_400
 
@@ -25,3 +25,10 @@ def resend_all(cluster, seen):
             assert key and age_s > DAY_S - 3600, f"{first['id']} got a second answer"
             new.append(request | {"answer": reply.json()})
     return new
+
+
+def check_exports(cluster, seen, lines=LINES):
+    details_expired = time.time() - seen["at"] > 6 * DAY_S
+    for export in (each for each in seen["exports"] if each["words"][2] in lines):
+        if not details_expired or export["since"] % 3600 == export["until"] % 3600 == 0:
+            assert cluster.run(*export["words"]).stdout == export["text"], export["words"]

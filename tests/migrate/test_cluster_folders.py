@@ -3,7 +3,6 @@
 import json
 import shutil
 import sqlite3
-import time
 from collections import Counter
 from contextlib import closing
 
@@ -19,8 +18,8 @@ from ringserve.proof.plans import ring
 from ringserve.protocol.plan.schema import Plan
 from tests.cli import clients
 from tests.migrate import folders
-from tests.migrate.clients import DAY_S, resend_all
-from tests.migrate.write import LINES, WEST, complete
+from tests.migrate.clients import check_exports, resend_all
+from tests.migrate.write import WEST, complete
 from tests.postgres import Postgres
 
 BILLED = ("prompt_tokens", "completion_tokens")
@@ -77,13 +76,6 @@ def owed(requests):
         sums[request["tenant"], "completed"] += 1
         sums.update({(request["tenant"], key): request["answer"]["usage"][key] for key in BILLED})
     return dict(sums)
-
-
-def check_exports(cluster, seen, lines=LINES):
-    details_expired = time.time() - seen["at"] > 6 * DAY_S
-    for export in (each for each in seen["exports"] if each["words"][2] in lines):
-        if not details_expired or export["since"] % 3600 == export["until"] % 3600 == 0:
-            assert cluster.run(*export["words"]).stdout == export["text"], export["words"]
 
 
 def ask(cluster, seed):

@@ -1,15 +1,21 @@
 """The replicated store of 0.8.0 to 0.10.0 opens from the server that has every commit."""
 
 import shutil
+import subprocess
+from argparse import Namespace
 from contextlib import ExitStack, closing
 
 import psycopg
 import pytest
 
+from ringserve.cli.local import replicas
+from ringserve.cli.local.layout import Memory
 from ringserve.migrate import patroni
 from ringserve.proof.local import wait_for
 from ringserve.system.errors import RingserveError
-from tests.postgres import Postgres
+from tests.migrate import folders as written
+from tests.migrate.clients import check_exports
+from tests.postgres import Postgres, need_replicated_store
 
 pytestmark = pytest.mark.slow
 
@@ -81,3 +87,34 @@ def test_one_folder_is_not_enough_and_a_damaged_one_is_named(servers, tmp_path):
     (damaged / "global/pg_control").write_bytes(bytes(8192))
     with pytest.raises(RingserveError, match=f"cannot open {damaged}"), patroni.served(folders):
         pass
+
+
+@pytest.mark.parametrize("release", ["0.8.0-patroni", "0.10.0-patroni"])
+def test_three_servers_folders_become_a_log_in_etcd(only_copy, servers, cluster, release):
+    """The folders are laid out as `up` left them. An installer's are copied to the same place."""
+    need_replicated_store()
+    seen = written.unpack(release, cluster.root)
+    primary, lagging, holder = servers
+    lagging.crash()
+    dump = cluster.root / "store.sql"
+    subprocess.run(["psql", "-qf", dump, primary.url("ringserve")], check=True, capture_output=True)
+    commit(primary, holder, 1)
+    crashed([lagging, primary, holder], *(cluster.folder / f"postgres-db{n}/data" for n in "123"))
+    (cluster.folder / "store" / f"127.{primary.port >> 8}.{primary.port & 255}.1").mkdir(
+        parents=True
+    )
+    memory = Memory()
+    for node in replicas.lay_out(Namespace(replicated=False, store=None), cluster.folder, memory):
+        cluster.run_node(node.role, node.name, node.argv)
+    try:
+        written.start(cluster, "--store", memory.store)
+        written.wait_until_sound(cluster)
+        assert cluster.json("history") == seen["history"]
+        check_exports(cluster, seen)
+        assert [path.name for path in cluster.folder.glob("loader-*/patroni*")] == [
+            "patroni.converted"
+        ]
+    finally:
+        cluster.down()
+        for data in (*cluster.folder.glob("etcd-*"), *cluster.folder.glob("*/patroni*")):
+            shutil.rmtree(data)

@@ -10,6 +10,7 @@ import logging
 import time
 from collections.abc import Callable, Generator, Iterator
 from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -19,6 +20,7 @@ from ringserve.idempotency.service import KeyService
 from ringserve.loader.core import Loader
 from ringserve.log import store as logs
 from ringserve.log.errors import FullError, StoreError
+from ringserve.log.etcd import store as etcd
 from ringserve.log.etcd.folders import SCHEME
 from ringserve.log.records import Stream
 from ringserve.log.writer import Writer
@@ -45,7 +47,7 @@ class Upgrade:
     def __init__(self, store: logs.Store, location: str | Path, state_dir: Path) -> None:
         self._store = store
         self._location = location
-        self._patroni = state_dir / "patroni" if str(location).startswith(SCHEME) else None
+        self._patroni = state_dir / etcd.OLD_STORE if str(location).startswith(SCHEME) else None
         """For a store in etcd: the folder that has the old servers' data folders."""
         self._cluster_id = store.identity.cluster.id
         self._progress: Progress | None = None
@@ -55,21 +57,30 @@ class Upgrade:
         reader = self._store.reader
         if not (await reader.outline()).last:
             await reader.call(self._create_log)
+        await self._retire_patroni()
+
+    async def _retire_patroni(self) -> None:
+        """The fence reached only a copy of those folders, which must never be converted again."""
+        reader, folder = self._store.reader, self._patroni
+        if not folder:
+            return
+        if await reader.call(folder.exists) and await reader.read("journal", 0):
+            await reader.call(partial(folder.rename, folder.with_suffix(".converted")))
 
     def _create_log(self) -> None:
         """A fenced store has had a log. If that is missing now, it was lost."""
         if self._patroni:
-            if self._patroni.exists() and any(self._patroni.iterdir()):
-                self._create_if_missing()
+            if self._patroni.exists():
+                self._create_if_missing(partial(etcd.create, awaits_upgrade=True))
             return
         with tables.opened(self._location) as old:  # Its locks let one loader in at a time.
             if 0 < self._format(old.journal) < FENCE:
-                self._create_if_missing()
+                self._create_if_missing(logs.create)
 
-    def _create_if_missing(self) -> None:
+    def _create_if_missing(self, create: Callable[..., None]) -> None:
         self._store.reader.copy.close()  # It has the lock of an empty file, which a kill may leave.
         try:
-            logs.create(self._location, self._cluster_id)
+            create(self._location, self._cluster_id)
         except RingserveError:
             if logs.is_missing(self._location, self._cluster_id):
                 raise
@@ -79,9 +90,7 @@ class Upgrade:
             return self._location
         if not self._patroni.exists():
             return None
-        if not (folders := sorted(self._patroni.iterdir())):
-            raise StoreError("another loader has the earlier release's store, and must convert it")
-        return stack.enter_context(patroni.served(folders))
+        return stack.enter_context(patroni.served(sorted(self._patroni.iterdir())))
 
     def _format(self, journal: Tables) -> int:
         """0 if there is no old journal."""
@@ -104,6 +113,7 @@ class Upgrade:
                 await self._append_all(writer, explain)
             finally:
                 beating.cancel()
+            await self._retire_patroni()
         self._progress = None
         async for page in reader.pages("upgrade", 0):
             self._progress = msgspec.msgpack.decode(page[-1].payload, type=Progress)
