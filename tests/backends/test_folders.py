@@ -152,6 +152,32 @@ def test_one_file_beside_shards_is_refused_until_the_shards_are_gone(tmp_path):
     assert Reference(folder).pin == Reference(tmp_path / "new").pin
 
 
+def with_tensor(folder, name):
+    path = folder / "model.safetensors"
+    more = {name: np.ones(8, np.float32)}
+    safetensors.numpy.save_file(safetensors.numpy.load_file(path) | more, path)
+    return folder
+
+
+@pytest.mark.parametrize(
+    "name", ["score.weight", "lm_head.bias", "v_head.summary.weight", "model.norm.bias"]
+)
+def test_a_tensor_that_would_not_be_used_is_refused_by_name(tmp_path, name):
+    with pytest.raises(ModelError, match=f"holds {name}"):
+        Reference(with_tensor(tiny_model(tmp_path), name))
+
+
+@pytest.mark.parametrize("module", ["model", "model.layers.1.self_attn"])
+def test_rotary_tables_are_ignored_as_in_transformers(tmp_path, module):
+    plain = Reference(tiny_model(tmp_path)).pin
+    assert Reference(with_tensor(tmp_path, f"{module}.rotary_emb.inv_freq")).pin == plain
+
+
+@pytest.mark.parametrize("stated", [[], None, ["LLaMAForCausalLM"], ["FSDPLlamaForCausalLM"]])
+def test_a_chat_model_may_spell_its_architecture_as_its_trainer_did(tmp_path, stated):
+    assert Reference(tiny_model(tmp_path, architectures=stated)).pin.layers == 3
+
+
 def test_a_tensor_in_two_shards_is_refused(tmp_path):
     shard = tiny_model(tmp_path, shards=3) / "model-2.safetensors"
     tensors = safetensors.numpy.load_file(shard)
@@ -167,6 +193,10 @@ def test_a_tensor_in_two_shards_is_refused(tmp_path):
         ("config", {"a_new_setting": 2}, "a_new_setting"),
         ("config", {"transformers_weights": "other.safetensors"}, "transformers_weights"),
         ("config", {"auto_map": {"AutoModel": "code.Model"}}, "auto_map"),
+        ("config", {"architectures": ["LlamaForSequenceClassification"]}, "SequenceClassification"),
+        ("config", {"architectures": ["LlamaModel"]}, "LlamaModel.* only as LlamaForCausalLM"),
+        ("config", {"architectures": ["LlamaForCausalLMEagle3"]}, "Eagle3"),
+        ("config", {"architectures": ["LlamaForCausalLM", "Qwen2ForCausalLM"]}, "Qwen2"),
         ("config", {"is_causal": False}, "is_causal"),
         ("config", {"attention_chunk_size": 8}, "attention_chunk_size"),
         ("config", {"layer_types": ["sliding_attention"] * 3}, "layer_types"),

@@ -37,7 +37,9 @@ ADAPTER = "adapter_config.json"
 
 _FLOATS = {"BF16": "bfloat16", "F16": "float16", "F32": "float32"}
 _SCALED = {"F8_E4M3": E4M3}
-_UNREAD = "inv_freq", *ACTIVATION_SCALES
+_ROTARY_TABLES = "rotary_emb.inv_freq", "rotary_emb.cos_cached", "rotary_emb.sin_cached"
+_UNREAD = *_ROTARY_TABLES, *ACTIVATION_SCALES
+"""Tensors that are ignored on purpose. The tables are computed, and activations stay unscaled."""
 
 
 class _Place(NamedTuple):
@@ -197,7 +199,7 @@ class Checkpoint:
                     f"{folder} holds {name}, but each expert needs tensors of its own; "
                     "`save_pretrained` in transformers writes those by default"
                 )
-            if name.startswith("model.layers.") and not name.endswith(_UNREAD):
+            if not name.endswith(_UNREAD):
                 raise ModelError(f"{folder} holds {name}, for which {files.CONFIG} has no place")
         if self.config.tie_word_embeddings and {EMBEDDING, OUTPUT} <= stored:
             embedding = self.tensor(EMBEDDING, used[EMBEDDING])

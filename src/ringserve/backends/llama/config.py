@@ -38,7 +38,7 @@ GENERATION_SETTINGS = frozenset(
 _INERT = GENERATION_SETTINGS | frozenset(
     """
     _name_or_path _attn_implementation _attn_implementation_autoset _flash_attn_2_enabled
-    architectures attention_dropout chunk_size_feed_forward dtype torch_dtype gradient_checkpointing
+    attention_dropout chunk_size_feed_forward dtype torch_dtype gradient_checkpointing
     id2label label2id num_labels problem_type initializer_range is_decoder is_llama_config
     max_sequence_length model_max_length seq_length max_window_layers pretraining_tp pruned_heads
     return_dict tf_legacy_loss tie_encoder_decoder tokenizer_class torchscript use_bfloat16
@@ -147,13 +147,27 @@ def check_settings(path: Path, written: dict[str, Any]) -> None:
     family = _family(path, written)
     own = *family.only, *(family.mixture.settings if family.mixture else ())
     known = *_Settings.__struct_fields__, *_INERT, *_ONLY, *_FOLDED, "quantization_config"
-    refuse_unknown(path, written, {*known, *own})
+    refuse_unknown(path, written, {*known, *own, "architectures"})
+    _check_architectures(path, written)
     rotary = parse_config(path, written).rope_parameters
     if rotary.attn_factor != 1:
         raise ModelError(
             f"{path}: transformers ignores attn_factor, and other programs apply it; remove it, "
             f"or to apply it, write attention_factor = {_gain(rotary)!r} in its place"
         )
+
+
+def _check_architectures(path: Path, written: dict[str, Any]) -> None:
+    """A reward or an embedding model has the same layers, and would load and answer chats."""
+    kind = written["model_type"]
+    causal = f"{kind.replace('_', '')}forcausallm"
+    stated = written.get("architectures") or []
+    for name in stated if isinstance(stated, list) else [stated]:
+        if str(name).removeprefix("FSDP").lower() != causal:  # A trainer may save its wrapper's.
+            raise ModelError(
+                f"{path}: architectures has {name}, but the model_type {kind} is run only as "
+                f"{kind.title().replace('_', '')}ForCausalLM"
+            )
 
 
 def _family(path: Path, written: dict[str, Any]) -> Family:
