@@ -32,7 +32,7 @@ SHELLS = {
     "waiting_room",
     "protocol": "cluster credentials handshake link lobby memo_file node redial state_file tcp "
     "tls_thread trust",
-    "weights": "arrival courier depot download fetch freshness hub manifest messages peers "
+    "weights": "arrival courier comparison depot download fetch hub manifest messages peers "
     "pinning pipe process remote supply window",
 }
 """Every other module of these packages is part of a core."""

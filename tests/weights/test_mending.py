@@ -2,18 +2,12 @@
 
 import asyncio
 import base64
-import os
 import shutil
 import socket
 import subprocess
 import threading
-import time
-from collections import defaultdict
 from dataclasses import replace
-from email.utils import formatdate
 from functools import partial
-from http.server import BaseHTTPRequestHandler
-from itertools import cycle
 from types import SimpleNamespace
 
 import pytest
@@ -39,6 +33,7 @@ from tests.backends.models import tiny_model
 from tests.faults.scenario import BRISK, in_background
 from tests.weights import couriers
 from tests.weights.couriers import LAYER, in_a_loop, pinned, some_hosts
+from tests.weights.releases import publish
 from tests.weights.sources import Web, by_content
 
 web = couriers.web
@@ -254,69 +249,11 @@ def test_a_loader_that_alone_has_the_weights_may_die_once_it_has_saved(cluster, 
 def test_a_standby_that_cannot_store_the_model_fails_no_reload(cluster, tmp_path):
     east = ring("east", "h1 h2", 12, standby="h7")
     cluster.up(cluster.plan(east, stand_in=BRISK))
-    (cluster.node("h7").state_dir / "weights").write_text("not a folder")
+    shutil.rmtree(depot := cluster.node("h7").state_dir / "weights", ignore_errors=True)
+    depot.write_text("not a folder")
     write_model(model := tmp_path / "v2", 12, 2)
+    publish(model, 12, stand_in=BRISK)
     with Web(tmp_path) as web:
         plan = replace(cluster.plan(east, model=f"{web.url}/v2", stand_in=BRISK), model=model)
         assert cluster.load(plan).generation == 2
         wait_for(lambda: "standby_unfit" in cluster.problems(), "the standby to be named")
-
-
-def test_a_half_upload_over_the_running_release_is_refused_whatever_its_times(
-    cluster, tmp_path, web
-):
-    folder, new = (tiny_model(tmp_path / f"v{seed}", seed=seed, shards=3) for seed in (1, 2))
-    for path in *folder.iterdir(), *new.iterdir():
-        os.utime(path, (10**9, 10**9))
-    web.folder, web.etag = folder, by_content
-    plan = cluster.plan(ring("east", "h1", 3), model=web.url)
-    cluster.up(plan)
-    shutil.copy2(new / "model-0.safetensors", folder)
-    for command in ("load",), ("check", "--hosts"):
-        done = cluster.run(*command, plan.path, check=False)
-        assert done.returncode == 1 and "only partly uploaded" in done.stderr
-    next_second = time.time() + 1
-    wait_for(lambda: time.time() > next_second, "a later second than the first load's")
-    for path in folder.iterdir():  # As a whole upload of a release that changes one shard does.
-        os.utime(path, (next_second, next_second))
-    assert "generation 2" in cluster.run("load", plan.path).stdout.lower()
-    cluster.run("rollback")
-    assert "generation 4" in cluster.run("load", plan.path).stdout.lower()
-
-
-def test_a_release_with_an_unchanged_shard_loads_by_the_advice_that_it_gets(
-    cluster, tmp_path, web, monkeypatch
-):
-    folder, new = (tiny_model(tmp_path / f"v{seed}", seed=seed, shards=3) for seed in (1, 2))
-    for path in tmp_path.glob("v?/*"):
-        os.utime(path, (0, 0))
-    web.folder, web.etag = folder, by_content
-    cluster.up(plan := cluster.plan(ring("east", "h1", 3), model=web.url))
-    shutil.copy2(new / "model-0.safetensors", folder)
-    refusal = cluster.run("load", plan.path, check=False).stderr
-    assert "plan manifest" in refusal and "touch" not in refusal
-
-    lags, now = defaultdict(lambda: cycle((1, 3))), time.time()
-
-    def by_two_mirrors(request, modified=None):
-        is_date = modified is None  # Each response also says when it was sent.
-        return formatdate(now if is_date else now + next(lags[request.path]), usegmt=True)
-
-    monkeypatch.setattr(BaseHTTPRequestHandler, "date_time_string", by_two_mirrors)
-    assert cluster.json("load", plan)["generation"] == 2
-
-
-def test_a_half_upload_over_a_release_that_no_longer_runs_is_refused(cluster, tmp_path, web):
-    folder, *later = (tiny_model(tmp_path / f"v{seed}", seed=seed, shards=3) for seed in (1, 2, 3))
-    for path in tmp_path.glob("v?/*"):
-        os.utime(path, (10**9, 10**9))
-    web.folder, web.etag = folder, by_content
-    plan = cluster.plan(ring("east", "h1", 3), model=web.url)
-    cluster.up(plan)
-    shutil.copytree(later[0], folder, dirs_exist_ok=True)
-    cluster.run("load", plan.path)
-    shutil.copy2(later[1] / "model-0.safetensors", folder)
-    for command in ("rollback",), ("unload", "3"):
-        cluster.run(*command)
-        done = cluster.run("load", plan.path, check=False)
-        assert done.returncode == 1 and "only partly uploaded" in done.stderr

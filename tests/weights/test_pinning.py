@@ -1,317 +1,45 @@
 """A pin is of one version of its source, as the source has it now."""
 
-import fcntl
 import json
 import os
 import shutil
 import socket
 import subprocess
+import sys
 import threading
-from collections import ChainMap, Counter, defaultdict
 from itertools import count
 
 import pytest
-from huggingface_hub import constants, snapshot_download
+from huggingface_hub import constants, hf_hub_download, model_info, snapshot_download
 from msgspec.structs import replace
-from obstore.store import S3Store
-from safetensors.numpy import load_file, save_file
 
 from ringserve.backends.folder import WEIGHTS
 from ringserve.backends.llama import checkpoint
-from ringserve.backends.pieces import MANIFEST
-from ringserve.backends.registry import backend_for
+from ringserve.backends.pieces import MANIFEST, lacks
 from ringserve.backends.stand_in import write_model
-from ringserve.proof.local import RINGSERVE
-from ringserve.proof.plans import ring, write_plan
+from ringserve.proof.plans import ring
 from ringserve.protocol.plan.values import PlanError
-from ringserve.weights import download, manifest, remote
-from ringserve.weights.freshness import Look, view
+from ringserve.weights import manifest, remote
+from ringserve.weights.download import download
 from ringserve.weights.pinning import make_manifest, read_plan
+from ringserve.weights.remote import Source
 from tests.backends import mock_hub
-from tests.backends.models import tiny_model
-from tests.weights.sources import ACCESS_KEY, SECRET_KEY, Web, by_content, rot, s3_server, streamed
-
-LONG_AGO = 1_000_000_000
-ETAGS = pytest.mark.parametrize(
-    "etag",
-    [by_content, lambda path: "1-2", lambda path: "ab" * 16],
-    ids=["hash", "time", "hash of time"],
+from tests.weights import releases
+from tests.weights.releases import (
+    HEAD_SHARD,
+    LONG_AGO,
+    as_written_by,
+    command,
+    publish,
+    release,
+    tied_release,
+    tune,
+    upload,
 )
+from tests.weights.sources import ACCESS_KEY, SECRET_KEY, by_content, streamed
+
+plan, web = releases.plan, releases.web
 hub = mock_hub.hub
-
-
-@pytest.fixture
-def web(tmp_path):
-    with Web(tmp_path) as web:
-        yield web
-
-
-@pytest.fixture
-def plan(tmp_path):
-    def write(model, tables=""):
-        path = write_plan(tmp_path / "p.toml", "m", model, [ring("r", "a", 3)], {}).path
-        path.write_text(f"{path.read_text()}\n{tables}")
-        return path
-
-    return write
-
-
-def release(folder, seed=0):
-    """With fixed times, as a reproducible build leaves them."""
-    for path in tiny_model(folder, seed=seed, shards=3).iterdir():
-        os.utime(path, (LONG_AGO, LONG_AGO))
-    return folder
-
-
-def command(*args):
-    return subprocess.run([*RINGSERVE, *args], capture_output=True, text=True, check=False)
-
-
-def pinned_by_command(path):
-    done = command("plan", "manifest", path)
-    assert done.returncode == 0, done.stderr
-    return manifest.decode(done.stdout).pin.bare
-
-
-def tune(folder, pin, *, whole, at):
-    """Zero one projection, or only its last number, and give its file that time."""
-    piece = next(each for each in pin.inventory.pieces if "1.self_attn.q_proj.w" in each.tensor)
-    size = piece.size if whole else 4
-    with (path := folder / pin.inventory.path(piece)).open("r+b") as file:
-        file.seek(piece.offset + piece.size - size)
-        file.write(bytes(size))
-    os.utime(path, (at, at))
-
-
-@ETAGS
-def test_a_url_that_is_republished_meanwhile_is_refused(tmp_path, web, plan, etag):
-    old, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
-    web.folder, web.etag, first_is_sent = old, etag, threading.Event()
-
-    def publish(request):
-        """After the first shard, and before the last."""
-        if (request.command, request.path) == ("GET", "/model-0.safetensors"):
-            web.folder = new
-            first_is_sent.set()
-        if request.path == "/model-2.safetensors" and not next(asked):
-            return not first_is_sent.wait()
-        return True
-
-    asked, web.refusal = count(), 503
-    web.admits = publish
-    done = command("plan", "manifest", plan(web.url))
-    assert done.returncode == 1 and "changed while the model was being read" in done.stderr
-    assert pinned_by_command(plan(web.url)) == read_plan(plan(new))[1].bare
-
-
-@pytest.mark.parametrize("etag", [by_content, lambda path: path.stat().st_mtime_ns])
-def test_an_upload_that_begins_while_a_cached_model_is_read_is_refused(tmp_path, web, plan, etag):
-    old, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
-    web.folder, web.etag, looks = old, etag, count(1)
-    read_plan(plan(web.url))
-
-    def upload(request):
-        if (request.command, request.path) == ("HEAD", "/model-0.safetensors") and next(looks) == 2:
-            shutil.copy(new / "model-0.safetensors", old)
-        return True
-
-    web.admits = upload
-    done = command("plan", "manifest", plan(web.url))
-    assert done.returncode == 1 and "changed while the model was being read" in done.stderr
-
-
-def test_a_source_that_sits_half_uploaded_is_refused(tmp_path, web, plan):
-    web.folder, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
-    shutil.copy(new / "model-0.safetensors", web.folder)
-    with pytest.raises(PlanError):
-        read_plan(plan(web.url))
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="with no manifest, only times say which shards belong together",
-)
-def test_a_half_upload_with_even_times_is_refused(tmp_path, web, plan):
-    web.folder, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
-    shutil.copy2(new / "model-0.safetensors", web.folder)
-    with pytest.raises(PlanError):
-        read_plan(plan(web.url))
-
-
-def test_shards_of_different_ages_are_loaded_only_by_a_manifest(tmp_path, plan):
-    folder, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
-    shutil.copy(new / "model-0.safetensors", folder)
-    with pytest.raises(PlanError, match="only partly uploaded"):
-        read_plan(plan(folder))
-    made = command("plan", "manifest", plan(folder))
-    assert "only partly uploaded" in made.stderr
-    (given := tmp_path / "m.json").write_text(made.stdout)
-    assert read_plan(plan(folder), given)[1] == manifest.decode(made.stdout).pin
-    shutil.copy(given, folder / MANIFEST)
-    assert read_plan(plan(folder))[1] == manifest.decode(made.stdout).pin
-    shutil.copy(new / "model-1.safetensors", folder)
-    with pytest.raises(PlanError, match="only partly uploaded"):
-        read_plan(plan(folder))
-
-
-@ETAGS
-def test_two_releases_with_equal_times_and_sizes_do_not_pass_for_one(tmp_path, web, plan, etag):
-    web.etag = etag
-    for seed in 1, 2:
-        web.folder = release(tmp_path / f"v{seed}", seed)
-        assert pinned_by_command(plan(web.url)) == read_plan(plan(web.folder))[1].bare
-
-
-def test_mirrors_that_disagree_only_on_times_are_one_source(tmp_path, web, plan):
-    web.folder, times = release(tmp_path / "v1"), count()
-    web.etag = lambda path: next(times)
-    assert pinned_by_command(plan(web.url)) == read_plan(plan(web.folder))[1].bare
-
-
-@pytest.mark.parametrize("lagging_seed", [1, 2])
-def test_mirrors_are_one_source_only_if_they_have_one_release(tmp_path, web, plan, lagging_seed):
-    new, lagging = release(tmp_path / "new", 2), release(tmp_path / "lagging", lagging_seed)
-    for path in lagging.iterdir():
-        os.utime(path, (LONG_AGO - 1, LONG_AGO - 1))
-    asked = defaultdict(count)
-
-    class Mirrors:
-        def __truediv__(self, name):
-            """Each file's first six requests happen to reach one mirror."""
-            turn = next(asked[name])
-            lags = "model-0" in name if turn < 6 else turn % 2
-            return (lagging if lags else new) / name
-
-    web.folder = Mirrors()
-    if lagging_seed == 2:
-        assert read_plan(plan(web.url))[1].bare == read_plan(plan(new))[1].bare
-    else:
-        with pytest.raises(PlanError, match="changed while the model was being read"):
-            read_plan(plan(web.url))
-
-
-@ETAGS
-def test_equal_mirrors_of_different_ages_are_no_half_upload(tmp_path, web, plan, etag):
-    first, later = release(tmp_path / "first"), tiny_model(tmp_path / "later", shards=3)
-    asked = defaultdict(count)
-
-    class Mirrors:
-        def __truediv__(self, name):
-            return (first, later)[(next(asked[name]) + ("model-0" in name)) % 2] / name
-
-    web.folder, web.etag = Mirrors(), etag
-    assert read_plan(plan(web.url))[1].bare == read_plan(plan(first))[1].bare
-
-
-@pytest.mark.parametrize("apart_s", [0, 2])
-def test_a_half_upload_is_refused_behind_equal_mirrors(tmp_path, web, plan, apart_s):
-    mirrors = [release(tmp_path / name) for name in "ab"]
-    shard = min(release(tmp_path / "v2", 2).glob("*.safetensors"))
-    for lag_s, mirror in zip((0, apart_s), mirrors, strict=True):
-        shutil.copy(shard, mirror)
-        for path in mirror.iterdir():
-            os.utime(path, (LONG_AGO + lag_s + 86_400 * (path.name == shard.name),) * 2)
-    asked = defaultdict(count)
-
-    class Mirrors:
-        def __truediv__(self, name):
-            return mirrors[next(asked[name]) % 2] / name
-
-    web.folder, web.etag = Mirrors(), lambda path: path.stat().st_ino
-    done = command("check", plan(web.url))
-    assert done.returncode and "only partly uploaded" in done.stderr, done.stderr
-
-
-@pytest.mark.parametrize("balanced", ["request", "connection"])
-def test_mirrors_with_equal_etags_and_times_give_no_mixed_model(tmp_path, web, plan, balanced):
-    releases, reads = [release(tmp_path / f"v{seed}", seed) for seed in (1, 2)], Counter()
-    connection = threading.local()
-
-    class Mirrors:
-        def __truediv__(self, name):
-            """Each file's first two reads happen to reach one mirror."""
-            stays = reads[name] < 2 or getattr(connection, "is_tied", False)
-            connection.is_tied = balanced == "connection"
-            return releases["model-0" in name if stays else reads[name] % 2] / name
-
-    def count_reads(request):
-        is_a_look = request.command == "HEAD" or request.headers["Range"] == "bytes=0-0"
-        reads[request.path.lstrip("/")] += not is_a_look
-        return True
-
-    web.folder, web.admits = Mirrors(), count_reads
-    with pytest.raises(PlanError, match="changed while the model was being read"):
-        read_plan(plan(web.url))
-
-
-def test_a_file_that_one_mirror_lacks_is_not_left_out(tmp_path, web, plan):
-    web.folder, web.refusal, asked = release(tmp_path / "v1"), 404, count()
-    (web.folder / "chat_template.jinja").write_text("{{ messages }}")
-    # Its first two requests happen to reach the mirror that lacks it.
-    web.admits = lambda request: request.path != "/chat_template.jinja" or next(asked) % 3 == 2
-    done = command("plan", "manifest", plan(web.url))
-    assert done.returncode == 1 and "chat_template.jinja changed while" in done.stderr
-
-
-@pytest.mark.parametrize("is_md5", [True, False])
-def test_damage_on_the_way_from_a_bucket_is_not_pinned(tmp_path, web, plan, monkeypatch, is_md5):
-    whole = read_plan(plan(release(tmp_path / "v1")))[1].bare
-    shard = shutil.copytree(tmp_path / "v1", tmp_path / "bad" / "v1") / "model-0.safetensors"
-    rot(shard)
-    reads, this = count(), threading.local()
-
-    class Network:
-        def __truediv__(self, name):
-            return shard if getattr(this, "damages", False) else tmp_path / name
-
-    class Handler(web.RequestHandlerClass):
-        def do_GET(self):
-            this.damages = self.path.endswith(shard.name) and not next(reads)
-            super().do_GET()
-            this.damages = False
-
-    web.folder, web.RequestHandlerClass = Network(), Handler
-    web.etag = lambda path: by_content(tmp_path / "v1" / path.name)[:: 1 if is_md5 else -1]
-    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
-    done = command("plan", "manifest", path := plan(f"s3://{ACCESS_KEY}:{SECRET_KEY}@v1"))
-    assert done.returncode == 1 and shard.name in done.stderr
-    sent = web.sent
-    assert pinned_by_command(path) == whole
-    assert web.sent - sent == shard.stat().st_size * (1 if is_md5 else 2)
-
-
-@pytest.mark.parametrize("is_md5", [True, False])
-def test_damage_is_not_pinned_after_an_interrupted_command(
-    tmp_path, web, plan, monkeypatch, is_md5
-):
-    whole = read_plan(plan(release(tmp_path / "v1")))[1].bare
-    shard = tmp_path / "v1" / "model-0.safetensors"
-    etags = {path: by_content(path)[:: 1 if is_md5 else -1] for path in shard.parent.iterdir()}
-    sound, looks = shard.read_bytes(), count()
-    rot(shard)
-    os.utime(shard, (LONG_AGO, LONG_AGO))
-    # The second look at the shard would begin its check.
-    web.admits = lambda request: not request.path.endswith(shard.name) or next(looks) < 2
-    web.etag, web.refusal = etags.get, 400
-    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
-    path = plan(f"s3://{ACCESS_KEY}:{SECRET_KEY}@v1")
-    assert command("plan", "manifest", path).returncode == 1 and web.sent > len(sound)
-    shard.write_bytes(sound)
-    os.utime(shard, (LONG_AGO, LONG_AGO))
-    web.admits = lambda request: True
-    assert pinned_by_command(path) == whole
-    sent = web.sent
-    assert pinned_by_command(path) == whole and web.sent == sent
-
-
-def test_a_server_that_ignores_ranges_can_be_pinned(tmp_path, web, plan):
-    def drop_range(request):
-        del request.headers["Range"]
-        return True
-
-    web.folder, web.admits = release(tmp_path / "v1"), drop_range
-    assert read_plan(plan(web.url))[1].bare == read_plan(plan(web.folder))[1].bare
 
 
 def test_a_manifest_s_comparison_outlasts_an_outage(tmp_path, web, plan, caplog):
@@ -333,23 +61,6 @@ def test_a_folder_that_is_rewritten_meanwhile_is_refused(tmp_path, plan, monkeyp
     monkeypatch.setattr(checkpoint, "_check_sound", copy_midway)
     with pytest.raises(PlanError, match="changed while the model was being read"):
         read_plan(plan(old))
-
-
-@ETAGS
-def test_damage_in_the_cache_is_not_pinned(tmp_path, web, plan, etag):
-    web.folder, web.etag = release(tmp_path / "v1"), etag
-    _, pin = read_plan(plan(web.url))
-    tune(tmp_path / pin.inventory.copy, pin, whole=False, at=LONG_AGO)
-    assert pinned_by_command(plan(web.url)) == pin.bare
-
-
-def test_damage_in_the_cache_of_a_bucket_is_not_pinned(tmp_path, web, plan, monkeypatch):
-    release(tmp_path / "v1")
-    web.etag = by_content
-    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
-    _, pin = read_plan(path := plan(f"s3://{ACCESS_KEY}:{SECRET_KEY}@v1"))
-    tune(tmp_path / pin.inventory.copy, pin, whole=False, at=LONG_AGO)
-    assert pinned_by_command(path) == pin.bare
 
 
 def test_damage_in_the_hubs_cache_is_mended_or_named(tmp_path, hub, plan, monkeypatch):
@@ -412,21 +123,6 @@ def test_a_relative_link_is_followed_where_its_manifest_was_made(tmp_path, plan)
     link.symlink_to("v2")
     with pytest.raises(PlanError, match="has changed since"):
         read("current")
-    with pytest.raises(PlanError, match="does not say where the link current is"):
-        read("current", link="")
-
-
-@pytest.mark.parametrize("where", ["url", "folder"])
-def test_a_manifest_is_stale_once_an_empty_file_is_filled(tmp_path, web, plan, where):
-    """A plug-in's inventory has every file of its folder."""
-    folder = web.folder = release(tmp_path / "v1")
-    (folder / "stop-words.txt").touch()
-    inventory = (made := make_manifest(plan(folder))).pin.inventory
-    inventory = replace(inventory, files=(*inventory.files, ("stop-words.txt", 0)))
-    look = Look(str(folder) if where == "folder" else web.url, inventory, made.traits)
-    assert not (view(look).changed or view(look).unread)
-    (folder / "stop-words.txt").write_text("end")
-    assert "stop-words.txt" in view(look).changed
 
 
 def test_a_hub_s_manifest_is_stale_once_its_name_means_another_folder(tmp_path, hub, plan):
@@ -446,66 +142,6 @@ def test_a_manifest_of_an_earlier_commit_is_refused(tmp_path, hub, plan):
     hub.folder = release(tmp_path / "v2", 2)
     with pytest.raises(PlanError, match="team/tuned has changed since"):
         read_plan(path, given)
-
-
-@pytest.mark.parametrize(
-    ("where", "whole", "at"),
-    [
-        *((where, True, LONG_AGO) for where in ("published", "url", "folder")),
-        *((where, False, LONG_AGO + 1) for where in ("published", "url", "folder")),
-        ("published with hashes", False, LONG_AGO),
-        ("published by 0.8.0", False, LONG_AGO),
-        *((where, False, LONG_AGO) for where in ("published", "url", "folder")),
-    ],
-)
-def test_a_manifest_is_stale_once_one_tensor_changes(tmp_path, web, plan, where, whole, at):
-    folder = web.folder = release(tmp_path / "v1")
-    made = make_manifest(plan(folder))
-    written = json.loads(made.encode())
-    if "0.8.0" in where:
-        del written["traits"]
-    if "hashes" in where:
-        web.etag = by_content
-    given = None if "published" in where else tmp_path / "m.json"
-    (given or folder / MANIFEST).write_text(json.dumps(written))
-    path = plan(folder if where == "folder" else web.url)
-    assert read_plan(path, given)[1] == made.pin
-    tune(folder, made.pin, whole=whole, at=at)
-    with pytest.raises(PlanError, match=r"q_proj\.weight of .* has changed since"):
-        read_plan(path, given)
-
-
-@pytest.mark.parametrize("more", [{}, {"traits": {}}], ids=["new", "of 0.8.0"])
-def test_a_manifest_is_stale_once_a_template_is_added(tmp_path, web, plan, more):
-    folder = web.folder = release(tmp_path / "v1")
-    (folder / "chat_template.jinja").unlink(missing_ok=True)
-    (folder / MANIFEST).write_text(replace(make_manifest(plan(folder)), **more).encode())
-    (folder / "chat_template.jinja").write_text("{{ messages }}")
-    with pytest.raises(PlanError, match=r"chat_template\.jinja has changed since"):
-        read_plan(plan(web.url))
-
-
-def test_a_manifest_is_stale_once_a_file_is_added_that_may_not_be_read(tmp_path, web, plan):
-    folder = web.folder = release(tmp_path / "v1")
-    (folder / "chat_template.jinja").unlink(missing_ok=True)
-    (folder / MANIFEST).write_text(make_manifest(plan(folder)).encode())
-    web.admits, web.refusal = lambda request: not request.path.endswith(".jinja"), 403
-    read_plan(plan(web.url))  # A rule against all such names shows no file.
-    (folder / "chat_template.jinja").write_text("{{ messages }}")
-    web.admits = lambda request: request.path != "/chat_template.jinja"
-    with pytest.raises(PlanError, match=r"chat_template\.jinja, which is there but cannot be read"):
-        read_plan(plan(web.url))
-
-
-def test_a_fresh_manifest_of_0_8_0_passes_beside_an_unused_file_of_weights(tmp_path, web, plan):
-    folder = web.folder = release(tmp_path / "v1")
-    save_file(dict(ChainMap(*map(load_file, folder.glob("model-*")))), folder / WEIGHTS)
-    made = make_manifest(plan(folder))
-    (folder / MANIFEST).write_text(replace(made, traits={}).encode())
-    assert read_plan(plan(web.url))[1] == made.pin
-    shutil.copy(tiny_model(tmp_path / "v2", seed=2) / WEIGHTS, folder)
-    with pytest.raises(PlanError, match="has changed since"):
-        read_plan(plan(web.url))
 
 
 def test_a_manifest_is_stale_once_a_stand_in_s_config_changes(tmp_path, plan):
@@ -528,7 +164,7 @@ def test_a_manifest_is_stale_once_its_link_leads_to_other_weights(tmp_path, plan
         link.symlink_to(target)
         done = command("check", plan(link), "--manifest", given)
         assert done.returncode == code, done.stderr
-    assert f"in {tmp_path / 'v2'} on this machine" in done.stderr
+    assert f"{tmp_path / 'v2' / WEIGHTS} has changed since" in done.stderr
 
 
 def test_git_lfs_pointers_do_not_make_a_manifest_stale(tmp_path, plan):
@@ -538,7 +174,7 @@ def test_git_lfs_pointers_do_not_make_a_manifest_stale(tmp_path, plan):
     done = command("check", plan(folder), "--manifest", given)
     assert done.returncode == 0 and "Git LFS pointer" in done.stderr
     (folder / "tokenizer.json").write_text("{}")
-    with pytest.raises(PlanError, match=r"tokenizer\.json has changed since"):
+    with pytest.raises(PlanError, match=r"tokenizer\.json has appeared since"):
         read_plan(plan(folder), given)
 
 
@@ -556,35 +192,6 @@ def test_a_silent_source_is_asked_once_and_named(tmp_path, plan, monkeypatch, ca
     assert "was not compared with the model: cannot read" in caplog.text
 
 
-@pytest.mark.parametrize("secret", ["", "tokenizer_config.json"])
-def test_a_buckets_403_means_missing_only_for_an_unlisted_file(
-    tmp_path, web, plan, monkeypatch, secret
-):
-    (tmp_path / "models").mkdir()
-    folder = release(tmp_path / "models" / "v1")
-    entries = "".join(
-        f"<Contents><Key>v1/{each.name}</Key><Size>{each.stat().st_size}</Size>"
-        "<LastModified>2001-01-01T00:00:00Z</LastModified></Contents>"
-        for each in folder.iterdir()
-    )
-    (tmp_path / "list").write_text(f"<ListBucketResult>{entries}</ListBucketResult>")
-
-    def admits(request):
-        if "list-type" in request.path:
-            return True
-        return (file := tmp_path / request.path[1:]).is_file() and file.name != secret
-
-    web.admits, web.refusal, web.etag = admits, 403, by_content
-    monkeypatch.setenv("AWS_ENDPOINT_URL", web.url)
-    pin = read_plan(plan(folder))[1]
-    path = plan(f"s3://{ACCESS_KEY}:{SECRET_KEY}@models/v1")
-    if secret:
-        with pytest.raises(PlanError, match=f"cannot read .*{secret}.*403"):
-            read_plan(path)
-    else:
-        assert read_plan(path)[1].bare == pin.bare
-
-
 def test_a_stand_in_model_is_synced_whole_with_the_folders_made_for_it(tmp_path, monkeypatch):
     synced = set()
     monkeypatch.setattr(
@@ -595,29 +202,6 @@ def test_a_stand_in_model_is_synced_whole_with_the_folders_made_for_it(tmp_path,
         assert (path.stat().st_ino, path.stat().st_size) in synced, path
 
 
-def test_another_command_leaves_a_running_ones_download_alone(tmp_path, web, plan):
-    for seed in 1, 2, 3:
-        write_model(tmp_path / f"v{seed}", 3, seed)
-    copy = tmp_path / read_plan(plan(f"{web.url}/v1"))[1].inventory.copy
-    for seed in 2, 3:
-        pinned_by_command(plan(f"{web.url}/v{seed}"))
-    assert (copy / WEIGHTS).exists() and len(list(copy.parents[1].iterdir())) == 2
-
-
-def test_no_other_command_can_rewrite_a_download_before_it_is_pinned(
-    tmp_path, web, plan, monkeypatch
-):
-    def try_meanwhile(folder):
-        with pytest.raises(BlockingIOError), download._locked(folder, fcntl.LOCK_NB):
-            pass
-        tried.append(folder)
-        return backend_for(folder)
-
-    web.folder, tried = release(tmp_path / "v1"), []
-    monkeypatch.setattr("ringserve.weights.pinning.backend_for", try_meanwhile)
-    assert [read_plan(plan(web.url))[1].inventory.copy] == list(map(str, tried))
-
-
 def break_off(web, refusals):
     """The weights break off after 5 MB, and so many requests then get 503."""
     broken, refused = threading.Event(), count()
@@ -625,7 +209,7 @@ def break_off(web, refusals):
     def admits(request):
         if broken.is_set():
             return next(refused) >= refusals
-        if request.command == "GET" and request.path.endswith(WEIGHTS):
+        if request.headers["Range"] != "bytes=0-0":
             write = request.wfile.write
             request.wfile.write = lambda data: write(data[:5_000_000])
             request.close_connection = True
@@ -636,34 +220,10 @@ def break_off(web, refusals):
     web.refusal, web.etag = 503, by_content
 
 
-def test_a_download_outlasts_an_outage(tmp_path, web, plan):
-    write_model(tmp_path / "v1", 3, 1, layer_mb=2)
-    break_off(web, refusals=8)
-    assert pinned_by_command(plan(f"{web.url}/v1")) == read_plan(plan(tmp_path / "v1"))[1].bare
-    assert web.sent < 9_000_000
-
-
-def test_a_download_that_was_given_up_goes_on_where_it_was(tmp_path, web, plan):
-    write_model(tmp_path / "v1", 3, 1, layer_mb=2)
-    break_off(web, refusals=float("inf"))
-    assert "503" in command("check", plan(f"{web.url}/v1", "[reload]\nplace_s = 1")).stderr
-    web.admits, web.sent = lambda request: True, 0
-    assert pinned_by_command(plan(f"{web.url}/v1")) == read_plan(plan(tmp_path / "v1"))[1].bare
-    assert web.sent < 3_000_000
-
-
 def test_a_405_is_no_missing_file(web, plan):
     web.admits, web.refusal = lambda request: False, 405
     with pytest.raises(PlanError, match="answered 405"):
         read_plan(plan(web.url))
-
-
-def test_hosts_take_a_hub_token_with_a_final_newline(tmp_path, web, monkeypatch):
-    write_model(tmp_path / "v1", 3, 1)
-    monkeypatch.setenv("HF_ENDPOINT", web.url)
-    monkeypatch.setenv("HF_TOKEN", "token\n")
-    web.admits = lambda request: request.headers["Authorization"] == "Bearer token"
-    assert streamed("hf://v1", "config.json", 0, 1) == b"{"
 
 
 @pytest.mark.parametrize(
@@ -681,21 +241,155 @@ def test_a_malformed_setting_is_named(web, plan, monkeypatch, name, value, said)
     assert said in json.loads(command("check", plan("s3://models/v1"), "--json").stdout)["error"]
 
 
-@pytest.mark.slow
-def test_a_bucket_gives_only_the_model_and_vouches_for_a_manifest(tmp_path, plan, monkeypatch):
-    write_model(folder := tmp_path / "v1", 3, 1, layer_mb=4)
-    made = make_manifest(plan(folder))
-    with s3_server(tmp_path / "s3", "models") as environment:
-        for each in environment.items():
-            monkeypatch.setenv(*each)
-        bucket = S3Store("models", prefix="v1", client_options={"allow_http": True})
-        for file in folder.iterdir():
-            bucket.put(file.name, file, chunk_size=8 << 20)
-        assert bucket.head(WEIGHTS)["e_tag"].strip('"') in made.traits[WEIGHTS].etags
-        bucket.put(f"checkpoint-500/{WEIGHTS}", b"unused")
-        monkeypatch.setenv("AWS_SESSION_TOKEN", "of-other-keys")
-        monkeypatch.setenv("AWS_SKIP_SIGNATURE", "true")
-        url = f"s3://{ACCESS_KEY}:{SECRET_KEY}@models/v1"
-        assert pinned_by_command(plan(url)) == made.pin.bare
-        assert streamed(url, "config.json", 0, 1) == b"{"
-    assert not list((tmp_path / "cache").rglob("checkpoint-500"))
+def test_a_download_outlasts_an_outage(tmp_path, web):
+    write_model(tmp_path / "v1", 3, 1, layer_mb=2)
+    made = publish(tmp_path / "v1")
+    break_off(web, refusals=8)
+    assert not lacks(download(Source(f"{web.url}/v1", 60), tmp_path / "copy"), made.pin, range(3))
+    assert web.sent < 9_000_000
+
+
+@pytest.mark.parametrize("change", ["model-0.safetensors", HEAD_SHARD, "consolidated.safetensors"])
+@pytest.mark.parametrize("rest", [False, True], ids=["only it is new", "only it is old"])
+def test_every_weight_file_counts_in_a_half_replaced_folder(tmp_path, plan, change, rest):
+    folder, new = (tied_release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+    for each in folder, new:
+        (each / "consolidated.safetensors").write_text(each.name)
+    first = read_plan(plan(folder))[1].inventory
+    names = {path.name for path in new.glob("*.safetensors")}
+    upload(new, folder, *(names - {change} if rest else [change]))
+    with pytest.raises(PlanError, match=f"{change} has .*only partly uploaded"):
+        read_plan(plan(folder), None, lambda _: first)
+    upload(new, folder, *names)
+    assert read_plan(plan(folder), None, lambda _: first)[1].bare == read_plan(plan(new))[1].bare
+
+
+@pytest.mark.parametrize("name", ["optimizer.safetensors", "optimizer.pt", "training_args.bin"])
+def test_a_trainers_state_is_no_weight_file(tmp_path, plan, name):
+    folder, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+    (folder / name).write_text("step 1")
+    first = read_plan(plan(folder))[1]
+    (folder / name).write_text("step 2")
+    assert read_plan(plan(folder), None, lambda _: first.inventory)[1] == first
+    (folder / name).write_text("step 1")
+    shutil.copytree(new, folder, dirs_exist_ok=True)
+    assert read_plan(plan(folder), None, lambda _: first.inventory)[1] == read_plan(plan(new))[1]
+
+
+@pytest.mark.parametrize("make", [release, tied_release])
+def test_a_half_replaced_folder_is_refused_after_a_load_by_0_10_0(tmp_path, plan, make):
+    folder, new = (make(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+    old = manifest.decode(as_written_by("0.10.0", make_manifest(plan(folder)))).inventory
+    read_plan(plan(folder), None, lambda _: old)
+    upload(new, folder, *(f"model-{at}.safetensors" for at in range(2 + (make is tied_release))))
+    with pytest.raises(PlanError, match="only partly uploaded"):
+        read_plan(plan(folder), None, lambda _: old)
+
+
+def test_a_folder_that_was_never_loaded_is_pinned_as_it_stands(tmp_path, plan):
+    folder, new = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2))
+    upload(new, folder, "model-0.safetensors")  # Years later than the other shards.
+    assert read_plan(plan(folder))[1].bare == make_manifest(plan(folder)).pin.bare
+    (folder / "model-1.safetensors").unlink()
+    with pytest.raises(PlanError, match=r"cannot read .*model-1\.safetensors"):
+        read_plan(plan(folder))
+
+
+def test_a_half_upload_over_a_loaded_folder_is_refused_until_a_manifest_says_so(cluster, tmp_path):
+    def is_refused(*words):
+        done = cluster.run(*words, written, check=False)
+        return done.returncode == 1 and "only partly uploaded" in done.stderr
+
+    folder, *later = (release(tmp_path / f"v{seed}", seed) for seed in (1, 2, 3))
+    cluster.up(written := cluster.plan(ring("east", "h1", 3), model=folder))
+    shutil.copy2(later[0] / "model-0.safetensors", folder)
+    assert is_refused("load") and is_refused("check") and is_refused("check", "--hosts")
+    shutil.copytree(later[0], folder, dirs_exist_ok=True)
+    shards = ", ".join(f"model-{at}.safetensors" for at in range(3))
+    assert f"differ from generation 1's: {shards}\n" in cluster.run("load", written).stderr
+    shutil.copy2(later[1] / "model-0.safetensors", folder)
+    for words in ("rollback",), ("unload", "3"):
+        cluster.run(*words)
+        assert is_refused("load")
+    cluster.down()
+    assert is_refused("up", "--port", "0")
+    publish(folder)
+    cluster.up(written)
+    (folder / MANIFEST).unlink()
+    (folder / "chat_template.jinja").write_text("{{ messages[0].content }}")
+    assert "'s: chat_template.jinja\n" in cluster.run("load", written).stderr
+
+
+@pytest.mark.parametrize("name", ["chat_template.jinja", "added_tokens.json", WEIGHTS])
+@pytest.mark.parametrize("offline", [False, True])
+def test_a_stray_file_in_the_hubs_cache_is_named(tmp_path, hub, plan, monkeypatch, name, offline):
+    hub.folder = release(tmp_path / "v1")
+    written, pin = read_plan(plan("team/tuned"))
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", offline)
+    (tmp_path / written.model / "notes.txt").write_text("no back end reads this")
+    assert read_plan(plan("team/tuned"))[1] == pin
+    (tmp_path / written.model / name).write_text("{}")
+    with pytest.raises(PlanError, match=f"{name} is not a file of that commit"):
+        read_plan(plan("team/tuned"))
+
+
+def test_an_edited_file_in_the_hubs_cache_is_named_as_it_is_replaced(tmp_path, hub, plan, caplog):
+    hub.folder = release(tmp_path / "v1")
+    written, pin = read_plan(plan("team/tuned"))
+    (tmp_path / written.model / "config.json").write_text("{}")
+    assert read_plan(plan("team/tuned"))[1] == pin
+    assert "config.json differs from the commit's file" in caplog.text
+
+
+@pytest.mark.parametrize("by", ["another tool", "a deletion"])
+def test_offline_a_commit_that_is_cached_in_part_is_refused(tmp_path, hub, plan, monkeypatch, by):
+    hub.folder = release(tmp_path / "v1")
+    (hub.folder / "chat_template.jinja").write_text("{{ messages }}")
+    commit = model_info("team/tuned").sha
+    if by == "a deletion":
+        (tmp_path / read_plan(plan("team/tuned"))[0].model / "chat_template.jinja").unlink()
+    for name in {each.name for each in hub.folder.iterdir()} - {"chat_template.jinja"}:
+        hf_hub_download("team/tuned", name, revision=commit)
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", True)
+    with pytest.raises(PlanError, match=r"no list of that revision's files|lacks chat_template"):
+        read_plan(plan(f"team/tuned@{commit}"))
+
+
+@pytest.mark.parametrize("token", ["HF_TOKEN", "saved"])
+def test_hosts_read_the_hubs_settings_as_its_client_does(tmp_path, web, monkeypatch, token):
+    write_model(tmp_path / "v1", 3, 1)
+    monkeypatch.setenv("HF_ENDPOINT", f"{web.url}/")
+    monkeypatch.setenv("HF_HOME", str(tmp_path))
+    monkeypatch.delenv("HF_HUB_OFFLINE", raising=False)
+    if token == "saved":
+        (tmp_path / "token").write_text("token\n")
+    else:
+        monkeypatch.setenv("HF_TOKEN", "token\n")
+    web.admits = lambda request: (
+        request.headers["Authorization"] == "Bearer token" and "//" not in request.requestline
+    )
+    read = (
+        "from ringserve.weights.remote import Source; print(Source('hf://v1').read('config.json'))"
+    )
+    assert b"stand-in" in subprocess.check_output([sys.executable, "-c", read])
+
+
+def test_an_empty_endpoint_beside_a_sound_one_counts_as_unset(tmp_path, web, monkeypatch):
+    write_model(tmp_path / "v1", 3, 1)
+    monkeypatch.setenv("AWS_ENDPOINT_URL", "")
+    monkeypatch.setenv("AWS_ENDPOINT_URL_S3", web.url)
+    assert streamed(f"s3://{ACCESS_KEY}:{SECRET_KEY}@v1", "config.json", 0, 1) == b"{"
+
+
+@pytest.mark.parametrize("other", ["", "machine a.invalid login a password b hunter2 c\n"])
+def test_a_netrc_is_used_whatever_its_mode_or_else_named(tmp_path, web, plan, monkeypatch, other):
+    publish(release(tmp_path / "v1"))
+    monkeypatch.delenv("NETRC")
+    monkeypatch.setenv("HOME", str(tmp_path))
+    (tmp_path / ".netrc").write_text(f"{other}machine 127.0.0.1 login me password secret\n")
+    (tmp_path / ".netrc").chmod(0o644)
+    read_plan(path := plan(f"{web.url}/v1"))  # A public source needs none.
+    web.admits = lambda request: request.headers["Authorization"] == "Basic bWU6c2VjcmV0"
+    done = command("check", path)
+    assert done.returncode == bool(other) and "hunter2" not in done.stderr
+    assert (".netrc was not used: line 1" in done.stderr) == bool(other)

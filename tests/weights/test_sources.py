@@ -7,6 +7,7 @@ from dataclasses import replace
 
 import msgspec
 import pytest
+from huggingface_hub import constants
 from obstore.store import S3Store
 
 from ringserve.backends.interface import ModelError
@@ -18,6 +19,7 @@ from ringserve.weights.pinning import make_manifest, private_url, read_plan
 from ringserve.weights.remote import Source
 from tests.certificates import certificate
 from tests.faults.scenario import completion
+from tests.weights.releases import publish
 from tests.weights.sources import SECRET_KEY, Web, by_content, s3_server, streamed
 
 SIZE = 8_000_000
@@ -27,6 +29,7 @@ SECRET = "hunter2hunter2"
 @pytest.fixture
 def model(tmp_path):
     write_model(tmp_path / "www" / "v7", 4, 7, layer_mb=2)
+    publish(tmp_path / "www" / "v7", 4)
     return tmp_path / "www" / "v7"
 
 
@@ -50,69 +53,34 @@ def test_padding_is_pinned_and_goes_to_its_layer_alone(model, plan, tmp_path):
     assert pin.inventory.needed([]) == []
 
 
-REREAD = pytest.mark.xfail(
-    strict=True, reason="an ETag made from a time does not vouch for bytes, so they are read again"
-)
-
-
-@pytest.mark.parametrize(
-    ("etags", "copies"), [("hash", 1), ("time", 3), pytest.param("time", 1, marks=REREAD)]
-)
-def test_a_url_is_read_once_until_it_changes(model, web, plan, etags, copies):
-    if etags == "hash":
-        web.etag = by_content
-    _, local = read_plan(plan(model))
-    for _ in range(2):
-        written, pin = read_plan(plan(f"{web.url}/v7/"))
-        assert (written.model, pin.bare) == (f"{web.url}/v7", local.bare)
-        assert pin.inventory.digest() == local.inventory.digest()
-    assert SIZE < web.sent < (copies + 0.1) * SIZE
-    write_model(model, 4, 8, layer_mb=2)
-    assert read_plan(plan(f"{web.url}/v7"))[1].bare == read_plan(plan(model))[1].bare != local.bare
-
-
 @pytest.mark.parametrize("later_s", [0, 5])
 def test_a_published_manifest_saves_the_download_unless_it_is_stale(model, web, plan, later_s):
     web.etag = by_content
-    (model / MANIFEST).write_text(make_manifest(plan(model)).encode())
-    assert read_plan(plan(f"{web.url}/v7"))[1] == read_plan(plan(model))[1]
+    assert read_plan(plan(f"{web.url}/v7/"))[1].bare == read_plan(plan(model))[1].bare
     assert web.sent < SIZE / 100
     was = (weights := model / "model.safetensors").stat()
     write_model(model, 4, 8, layer_mb=2)
     os.utime(weights, ns=(was.st_atime_ns, was.st_mtime_ns + later_s * 10**9))
-    with pytest.raises(PlanError, match=r"embed of model\.safetensors has changed since"):
+    with pytest.raises(PlanError, match=r"model\.safetensors has changed since"):
         read_plan(plan(f"{web.url}/v7"))
-
-
-@pytest.mark.parametrize("copies", [1.1, pytest.param(0.01, marks=REREAD)])
-def test_a_published_manifest_saves_the_download_where_etags_are_times(model, web, plan, copies):
-    (model / MANIFEST).write_text(make_manifest(plan(model)).encode())
-    assert read_plan(plan(f"{web.url}/v7"))[1] == read_plan(plan(model))[1]
-    assert web.sent < copies * SIZE
 
 
 def test_a_published_manifest_sends_nodes_nowhere_else(model, web, plan, tmp_path):
     manifest = json.loads(make_manifest(plan(model)).encode())
     manifest["pin"]["inventory"] |= {"copy": str(tmp_path), "hub": f"{web.url}/other"}
     (model / MANIFEST).write_text(json.dumps(manifest))
-    assert read_plan(plan(f"{web.url}/v7"))[1] == read_plan(plan(model))[1]
+    inventory = read_plan(plan(f"{web.url}/v7"))[1].inventory
+    assert (inventory.copy, inventory.hub) == ("", "")
 
 
 @pytest.mark.parametrize("name", ["../x", "/tmp/x", "a/../../x", "", "a\0b"])
-def test_a_manifest_names_no_file_outside_its_folder(model, plan, tmp_path, name):
+@pytest.mark.parametrize("field", ["files", "whole"])
+def test_a_manifest_names_no_file_outside_its_folder(model, plan, tmp_path, field, name):
     manifest = json.loads(make_manifest(plan(model)).encode())
-    manifest["pin"]["inventory"]["files"][0][0] = name
+    manifest["pin"]["inventory"][field][0][0] = name
     (tmp_path / "m.json").write_text(json.dumps(manifest))
     with pytest.raises(PlanError, match="not within the model's folder"):
         read_plan(plan(model), tmp_path / "m.json")
-
-
-def test_an_index_names_no_file_outside_its_folder(model, web, plan, tmp_path):
-    (model / "model.safetensors.index.json").write_text('{"weight_map": {"a": "../escaped"}}')
-    (model.parent / "escaped").write_text("x")
-    with pytest.raises(PlanError, match="not within the model's folder"):
-        read_plan(plan(f"{web.url}/v7"))
-    assert not list((tmp_path / "cache").rglob("escaped"))
 
 
 @pytest.mark.parametrize("form", ["me:{0}@{1}/v7", "{1}/v7?token={0}", "netrc"])
@@ -123,7 +91,7 @@ def test_credentials_are_used_and_never_shown(web, plan, tmp_path, form):
     path = plan("http://" + form.replace("netrc", "{1}/v7").format(SECRET, address))
     basic = base64.b64encode(f"me:{SECRET}".encode()).decode()
     web.admits = lambda asked: SECRET in asked.path or basic in str(asked.headers)
-    assert SECRET not in msgspec.json.encode((read_plan(path), make_manifest(path))).decode()
+    assert SECRET not in msgspec.json.encode(read_plan(path)).decode()
     assert (SECRET in private_url(path)) == (form != "netrc")
     web.admits = lambda asked: False
     with pytest.raises(PlanError, match="401") as refused:
@@ -154,7 +122,7 @@ def test_a_bucket_needs_credentials_to_be_named(scheme):
 
 
 def test_a_missing_model_is_named(web, plan):
-    with pytest.raises(PlanError, match=r"there is no http://.*/v8/config\.json"):
+    with pytest.raises(PlanError, match=r"there is no http://.*/v8/ringserve-manifest\.json"):
         read_plan(plan(f"{web.url}/v8"))
 
 
@@ -171,8 +139,9 @@ def test_https_checks_the_certificate(model, plan, tmp_path, monkeypatch):
 
 def test_google_and_the_hub_are_asked_with_their_tokens(model, web, monkeypatch):
     """The server only plays them: both give a range of an object for a plain GET."""
-    for name in "GOOGLE_BASE_URL", "HF_ENDPOINT":
-        monkeypatch.setenv(name, web.url)
+    monkeypatch.setenv("GOOGLE_BASE_URL", web.url)
+    monkeypatch.setattr(constants, "ENDPOINT", web.url)
+    monkeypatch.setattr(constants, "HF_HUB_OFFLINE", False)
     for name in "GCE_METADATA_HOST", "GCE_METADATA_ROOT", "GCE_METADATA_IP":
         monkeypatch.setenv(name, web.url.removeprefix("http://"))
     for name in "GOOGLE_BEARER_TOKEN", "HF_TOKEN":
@@ -195,9 +164,7 @@ def test_a_real_bucket_serves_a_load(cluster, start, tmp_path, monkeypatch):
         for file in model.iterdir():
             bucket.put(file.name, file)
         here, there = (cluster.plan(east, model=each) for each in (model, "s3://models/v7"))
-        manifest = make_manifest(there.path)
-        assert manifest.pin.bare == read_plan(here.path)[1].bare
-        bucket.put(MANIFEST, manifest.encode().encode())
+        bucket.put(MANIFEST, make_manifest(here.path).encode().encode())
         run = start(replace(there, model=model))
         assert run.ask(completion()).outcome == "complete"
         run.judge()

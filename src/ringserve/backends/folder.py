@@ -28,7 +28,7 @@ USUAL_FILES = (
 _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 100_000_000
 _LFS_POINTER = b"version https://git-lfs"
-_OTHER_WEIGHTS = (".bin", ".gguf", ".pt", ".pth", ".onnx", ".safetensors")
+WEIGHT_SUFFIXES = (".bin", ".gguf", ".pt", ".pth", ".onnx", ".safetensors")
 
 T = TypeVar("T")
 
@@ -97,7 +97,7 @@ def _cure(path: Path, error: OSError) -> str:
 def lack_of_weights(names: Iterable[str]) -> str:
     """Say why a folder with these files has no weights that can be loaded."""
     problem = f"it has neither {WEIGHTS} nor {INDEX}"
-    others = sorted(name for name in names if name.endswith(_OTHER_WEIGHTS))
+    others = sorted(name for name in names if name.endswith(WEIGHT_SUFFIXES))
     if not others:
         return f"{problem}; `check --config-only` sizes a plan without them"
     if others[0].endswith(".safetensors"):

@@ -27,6 +27,19 @@ class Piece(Struct, frozen=True, array_like=True):
     tensor: str = ""
 
 
+class WholeFile(Struct, frozen=True, array_like=True):
+    name: str
+    size: _Count | None
+    sha256: str
+    """An old manifest may give no hash, or no size."""
+    validator: str = ""
+    """The ETag and time that a URL gave for the file when it was loaded."""
+
+
+def is_within_folder(name: str) -> bool:
+    return "\0" not in name and not {"", ".", ".."} & set(name.split("/"))
+
+
 class Inventory(Struct, frozen=True, omit_defaults=True):
     files: tuple[tuple[str, _Count], ...]
     """Each one's path within the model's folder, and its size."""
@@ -34,13 +47,15 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     """An audience with no layers is every node, gateways too."""
     pieces: tuple[Piece, ...]
     copy: str = ""
-    """Where the command that pinned a URL left what it read. A loader there passes that on."""
+    """Where a command before 0.11.0 left a URL's files. A loader there passes them on."""
     hub: str = ""
     """The URL of the commit, if the plan's folder is a download from Hugging Face."""
+    whole: tuple[WholeFile, ...] = ()
+    """Every file of the model, also one that has no piece. Pins before 0.11.0 have none."""
 
     def __post_init__(self) -> None:
-        for name, _ in self.files:
-            if "\0" in name or {"", ".", ".."} & set(name.split("/")):
+        for name in *dict(self.files), *(file.name for file in self.whole):
+            if not is_within_folder(name):
                 raise ValueError(f"the file {name!r} is not within the model's folder")
         for piece in self.pieces:
             is_listed = piece.file < len(self.files) and piece.audience < len(self.audiences)
@@ -50,6 +65,24 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     def digest(self) -> str:
         """Equal for equal files, wherever they came from."""
         return hashlib.sha256(msgpack.encode((self.files, self.pieces))).hexdigest()[:32]
+
+    def names(self) -> set[str]:
+        return {*dict(self.files), *(file.name for file in self.whole)}
+
+    def pieces_of(self, name: str) -> list[Piece]:
+        return [piece for piece in self.pieces if self.path(piece) == name]
+
+    def differing(self, other: "Inventory") -> set[str]:
+        """The files with other bytes, by their hashes if both have one, or else by their pieces."""
+        ours, theirs = ({f.name: f.sha256 for f in each.whole} for each in (self, other))
+
+        def differs(name: str) -> bool:
+            if ours.get(name) and theirs.get(name):
+                return ours[name] != theirs[name]
+            one, two = ([p.digest for p in each.pieces_of(name)] for each in (self, other))
+            return one != two
+
+        return set(filter(differs, self.names() | other.names()))
 
     def audiences_of(self, layers: Collection[int]) -> set[int]:
         held = set(layers)

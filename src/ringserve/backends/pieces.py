@@ -2,6 +2,7 @@
 
 import hashlib
 import os
+import re
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -27,6 +28,11 @@ SEPARATE_TENSORS = 4096
 tensors of a large mixture of experts would fit in no manifest or message."""
 HASHING_THREADS = 8
 READ_BYTES = 1 << 20
+TRAINER_STATE = re.compile(
+    r"(optimizer|optim_states|scheduler|scaler|rng_state|random_states|training_args)"
+    r"[^/]*\.(pt|pth|bin|pkl|safetensors)$"
+)
+"""The files that trainers save beside a checkpoint. They are no part of the model."""
 
 _Run = tuple[int, int, Sequence[int], str]
 """A start and an end within a file, the layers that need those bytes, and the tensor's name."""
@@ -79,20 +85,25 @@ def _stamp_of(path: Path) -> object:
     return None
 
 
+def names_read(folder: Path) -> set[str]:
+    """The files that a built-in back end looks for, whether or not they are there."""
+    with suppress(ModelError):  # The back end says what is wrong with an index.
+        return {*USUAL_FILES, *map(os.path.normpath, read_index(folder).values())}
+    return set(USUAL_FILES)
+
+
 def stamps_in(folder: Path) -> dict[str, object]:
     """By file. These differ once anything that a back end might read has been written."""
-    names = set(USUAL_FILES)
+    names = names_read(folder)
     with suppress(OSError):  # The back end says what is wrong with the folder.
-        names.update(_walk(folder))
-    with suppress(ModelError):
-        names.update(map(os.path.normpath, read_index(folder).values()))
+        names.update(walk(folder))
     return {name: _stamp_of(folder / name) for name in names}
 
 
 @contextmanager
 def unchanging(folder: Path) -> Iterator[set[str]]:
     """Refuse a model that changes meanwhile. Add the files that were read to the set."""
-    before, read = stamps_in(folder), set(USUAL_FILES)
+    before, read = stamps_in(folder), names_read(folder)
     yield read
     for name in sorted(read):
         if _stamp_of(folder / name) != before.get(name):
@@ -111,7 +122,7 @@ def take_inventory(backend: Backend, folder: Path, pin: Pin) -> Inventory:
 def _take(
     folder: Path, parts: Mapping[str, Mapping[str, Sequence[int]]] | None, layers: range
 ) -> Inventory:
-    files = [(name, (folder / name).stat().st_size) for name in sorted(parts or _walk(folder))]
+    files = [(name, (folder / name).stat().st_size) for name in sorted(parts or walk(folder))]
     joined = 1 + sum(map(len, (parts or {}).values())) // SEPARATE_TENSORS
     audiences: dict[tuple[int, ...], int] = {}
     cuts: list[tuple[int, int, int, int, str]] = []
@@ -136,16 +147,16 @@ def _take(
     return Inventory(tuple(files), tuple(audiences), pieces)
 
 
-def _walk(folder: Path, above: frozenset[Path] = frozenset()) -> Iterator[str]:
-    """Every file that can be read and named, but for hidden ones such as Git's."""
+def walk(folder: Path, above: frozenset[Path] = frozenset()) -> Iterator[str]:
+    """Every file that can be read and named, but for hidden ones and a trainer's state."""
     above |= {folder.resolve()}
     for path in folder.iterdir():
         name = path.name
         if name.startswith(".") or not (name.isprintable() and os.access(path, os.R_OK)):
             continue
         if path.is_dir() and path.resolve() not in above:  # A link may lead back up.
-            yield from (f"{name}/{inner}" for inner in _walk(path, above))
-        elif path.is_file() and name != MANIFEST:
+            yield from (f"{name}/{inner}" for inner in walk(path, above))
+        elif path.is_file() and name != MANIFEST and not TRAINER_STATE.search(name):
             yield name
 
 

@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Literal, TypedDict
 
 from ringserve.backends.interface import Pin
+from ringserve.backends.inventory import Inventory
 from ringserve.cli import options
 from ringserve.cli.client import Client, RefusedError, whoami
 from ringserve.cli.terminal import listed, say, show_result
@@ -25,7 +26,6 @@ from ringserve.protocol.plan.parse import DAY_S
 from ringserve.protocol.plan.schema import Plan
 from ringserve.system.errors import RingserveError
 from ringserve.weights.pinning import read_plan
-from ringserve.weights.uploads import Release
 
 MAX_REASON_CHARACTERS = 500
 
@@ -88,21 +88,19 @@ def add_model(parser: argparse.ArgumentParser) -> None:
 
 
 def given_plan(
-    args: argparse.Namespace, *, asks_nodes: bool, patient: bool = False, amends: bool = False
+    args: argparse.Namespace, *, patient: bool = False, amends: bool = False
 ) -> tuple[Plan, Pin]:
-    """`asks_nodes`: they help to judge whether the model's files are one fresh release."""
+    def earlier(source: str) -> Inventory | None:
+        try:
+            client = Client(args.cluster, patient=patient)
+            load = client.call(GetLoad("read", source), Fetched).load
+        except RingserveError:
+            if patient:
+                raise
+            return None  # `check` works without a cluster, and says so.
+        return (load.pin.inventory or None) if load else None
 
-    def loaded_before(plan: Plan) -> Release | None:
-        client = Client(args.cluster, patient=patient)
-        load = client.call(GetLoad("read", plan.model), Fetched).load
-        if not (load and load.pin.inventory):
-            return None
-        return Release(load.pin.inventory, load.saved_at)
-
-    if asks_nodes:
-        plan, pin = read_plan(args.plan, args.manifest, loaded_before)
-    else:
-        plan, pin = read_plan(args.plan, args.manifest)
+    plan, pin = read_plan(args.plan, args.manifest, earlier)
     return on_given_hosts(args, plan, patient=patient, amends=amends), pin
 
 

@@ -147,8 +147,8 @@ def _read(args: argparse.Namespace) -> tuple[Plan, Pin, memory.Footprints]:
     if args.config_only:
         plan, pin, known = outline_plan(args.plan)
         return changes.on_given_hosts(args, plan), pin, lambda _, s: known.get((s.layers, s.device))
-    plan, pin = changes.given_plan(args, asks_nodes=args.hosts)
-    folder = Path((pin.inventory and pin.inventory.copy) or plan.model)
+    plan, pin = changes.given_plan(args)
+    folder = Path(plan.model)
     if args.manifest or not folder.is_dir():
         return plan, pin, lambda *_: None
     here = cache(partial(footprint, folder, pin))

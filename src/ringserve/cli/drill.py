@@ -13,6 +13,8 @@ from dataclasses import asdict
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from msgspec.structs import replace
+
 from ringserve.cli import options
 from ringserve.cli.terminal import say, show_result
 from ringserve.gateway.tenants import first_keys
@@ -28,10 +30,13 @@ from ringserve.proof.processes import stages_on_this_machine
 from ringserve.proof.schedule import KINDS, Strike
 from ringserve.proof.traffic import Traffic
 from ringserve.proof.watch import Watch
+from ringserve.protocol.plan.url import has_credentials
 from ringserve.system import store_url
 from ringserve.system.errors import OptionError, RingserveError
 from ringserve.usage.expiry import MIN_RETENTION_S, RETENTION_S
-from ringserve.weights.pinning import read_plan
+from ringserve.weights.download import download
+from ringserve.weights.pinning import private_url, read_plan
+from ringserve.weights.remote import Source
 
 MERGED_SKEW_S = 0.25
 DRILL_S = 120
@@ -176,6 +181,11 @@ def _drill(args: argparse.Namespace) -> None:
     plan, pin = given or read_plan(
         cluster.plan(*rings, stand_in={"batch_ms": 2, "row_us": 5, "load_s": 1}).path
     )
+    folder = Path(plan.model)
+    if url := args.plan and private_url(args.plan):  # The checker needs the whole model here.
+        folder = download(Source(url, plan.reload.place_s), out.absolute() / "model")
+        if has_credentials(url):  # The drill's own plans are files, which must not hold them.
+            plan = replace(plan, model=str(folder))
     if args.soak:
         os.environ.update(SOAK_BOUNDS)
     up: list[object] = ["--gateways", 1 if args.soak else 2]
@@ -191,7 +201,7 @@ def _drill(args: argparse.Namespace) -> None:
     problems = []
     found = []
     try:
-        drill = Drill(cluster, plan, pin, args.seed, up)
+        drill = Drill(cluster, plan, pin, args.seed, up, folder)
         with closing(drill.trial):
             try:
                 if args.soak:

@@ -4,11 +4,16 @@ import argparse
 
 from msgspec.structs import replace
 
+from ringserve.backends.interface import Pin
 from ringserve.cli import changes
 from ringserve.cli.client import Client
+from ringserve.cli.terminal import say
+from ringserve.protocol.control import Load
 from ringserve.protocol.operator import Amend, Saved
 from ringserve.system.errors import OptionError
 from ringserve.weights.pinning import private_url
+
+FILES_SHOWN = 40
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -40,8 +45,7 @@ def run(args: argparse.Namespace) -> None:
         raise OptionError("--amend makes no new generation, so there is none to --hold")
     if args.replace and (args.amend or args.hold is not None):
         raise OptionError("--replace gives a model another name, which takes a plain load")
-    # An amendment keeps the weights that run, so it needs no source.
-    plan, pin = changes.given_plan(args, asks_nodes=not args.amend, patient=True, amends=args.amend)
+    plan, pin = changes.given_plan(args, patient=True, amends=args.amend)
     client = Client(args.cluster, patient=True)
     signed = changes.signature(args)
     if args.amend:
@@ -49,10 +53,21 @@ def run(args: argparse.Namespace) -> None:
         saved = client.call(amend, Saved)
         done = "is amended"
     else:
+        serving = changes.running_load(client, plan, "today", replace=args.replace).load
         save = changes.new_save(client, plan, pin, signed, force=args.force, share=args.hold)
         save = replace(save, private_url=private_url(args.plan))
         saved = client.call(replace(save, beside=args.beside, replaces=args.replace), Saved)
         done = "is saved"
+        if serving and serving.generation != saved.generation:
+            _say_changed_files(serving, pin)
     if saved.joined:
-        done = "already has this plan and these weights"
+        done = "already has this plan and these weights, so nothing has changed"
     changes.see_through(client, args, saved, done, plan)
+
+
+def _say_changed_files(serving: Load, pin: Pin) -> None:
+    if pin.inventory and serving.pin.inventory:
+        names = sorted(pin.inventory.differing(serving.pin.inventory))
+        shown = ", ".join(names[:FILES_SHOWN]) or "none"
+        more = f", and {len(names) - FILES_SHOWN} more" if names[FILES_SHOWN:] else ""
+        say(f"files that differ from generation {serving.generation}'s: {shown}{more}")

@@ -17,9 +17,12 @@ from ringserve.gateway.api.request import parse
 from ringserve.gateway.instructions import Text
 from ringserve.gateway.tenants import ANYONE
 from ringserve.gateway.writers import writer_for
-from ringserve.protocol.plan.schema import Limits
+from ringserve.protocol.plan.schema import Limits, Reload
+from ringserve.protocol.plan.url import is_url
 from ringserve.system.errors import RingserveError
+from ringserve.weights.download import temporary_copy
 from ringserve.weights.pinning import resolve_model
+from ringserve.weights.remote import Source
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -47,7 +50,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run(args: argparse.Namespace) -> None:
     with ExitStack() as held:
-        folder = resolve_model(args.model, Path.cwd(), held=held)
+        if is_url(args.model):
+            folder = held.enter_context(temporary_copy(Source(args.model, Reload().place_s)))
+        else:
+            folder = resolve_model(args.model, Path.cwd())
         reference = Reference(folder, args.date and args.date.isoformat())
     context_tokens = min(args.context_tokens, reference.pin.context_tokens or args.context_tokens)
     refusals = []

@@ -49,16 +49,25 @@ class Drill:
     """One cluster under load, for either a `run` or a `soak`."""
 
     def __init__(
-        self, cluster: LocalCluster, plan: Plan, pin: Pin, seed: int, options: Sequence[object]
+        self,
+        cluster: LocalCluster,
+        plan: Plan,
+        pin: Pin,
+        seed: int,
+        options: Sequence[object],
+        folder: Path | None = None,
     ) -> None:
-        """Bring the cluster up, with these options for `ringserve up`."""
+        """Bring the cluster up, with these options for `ringserve up`.
+
+        If the plan's model is a URL, `folder` has a copy of it for the checker.
+        """
         self.cluster = cluster
         self._plan = plan
         self._pin = pin
         self._seed = seed
         self.reached: Counter[str] = Counter()
         """The faults that were injected while requests were in flight, by kind."""
-        self._models = [Path(plan.model)]
+        self._models = [folder or Path(plan.model)]
         if pin.backend == MODEL_TYPE:
             self._models += [cluster.model(1000 + n, pin.layers) for n in range(1, MODELS)]
         self._first = self._write(plan.rings, self._models[0], plan.reload.strategy)
@@ -217,7 +226,9 @@ class Drill:
             "limits": msgspec.structs.asdict(plan.limits),
             backend_named(self._pin.backend).settings_table: plan.settings,
         }
-        return self.cluster.plan(*rings, model=model, name=plan.name, **tables)
+        source = plan.model if model == self._models[0] else model
+        written = self.cluster.plan(*rings, model=source, name=plan.name, **tables)
+        return PlanFile(written.path, written.name, model, written.rings)
 
     def _strike(self, strike: Strike) -> None:
         cluster = self.cluster

@@ -112,7 +112,11 @@ class LocalCluster:
         return folder
 
     def plan(
-        self, *rings: Ring, model: Path | None = None, name: str = "m", **tables: Mapping[str, Any]
+        self,
+        *rings: Ring,
+        model: Path | str | None = None,
+        name: str = "m",
+        **tables: Mapping[str, Any],
     ) -> PlanFile:
         """Write a plan. `tables` are its TOML tables, such as `reload={"drain_s": 5}`."""
         model = model or self.model(layers=rings[0].stages[-1].last_layer + 1)

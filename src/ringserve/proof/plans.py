@@ -43,7 +43,7 @@ def ring(name: str, hosts: str, layers: int | Sequence[int], standby: str = "") 
 def write_plan(
     path: Path,
     name: str,
-    model: Path,
+    model: Path | str,
     rings: Sequence[Ring],
     tables: Mapping[str, Mapping[str, Any]],
 ) -> PlanFile:
@@ -53,7 +53,7 @@ def write_plan(
         lines += [f"[{table}]", *(f"{key} = {_value(value)}" for key, value in given)]
     lines += map(ring_toml, rings)
     path.write_text("\n".join(lines) + "\n", encoding="utf-8")
-    return PlanFile(path, name, model, tuple(rings))
+    return PlanFile(path, name, Path(model), tuple(rings))
 
 
 def _value(value: object) -> str:

@@ -3,6 +3,8 @@
 The hub's client falls back on its cache whenever the hub fails. So the hub is first asked what the
 name means now, and only that commit, with all its files, is accepted. Nor does the client check
 what it has cached, so each file is compared with the hub's hash of it.
+
+A commit's list of files is its manifest. It is saved in the cache, and offline mode needs it.
 """
 
 import glob
@@ -13,22 +15,36 @@ import re
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatchcase
-from functools import partial
 from itertools import compress
 from pathlib import Path
+from urllib.parse import quote
 
-from ringserve.backends.folder import CONFIG, INDEX, WEIGHTS, lack_of_weights, read_index
+import msgspec
+
+from ringserve.backends.folder import (
+    CONFIG,
+    INDEX,
+    WEIGHTS,
+    is_present,
+    lack_of_weights,
+    read_config,
+    read_index,
+)
 from ringserve.backends.interface import ModelError
-from ringserve.backends.pieces import HASHING_THREADS
-from ringserve.backends.registry import NEEDS_EXTRA
+from ringserve.backends.pieces import HASHING_THREADS, names_read, walk
+from ringserve.backends.registry import NEEDS_EXTRA, is_built_in
 from ringserve.weights.remote import PROBE_S
 
 _NAME = re.compile(r"(\w[\w.-]*)/\w[\w.-]*(@\S+)?", re.ASCII)
 _SMALL_FILES = ["*.json", "chat_template.jinja", "additional_chat_templates/*"]
 _NESTED = ["*/*.json"]
-_OWN = "ringserve/"
-"""Starts the references that only a whole fetch moves. Any tool's fetch moves the others."""
 log = logging.getLogger(__name__)
+
+
+class _Commit(msgspec.Struct, frozen=True):
+    sha: str
+    hashes: dict[str, str | None]
+    """Every file of the commit, with the hub's hash of it."""
 
 
 def is_name(text: str, base: Path) -> bool:
@@ -45,7 +61,7 @@ def download(text: str, base: Path, *, config_only: bool = False) -> Path:
     problem = f"there is no folder {base / text}, and {text} cannot be fetched from Hugging Face"
     name, _, revision = text.partition("@")
     try:
-        return _snapshot(name, revision or None, config_only).absolute()
+        return _snapshot(name, revision or "main", config_only).absolute()
     except ImportError as error:
         raise ModelError(f"{problem} until you {NEEDS_EXTRA}") from error
     except ModelError as error:
@@ -68,11 +84,10 @@ def has_moved(text: str, url: str) -> bool:
     if re.fullmatch("[0-9a-f]{40}", revision):
         return commit_url(text, revision) != url
     try:
-        from huggingface_hub import constants, hf_hub_download, model_info
+        from huggingface_hub import constants, model_info
 
         if constants.HF_HUB_OFFLINE:  # The name means the revision that was last fetched here.
-            config = Path(hf_hub_download(name, CONFIG, revision=_last_fetched(name, revision)))
-            return commit_url(text, config.parent.name) != url
+            return commit_url(text, _recorded(name, revision or "main").sha) != url
         found = model_info(name, revision=revision or None, timeout=PROBE_S)
         return commit_url(text, str(found.sha)) != url
     except Exception as error:
@@ -100,79 +115,85 @@ def _matches(file: str, patterns: list[str]) -> bool:
     return any(fnmatchcase(file, pattern) for pattern in patterns)
 
 
-def _snapshot(name: str, revision: str | None, config_only: bool) -> Path:
+def _snapshot(name: str, revision: str, config_only: bool) -> Path:
     from huggingface_hub import constants, model_info, snapshot_download
 
-    if constants.HF_HUB_OFFLINE:
-        folder = Path(
-            snapshot_download(
-                name,
-                revision=_last_fetched(name, revision),
-                allow_patterns=_SMALL_FILES,
-                ignore_patterns=_NESTED,
-            )
-        )
-        kept = (str(path.relative_to(folder)) for path in folder.rglob("*") if path.is_file())
-        if damaged := _damaged(folder, dict.fromkeys(kept)):
-            raise ModelError(f"{folder / damaged[0]} is damaged; unset HF_HUB_OFFLINE to mend it")
-        return folder
-    found = model_info(name, revision=revision, files_metadata=True)
-    hashes = {e.rfilename: e.lfs.sha256 if e.lfs else e.blob_id for e in found.siblings or ()}
-    listed = set(hashes)
-
-    def fetch(files: Collection[str], *, anew: bool = False) -> Path:
+    def fetch(files: Collection[str], *, anew: bool = False) -> None:
         patterns = list(map(glob.escape, files))
-        get = partial(snapshot_download, name, allow_patterns=patterns, force_download=anew)
-        folder = Path(get(revision=found.sha))
-        if not all((folder / each).exists() for each in files):
-            raise ModelError(
-                f"the hub named the commit {found.sha}, but did not give it; try again"
-            )
-        if damaged := _damaged(folder, {each: hashes.get(each) for each in files}):
-            if anew:
-                raise ModelError(f"{folder / damaged[0]} does not have the hash that the hub gives")
-            fetch(damaged, anew=True)
-        return folder
+        snapshot_download(name, revision=commit.sha, allow_patterns=patterns, force_download=anew)
 
+    def ensure(files: Collection[str]) -> None:
+        """Have these files of the commit in the snapshot, with their right bytes."""
+        if not offline:
+            fetch(files)
+        if missing := [each for each in files if not (folder / each).exists()]:
+            cure = "unset HF_HUB_OFFLINE" if offline else "try again"
+            raise ModelError(f"the cache lacks {min(missing)} of the commit {commit.sha}; {cure}")
+        if damaged := _damaged(folder, {each: commit.hashes[each] for each in files}):
+            if offline:
+                raise ModelError(
+                    f"{folder / damaged[0]} is damaged; unset HF_HUB_OFFLINE to mend it"
+                )
+            log.warning("%s differs from the commit's file, which replaces it", folder / damaged[0])
+            fetch(damaged, anew=True)
+            if damaged := _damaged(folder, {each: commit.hashes[each] for each in damaged}):
+                raise ModelError(f"{folder / damaged[0]} does not have the hash that the hub gives")
+
+    if offline := constants.HF_HUB_OFFLINE:
+        commit = _recorded(name, revision)
+    else:
+        found = model_info(name, revision=revision, files_metadata=True)
+        hashes = {e.rfilename: e.lfs.sha256 if e.lfs else e.blob_id for e in found.siblings or ()}
+        commit = _Commit(str(found.sha), hashes)
+    folder, listed = _cache(name) / "snapshots" / commit.sha, set(commit.hashes)
     if config_only:
-        return fetch([CONFIG])
+        ensure(listed & {CONFIG})
+        return folder
     if not listed & {WEIGHTS, INDEX}:
         raise ModelError(lack_of_weights(listed))
-    small = [f for f in listed if _matches(f, _SMALL_FILES) and not _matches(f, _NESTED)]
-    folder = fetch(listed & {WEIGHTS, *read_index(fetch(small)).values()})
-    if (revision := revision or constants.DEFAULT_REVISION) != folder.name:
-        _record(folder, revision)
+    ensure([f for f in listed if _matches(f, _SMALL_FILES) and not _matches(f, _NESTED)])
+    is_known = is_built_in(read_config(folder).get("model_type"))  # A plug-in may read any file.
+    for stray in sorted({*(names_read(folder) if is_known else walk(folder))} - listed):
+        if is_present(folder / stray):
+            raise ModelError(f"{folder / stray} is not a file of that commit; move it away")
+    ensure(listed & {WEIGHTS, *read_index(folder).values()})
+    if not offline:
+        _record(name, revision, commit)
     return folder
 
 
-def _last_fetched(name: str, revision: str | None) -> str:
-    """What a revision means offline. If only other tools have fetched it, their word stands."""
-    from huggingface_hub import constants, try_to_load_from_cache
+def _cache(name: str) -> Path:
+    from huggingface_hub import constants
+    from huggingface_hub.file_download import repo_folder_name
 
-    revision = revision or constants.DEFAULT_REVISION
-    own, common = (
-        try_to_load_from_cache(name, CONFIG, revision=by + revision) for by in (_OWN, "")
-    )
-    if not isinstance(own, str):
-        return revision
-    commit = Path(own).parent.name
-    if own != common:
-        log.warning("%s means %s; to load what another tool fetched, name its commit", name, commit)
-    return commit
+    return Path(constants.HF_HUB_CACHE, repo_folder_name(repo_id=name, repo_type="model"))
 
 
-def _record(snapshot: Path, revision: str) -> None:
-    """Tell offline mode what the revision means. The hub's client would, before the download."""
-    common, own = (snapshot.parents[1] / "refs" / (by + revision) for by in ("", _OWN))
+def _record_path(name: str, revision: str) -> Path:
+    return _cache(name) / "ringserve" / f"{quote(revision, safe='')}.json"
 
-    def point(reference: Path) -> None:
-        if not reference.exists() or reference.read_text() != snapshot.name:
-            reference.parent.mkdir(parents=True, exist_ok=True)
-            reference.write_text(snapshot.name)
 
-    point(common)
+def _recorded(name: str, revision: str) -> _Commit:
+    """What a revision means offline: the commit that a command last fetched whole."""
     try:
-        point(own)
-    except OSError:
-        if own.exists():  # Otherwise none is out of date, and a whole cache may be read-only.
-            raise
+        return msgspec.json.decode(_record_path(name, revision).read_bytes(), type=_Commit)
+    except (OSError, msgspec.DecodeError) as error:
+        raise ModelError(
+            "the cache has no list of that revision's files; run `ringserve check` once "
+            "without HF_HUB_OFFLINE, or name a folder in the plan"
+        ) from error
+
+
+def _record(name: str, revision: str, commit: _Commit) -> None:
+    data = msgspec.json.encode(commit)
+    files = {_record_path(name, each): data for each in (commit.sha, revision)}
+    if revision != commit.sha:  # The hub's tools prune a commit that no reference names.
+        files[_cache(name) / "refs" / revision] = commit.sha.encode()
+    for path, content in files.items():
+        try:
+            if not path.exists() or path.read_bytes() != content:
+                path.parent.mkdir(parents=True, exist_ok=True)
+                path.write_bytes(content)
+        except OSError:
+            if path.exists():  # Otherwise none is out of date, and a whole cache may be read-only.
+                raise

@@ -1,29 +1,33 @@
-"""Reads a plan file, and pins the model that it names."""
+"""Reads a plan, and pins the model that it names.
+
+- A URL needs a manifest, which names the release. A hub commit is its own manifest.
+- A folder is pinned as it stands, unless it changes meanwhile, differs from its own manifest, or
+  has had only some of its weight files changed since it was last loaded.
+"""
 
 import logging
 import os
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, nullcontext, suppress
 from datetime import UTC, datetime
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import Any
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
-from ringserve.backends.folder import CONFIG, is_present, read_config
+from ringserve.backends.folder import CONFIG, USUAL_FILES, WEIGHT_SUFFIXES, is_present
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import ModelError, Pin
-from ringserve.backends.inventory import Inventory
-from ringserve.backends.pieces import MANIFEST, take_inventory, unchanging
-from ringserve.backends.registry import (
-    backend_for,
-    backend_named,
-    footprint,
-    is_built_in,
-    renewed,
+from ringserve.backends.inventory import Inventory, is_within_folder
+from ringserve.backends.pieces import (
+    MANIFEST,
+    TRAINER_STATE,
+    names_read,
+    take_inventory,
+    unchanging,
 )
+from ringserve.backends.registry import backend_for, backend_named, footprint, is_built_in, renewed
 from ringserve.protocol.plan.file import naming, read_file
 from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.parse import check_depth, own_settings, parse_plan, parse_toml
@@ -31,167 +35,152 @@ from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.plan.url import is_url, public
 from ringserve.protocol.plan.values import PlanError
 from ringserve.weights import hub, manifest
-from ringserve.weights.download import download
-from ringserve.weights.freshness import Look, View, compare, take_traits, view, written_at_source
-from ringserve.weights.manifest import Manifest
-from ringserve.weights.remote import MissingError, Source
-from ringserve.weights.uploads import Release, Written, partly_replaced, shards_of, uneven
+from ringserve.weights.comparison import Folder, StaleError, compare
+from ringserve.weights.manifest import Manifest, hash_files, take_traits
+from ringserve.weights.remote import MissingError, RefusedError, Source
 
 log = logging.getLogger(__name__)
 
-Earlier = Callable[[Plan], Release | None]
-"""Gives what the cluster last loaded from this plan's source."""
+Earlier = Callable[[str], Inventory | None]
+"""Gives what the cluster last loaded from this folder or URL."""
+
+
+def resolve_model(text: str, base: Path) -> Path:
+    """The absolute folder that a path or a hub name means. A hub's model is downloaded first."""
+    if hub.is_name(text, base):
+        return hub.download(text, base)
+    return (base / Path(text).expanduser()).resolve()
 
 
 def make_manifest(path: Path) -> Manifest:
     with naming(path):
-        made, files = _pin_model(path, parse_plan(parse_toml(read_file(path))), with_traits=True)
-    if doubt := uneven(files):
-        log.warning("%s; this manifest says that the shards belong together", doubt)
-    return made
+        written = parse_plan(parse_toml(read_file(path)))
+        if is_url(written.model):
+            raise PlanError(f"a manifest is not made from a URL: {manifest.HOW_TO_PUBLISH}")
+        return _pin_folder(written, path.absolute().parent, publishes=True)
 
 
-def _pin_model(
-    path: Path, written: Plan, *, with_traits: bool = False
-) -> tuple[Manifest, dict[str, Written]]:
-    """Also give the files' versions, unless something says that they belong together."""
-    base = path.absolute().parent
-    with ExitStack() as held:
-        folder = resolve_model(written.model, base, written.reload.place_s, held)
-        return _pin_folder(folder, written, base, with_traits)
-
-
-def _pin_folder(
-    folder: Path, written: Plan, base: Path, with_traits: bool
-) -> tuple[Manifest, dict[str, Written]]:
-    backend, model = backend_for(folder), public(written.model)
+def _pin_folder(written: Plan, base: Path, *, publishes: bool = False) -> Manifest:
+    """A manifest to publish has traits, and omits spare weight files, which need no upload."""
+    model = written.model
+    folder, is_commit = resolve_model(model, base), hub.is_name(model, base)
+    backend = backend_for(folder)
     settings = own_settings(written.settings, backend.settings_table)
     with unchanging(folder) as read:
         pin = backend.pin(folder, settings)
         inventory = take_inventory(backend, folder, pin)
-        read.update(dict(inventory.files))
-        if is_url(model):
-            inventory = replace(inventory, copy=str(folder))
-        elif hub.is_name(model, base):
-            inventory = replace(inventory, hub=hub.commit_url(model, folder.name))
-        traits = take_traits(folder, inventory) if with_traits else {}
-        files = {name: written_at_source(folder, inventory, name) for name, _ in inventory.files}
-        # A commit is whole, and a manifest that is being made replaces the folder's.
-        is_whole = inventory.hub or (not with_traits and _check_own_manifest(folder, inventory))
-    where = model if is_url(model) else str(folder)
-    pin = replace(pin, inventory=inventory)
-    link = "" if is_url(model) or inventory.hub else str(base / Path(model).expanduser())
-    made = Manifest(model=model, folder=where, link=link, settings=settings, pin=pin, traits=traits)
-    return made, {} if len(shards_of(files)) < 2 or is_whole else files
+        read.update(inventory.names(), () if publishes or is_commit else _spare_weights(folder))
+        sought = sorted(filter(is_within_folder, read))
+        try:
+            whole = hash_files(folder, (name for name in sought if (folder / name).is_file()))
+            traits = dict.fromkeys(sought) | take_traits(folder, whole) if publishes else {}
+        except OSError as error:
+            raise ModelError(f"cannot read {error.filename}: {error.strerror}") from error
+    url = hub.commit_url(model, folder.name) if is_commit else ""
+    return Manifest(
+        model=model,
+        folder=str(folder),
+        link="" if is_commit else str(base / Path(model).expanduser()),
+        settings=settings,
+        pin=replace(pin, inventory=replace(inventory, whole=whole, hub=url)),
+        traits=traits,
+    )
 
 
-def _refuse_half_upload(files: dict[str, Written], pin: Pin, before: Release | None) -> None:
-    assert pin.inventory
-    if doubt := uneven(files) or (before and partly_replaced(files, pin.inventory, before)):
-        touch = "`touch` them all or " * all(each.modified for each in shards_of(files).values())
-        raise PlanError(
-            f"{doubt}; let the upload end, or if these shards belong together, {touch}"
-            f"put the output of `ringserve plan manifest` beside them as {MANIFEST}"
-        )
+def _spare_weights(folder: Path) -> Iterator[str]:
+    for path in folder.glob("[!.]*.safetensors"):
+        if path.name.isprintable() and not TRAINER_STATE.search(path.name):
+            yield from [path.name] if os.access(path, os.R_OK) else ()
 
 
-def _check_own_manifest(folder: Path, inventory: Inventory) -> bool:
-    """Whether the folder has one. It is refused if it differs from the files just pinned."""
-    if not is_present(path := folder / MANIFEST):
-        return False
-    with naming(path):
-        found = manifest.decode(read_file(path))
-    if not (listed := found.pin.inventory):
-        return False
-    if listed.digest() == inventory.digest():
-        if not found.traits:
-            return True
-        listed = replace(listed, pieces=())  # They need no second read.
-    seen = view(Look(str(folder), listed, found.traits))
-    for change in *seen.changed.values(), *seen.missing:
-        raise PlanError(
-            f"{change} has changed since {path} was made, so the model may be only partly "
-            "uploaded; let the upload end, or make that again"
-        )
-    return not seen.unread
+def _check_own_manifest(folder: Path, now: Inventory) -> None:
+    if is_present(path := folder / MANIFEST) and (own := _read_manifest(path)).pin.inventory:
+        compare(Folder(folder, now.whole), own, path)
+        for name in sorted(dict(now.files).keys() - {file.name for file in own.files()}):
+            raise StaleError(folder / name, "appeared", path)
 
 
-def _published_manifest(written: Plan) -> Manifest | None:
-    """The one beside a model that is behind a URL. It saves reading the whole model to pin it."""
-    if not is_url(written.model):
-        return None
-    source = Source(written.model, written.reload.place_s)
-    name = f"{source.url}/{MANIFEST}"
-    try:
-        text = source.read(MANIFEST).decode("utf-8-sig", "replace")
-    except MissingError:
-        return None
-    with naming(name):
-        found = manifest.decode(text)
-    found = _for_plan(found, name, written)
-    inventory = found.pin.inventory
-    assert inventory
-    _refuse_stale(name, seen := compare(source, Look(source.url, inventory, found.traits)))
-    if seen.unread:
-        raise ModelError(seen.unread)
-    # Whoever publishes a model names its bytes, but no folder or other URL for nodes to read.
-    return replace(found, pin=replace(found.pin, inventory=replace(inventory, copy="", hub="")))
-
-
-def _read_manifest(path: Path, written: Plan) -> Manifest:
-    with naming(path):
-        found = manifest.decode(read_file(path))
-    return _for_plan(found, path, written)
-
-
-def _check_fresh(
-    path: Path,
-    given: Manifest,
-    written: Plan,
-    base: Path,
-) -> None:
-    if not (inventory := given.pin.inventory):
+def refuse_half_replaced(model: str, pin: Pin, earlier: Earlier) -> None:
+    """Refuse a plain folder in which only some weight files have changed since its last load."""
+    folder, now = Path(model), pin.inventory
+    if not now or now.hub or is_url(model) or is_present(folder / MANIFEST):
         return
-    model, patience_s = written.model, written.reload.place_s
-    look = here = Look(model, inventory, given.traits, patience_s)
-    where = ""
-    if inventory.hub and (local := base / model).is_dir():  # The name now means that folder.
-        as_folder = replace(look, model=str(local), inventory=replace(inventory, hub=""))
-        _refuse_stale(path, view(as_folder), f"in {local} on this machine, ")
-    if not (is_url(model) or inventory.hub):
-        # A link may lead elsewhere than it did when the manifest was made.
-        link = model if Path(model).is_absolute() else given.link
-        look = replace(look, model=link or given.folder)
-        if not hub.is_name(model, base) and (meant := resolve_model(model, base)).is_dir():
-            folder = str(meant)
-        elif os.path.isdir(link):
-            folder = os.path.realpath(link)
-        elif link or given.folder.endswith(os.path.normpath(model).lstrip("~./")):
-            folder = given.folder
-        else:
-            raise PlanError(f"{path} does not say where the link {model} is; make that again")
-        here = replace(look, model=folder)
-        where = f"in {here.model} on this machine, "
-    _refuse_stale(path, seen := view(here), where)
-    if seen.unread:
-        log.warning("%s was not compared with the model: %s", path, seen.unread)
+    weights = {name for name in now.names() if name.endswith(WEIGHT_SUFFIXES)}
+    if is_built_in(pin.backend):  # Its shards may have any names.
+        weights |= now.names() - set(USUAL_FILES)
+    if len(weights) < 2 or not (before := earlier(model)):
+        return
+    changed = weights & now.differing(before)
+    if before.whole:  # A spare file that the last load did not see is no evidence.
+        weights &= before.names() | changed
+    else:  # A pin before 0.11.0 omits some shards, so those may well be unchanged.
+        weights &= before.names() | names_read(folder)
+        changed &= before.names()
+    if changed and (left := weights - changed):
+        raise PlanError(
+            f"{min(changed)} has changed since {folder} was last loaded, and {min(left)} has not, "
+            "so the model may be only partly uploaded; let the upload end, or if these files "
+            f"belong together, save the output of `ringserve plan manifest` there as {MANIFEST}"
+        )
 
 
-def _refuse_stale(
-    name: Path | str, seen: View, where: str = "", *, of_a_copy: bool = False
-) -> None:
-    cure = "make that again" + ", or move that copy away if it is old or damaged" * of_a_copy
-    for change in seen.changed.values():
-        raise PlanError(f"{where}{change} has changed since {name} was made; {cure}")
+def _read_manifest(path: Path) -> Manifest:
+    with naming(path):
+        return manifest.decode(read_file(path))
+
+
+def _pin_url(written: Plan, given: Path | None, earlier: Earlier) -> Manifest:
+    """With a manifest that is `given`, this machine need have no access to the source."""
+    url, patience_s = public(written.model), written.reload.place_s
+    name = given or f"{url}/{MANIFEST}"
+    found = (
+        _read_manifest(given) if given else manifest.published(Source(written.model, patience_s))
+    )
+    if not found.pin.inventory:
+        raise PlanError(f"{name} lists no files, so hosts cannot fetch by it; make it again")
+    found, whole = _for_plan(found, name, written), found.files()
+    with _unless_unreadable(given) if given else nullcontext():
+        if given:
+            with suppress(MissingError, RefusedError):  # Either is an answer.
+                Source(written.model, probing=True).peek(CONFIG)
+        whole = compare(Source(written.model, patience_s), found, name, earlier(url))
+    # Whoever publishes a model names its bytes, but no folder or other URL for nodes to read.
+    inventory = replace(found.inventory, whole=whole, copy="", hub="")
+    return replace(found, folder=url, pin=replace(found.pin, inventory=inventory))
+
+
+def _pin_by_manifest(written: Plan, base: Path, path: Path) -> Manifest:
+    """Of a folder or a hub name. It is compared with whatever this machine can see of that."""
+    model, found = written.model, _read_manifest(path)
+    if found.model != model:
+        raise PlanError(f"its model is {model!r}, but {path} is of {found.model!r}")
+    found = _for_plan(found, path, written)
+    if not found.pin.inventory:
+        return found
+    commit = found.inventory.hub
+    places = [base / Path(model).expanduser()]
+    places += [] if commit else [Path(found.link or found.folder)]
+    with _unless_unreadable(path):
+        for folder in places:
+            if any(os.path.exists(folder / file.name) for file in found.files()):
+                compare(Folder(folder.resolve()), found, path)
+                return found
+        if not commit:
+            raise MissingError(f"this machine has none of its files in {places[-1]}")
+        if hub.has_moved(model, commit):
+            raise PlanError(f"{model} has changed since {path} was made; make that again")
+    return found
+
+
+@contextmanager
+def _unless_unreadable(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except ModelError as error:
+        log.warning("%s was not compared with the model: %s", path, error)
 
 
 def _for_plan(found: Manifest, path: Path | str, written: Plan) -> Manifest:
-    if is_url(written.model):  # It may have been made from a folder that was then uploaded.
-        if found.pin.inventory is UNSET:
-            raise PlanError(f"{path} lists no files, so hosts cannot fetch by it; make it again")
-        found = replace(found, folder=public(written.model))
-    elif found.model != written.model:
-        raise PlanError(f"its model is {written.model!r}, but {path} is of {found.model!r}")
     table = backend_named(found.pin.backend).settings_table
     if own_settings(written.settings, table) != found.settings:
         raise PlanError(f"its [{table}] table has changed since {path} was made; make that again")
@@ -209,25 +198,19 @@ def private_url(path: Path) -> str:
 
 
 def read_plan(
-    path: Path,
-    manifest_path: Path | None = None,
-    earlier: Earlier = lambda _: None,
+    path: Path, manifest_path: Path | None = None, earlier: Earlier = lambda _: None
 ) -> tuple[Plan, Pin]:
-    """The model's digests come from the manifest if there is one, and else from its folder."""
     with naming(path):
         document = parse_toml(read_file(path))
-        written = parse_plan(document)
-        if not manifest_path:
-            published = _published_manifest(written)
-            model, files = (published, {}) if published else _pin_model(path, written)
-            plan = _completed(document, written, model)
-            if files:
-                _refuse_half_upload(files, model.pin, earlier(plan))
-            return plan, model.pin
-        model = _read_manifest(manifest_path, written)
-        plan = _completed(document, written, model)
-        _check_fresh(manifest_path, model, written, path.absolute().parent)
-        return plan, model.pin
+        written, base = parse_plan(document), path.absolute().parent
+        if is_url(written.model):
+            model = _pin_url(written, manifest_path, earlier)
+        elif manifest_path:
+            model = _pin_by_manifest(written, base, manifest_path)
+        elif not (model := _pin_folder(written, base)).inventory.hub:
+            _check_own_manifest(Path(model.folder), model.inventory)
+            refuse_half_replaced(model.folder, model.pin, earlier)
+        return _completed(document, written, model), model.pin
 
 
 def outline_plan(path: Path) -> tuple[Plan, Pin, dict[tuple[range, str], Footprint]]:
@@ -267,23 +250,3 @@ def _completed(document: dict[str, Any], written: Plan, model: Manifest) -> Plan
         plan = replace(plan, limits=replace(plan.limits, cache_rows=rows))
     check_fit(plan, pin)
     return plan
-
-
-def resolve_model(
-    text: str, base: Path, patience_s: float = 0, held: ExitStack | None = None
-) -> Path:
-    """Return the absolute folder that a plan's `model` value means. It need not exist here.
-
-    A Hugging Face name or a URL is downloaded first. A URL's copy stays as it is while `held` is
-    open.
-    """
-    if is_url(text):
-        with ExitStack() as own:
-            return download(Source(text, patience_s), _needs_plug_in, held or own)
-    if hub.is_name(text, base):
-        return hub.download(text, base)
-    return (base / Path(text).expanduser()).resolve()
-
-
-def _needs_plug_in(folder: Path) -> bool:
-    return not is_built_in(read_config(folder).get("model_type"))

@@ -14,13 +14,11 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import contextmanager, suppress
 from datetime import timedelta
-from functools import cache, partial
 from typing import Any, TypeVar
 from urllib.parse import SplitResult, unquote
 
 from msgspec import Struct
 
-from ringserve.backends.folder import ChangedError
 from ringserve.backends.interface import ModelError
 from ringserve.protocol.plan.url import public, split_url
 from ringserve.system import clock
@@ -33,6 +31,7 @@ RETRY_S = 1.0
 DOWNLOADS = 8
 CHUNK_BYTES = 1 << 20
 _AWS_CREDENTIALS = "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"
+_AWS_ENDPOINTS = "AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"
 _KEYS = {
     "s3": (
         *("AWS_ACCESS_KEY_ID", "AWS_SKIP_SIGNATURE", "AWS_WEB_IDENTITY_TOKEN_FILE"),
@@ -68,21 +67,11 @@ class Version(Struct, frozen=True):
     modified: int
     """In seconds since 1970, or 0 if it does not say."""
     etag: str = ""
-    in_bucket: bool = False
 
     @property
-    def may_be_hash(self) -> bool:
-        """A web server may make its ETags from time and size alone, even those that look so."""
-        return bool(re.fullmatch(r"(?!0{32})[0-9a-f]{32,}(-\d+)?", self.etag))
-
-    @property
-    def names_content(self) -> bool:
-        """Other bytes would have another ETag, however that is computed."""
-        return self.in_bucket and self.may_be_hash
-
-    def may_equal(self, other: "Version") -> bool:
-        """Mirrors behind one name may give the same bytes different times."""
-        return self.size == other.size and (self.etag == other.etag or not self.may_be_hash)
+    def validator(self) -> str:
+        """Empty if the source gives neither an ETag nor a time."""
+        return f"{self.etag} {self.modified or ''}".strip()
 
 
 class Source:
@@ -96,16 +85,17 @@ class Source:
         self._patience_s = 0.75 * PROBE_S if probing else patience_s
         self._abandoned = threading.Event()
         self._secrets = [url.query, url.password or url.username or ""]
+        self._netrc_fault = ""
         with self._naming(""):
-            self._store = _open(url, self.url, probing)
-        self._open_unpooled = cache(partial(_open, url, self.url, probing, pooled=False))
+            login = unquote(url.username or ""), unquote(url.password or "")
+            if url.scheme in ("http", "https") and not url.username:
+                login, self._netrc_fault = _netrc_login(url.hostname or "")
+            self._store = _open(url, self.url, *login, probing)
 
     @contextmanager
     def _naming(self, name: str) -> Iterator[None]:
         try:
             yield
-        except ChangedError:
-            raise
         except Exception as error:  # The library raises built-in classes as well as its own.
             raise self._explained(f"{self.url}/{name}", error) from None
         except BaseException as error:
@@ -125,6 +115,8 @@ class Source:
         may_pass = status in (408, 429) or status >= 500 or is_broken
         for secret in filter(None, self._secrets):
             cause = cause.replace(secret, "***").replace(unquote(secret), "***")
+        if status in (401, 403):
+            cause += self._netrc_fault
         return (OutageError if may_pass else RefusedError)(f"cannot read {file}: {cause[:400]}")
 
     def _patiently(self, name: str, attempt: Callable[[], Iterable[T]]) -> Iterator[T]:
@@ -140,7 +132,7 @@ class Source:
                         progress_at = clock.now()
                 return
             except RefusedError:
-                if name and self.is_bucket and self._is_unlisted(name):
+                if name and self.lists(name) is False:
                     raise MissingError(f"there is no {self.url}/{name}") from None
                 raise
             except OutageError as error:
@@ -150,11 +142,13 @@ class Source:
                     log.warning("%s; trying again for up to %g s", error, self._patience_s)
                 has_warned = True
 
-    def _is_unlisted(self, name: str) -> bool:
-        """Under some policies S3 refuses a missing key. Only a list tells it from a secret one."""
-        with suppress(RefusedError, MissingError):
-            return name not in self.names()
-        return False
+    def lists(self, name: str) -> bool | None:
+        """None if there is no listing. Only that tells a missing key from one that S3 forbids."""
+        if self.is_bucket:
+            with suppress(RefusedError, MissingError):
+                listed = self._patiently("", lambda: self._store.list().collect())
+                return any(each["path"] == name for each in list(listed))
+        return None
 
     def each(self, work: Callable[[K], T], keys: Iterable[K]) -> dict[K, T]:
         """Do several reads at once. The first failure, or Ctrl-C, ends all use of this source."""
@@ -170,60 +164,25 @@ class Source:
             threads.shutdown(cancel_futures=True)
         return {key: result.result() for key, result in results.items()}
 
-    def _version(self, said: Any) -> Version:
-        etag = (said["e_tag"] or "").strip('"')
-        modified = int(said["last_modified"].timestamp())
-        return Version(said["size"], modified, etag, self.is_bucket)
-
-    def head(self, name: str) -> Version:
-        [said] = self._patiently(name, lambda: [self._store.head(name)])
-        return self._version(said)
-
     def peek(self, name: str) -> Version:
-        """As `head`, for a file that is not empty. It asks only as hosts do, for a range."""
+        """Of a file that is not empty. This asks only as hosts do, for a range."""
         options = {"range": (0, 1)}
         [said] = self._patiently(name, lambda: [self._store.get(name, options=options).meta])
-        return self._version(said)
-
-    def sample(self, name: str, offset: int, size: int) -> bytes:
-        """Ask on a new connection, since one that is kept may lead to only one mirror."""
-        [data] = self._patiently(
-            name, lambda: [self._open_unpooled().get_range(name, start=offset, length=size)]
-        )
-        return bytes(data)
-
-    def names(self) -> set[str]:
-        listed = self._patiently("", lambda: self._store.list().collect())
-        return {each["path"] for each in listed if each["size"]}
+        etag = (said["e_tag"] or "").strip('"')
+        return Version(said["size"], int(said["last_modified"].timestamp()), etag)
 
     def read(self, name: str) -> bytes:
         [data] = self._patiently(name, lambda: [self._store.get(name).bytes()])
         return bytes(data)
 
-    def chunks(
-        self,
-        name: str,
-        offset: int,
-        size: int,
-        version: Version | None = None,
-        wanted: Callable[[Version], bool] = lambda _: True,
-    ) -> Iterator[bytes]:
-        """Part of a file, which must not differ from the version if one is given.
-
-        There are no bytes if the source first answers with a version that is not `wanted`.
-        """
+    def chunks(self, name: str, offset: int, size: int) -> Iterator[bytes]:
         end = offset + size
 
         def rest() -> Iterator[bytes]:
             nonlocal offset
             if offset == end:
                 return
-            is_whole = version and end - offset == version.size
-            found = self._store.get(name, options={} if is_whole else {"range": (offset, end)})
-            if version and not version.may_equal(self._version(found.meta)):
-                raise ChangedError(f"{self.url}/{name}")
-            if offset == end - size and not wanted(self._version(found.meta)):
-                return
+            found = self._store.get(name, options={"range": (offset, end)})
             for data in found.stream(CHUNK_BYTES):
                 offset += len(data)
                 yield data
@@ -249,16 +208,30 @@ def _cause(error: str) -> str:
     return ": ".join([summary, *(" ".join(re.findall(r"\w+", each)) for each in innermost)])
 
 
-def _open(url: SplitResult, plain: str, probing: bool, *, pooled: bool = True) -> Any:
+def _netrc_login(host: str) -> tuple[tuple[str, str], str]:
+    """A user and a password, and what to add to a refusal if the file cannot be read."""
+    path = os.environ.get("NETRC") or os.path.expanduser("~/.netrc")
+    try:
+        # With a path, Python accepts any mode, as curl does.
+        user, _, password = netrc.netrc(path).authenticators(host) or ("", "", "")
+    except FileNotFoundError:
+        return ("", ""), ""
+    except netrc.NetrcParseError as error:  # Its message may quote a password.
+        fault = f"line {error.lineno} has an unknown or misplaced word"
+    except (OSError, UnicodeError) as error:
+        fault = getattr(error, "strerror", "it is not UTF-8")
+    else:
+        return (user, password), ""
+    return ("", ""), f"; {path} was not used: {fault}"
+
+
+def _open(url: SplitResult, plain: str, user: str, password: str, probing: bool) -> Any:
     from obstore.store import GCSStore, HTTPStore, S3Store
 
     client: Any = {"timeout": timedelta(days=1), "read_timeout": timedelta(seconds=SILENT_S)}
     how: Any = {"client_options": client, "retry_config": {"max_retries": 3}}
-    if not pooled:
-        client["pool_max_idle_per_host"] = "0"
     if probing:
         client["timeout"] = how["retry_config"]["retry_timeout"] = timedelta(seconds=PROBE_S)
-    user, password = unquote(url.username or ""), unquote(url.password or "")
     if url.scheme == "s3":
         _check_aws_settings(has_own_keys=bool(user))
     if url.scheme == "s3" and user:
@@ -280,13 +253,14 @@ def _open(url: SplitResult, plain: str, probing: bool, *, pooled: bool = True) -
         client["allow_http"] = True  # Only an endpoint that the operator has named can be plain.
         return (S3Store if url.scheme == "s3" else GCSStore).from_url(plain, **how)
     if url.scheme == "hf":
-        plain = os.environ.get("HF_ENDPOINT", "https://huggingface.co") + plain.removeprefix("hf:/")
-        if token := os.environ.get("HF_TOKEN", "").strip():
-            client["default_headers"] = {"Authorization": f"Bearer {token}"}
-    elif not user:
-        with suppress(OSError, netrc.NetrcParseError):
-            found = netrc.netrc(os.environ.get("NETRC")).authenticators(url.hostname or "")
-            user, _, password = found or ("", "", "")
+        # The hub's own client reads the settings, as it does for the command.
+        from huggingface_hub import constants
+        from huggingface_hub.utils import build_hf_headers  # type: ignore[attr-defined]
+
+        if constants.HF_HUB_OFFLINE:
+            raise ModelError("HF_HUB_OFFLINE is set on this machine")
+        client |= {"allow_http": True, "default_headers": build_hf_headers()}
+        return HTTPStore(constants.ENDPOINT + plain.removeprefix("hf:/"), **how)
     if user:
         basic = base64.b64encode(f"{user}:{password}".encode()).decode()
         client["default_headers"] = {"Authorization": f"Basic {basic}"}
@@ -298,8 +272,10 @@ def _open(url: SplitResult, plain: str, probing: bool, *, pooled: bool = True) -
 
 def _check_aws_settings(*, has_own_keys: bool) -> None:
     """The library would panic at these, and name no variable."""
-    for name, value in os.environ.items():
-        if re.fullmatch("AWS_ENDPOINT(_URL(_S3)?)?", name) and not re.match("(?i)https?://", value):
+    for name, value in list(os.environ.items()):
+        if name in _AWS_ENDPOINTS and not value and any(map(os.environ.get, _AWS_ENDPOINTS)):
+            del os.environ[name]  # The library reads the environment itself.
+        elif name in _AWS_ENDPOINTS and not re.match("(?i)https?://", value):
             raise ModelError(f"{name} must start with https:// or http://")
         if name in _AWS_CREDENTIALS and value != value.strip() and not has_own_keys:
             raise ModelError(f"{name} starts or ends with a space or a newline")

@@ -42,6 +42,7 @@ from ringserve.protocol.plan.url import is_url
 from ringserve.system import store_url
 from ringserve.system.errors import RingserveError
 from ringserve.system.sql import StoreError
+from ringserve.weights.pinning import refuse_half_replaced
 
 POLL_S = 0.1
 EXPLAIN_S = 15.0
@@ -122,6 +123,9 @@ async def load_or_resume(
         if live and _has_moved(live):
             say(f"its weights have gone from {live.plan.model}: put them back, or `ringserve load`")
         return
+    last = (await client.ask(GetLoad("read", given[0].model), Fetched)).load
+    before = (last.pin.inventory or None) if last else None
+    refuse_half_replaced(given[0].model, given[1], lambda _: before)
     memory.plan = ""  # If this load is interrupted, the last plan is no longer the one to resume.
     memory.write(client.cluster.folder)
     save = new_save(client, *given, {"by": whoami(), "reason": REASON})
