@@ -11,8 +11,8 @@ from typing import NamedTuple
 from msgspec import UNSET
 
 from ringserve.loader.fleet import Node
-from ringserve.loader.review import Review, listed
-from ringserve.protocol.control import Load
+from ringserve.loader.review import NAMES_SHOWN, Review, listed
+from ringserve.protocol.control import Fetching, Load
 
 
 class Lag(NamedTuple):
@@ -35,6 +35,22 @@ def lag(load: Load, nodes: Iterable[Node]) -> Lag:
     hosts = [node.name for node in behind if node.role == "agent"]
     names = listed("host", hosts) if hosts else listed("gateway", [node.name for node in behind])
     return Lag(f"fetching the model on {names}" if behind else "")
+
+
+def failure(node: Node, report: Fetching) -> str:
+    if not node.has_fetched(report.generation):
+        return f"{node} cannot fetch generation {report.generation}: {report.error}"
+    return (
+        f"{node} has no copy of its own of generation {report.generation}, so do not delete or "
+        f"change that model's folder: {report.error}"
+    )
+
+
+def uncopied(review: Review, generation: int) -> list[str]:
+    """Names some nodes that read the operator's folder, since they cannot copy it."""
+    nodes = (node for node in review.fleet.joined() if node.has_fetched(generation))
+    reports = ((node, node.fetching[generation]) for node in nodes)
+    return [failure(node, report) for node, report in reports if report.error][:NAMES_SHOWN]
 
 
 def _depth(node: Node, load: Load) -> int:

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import chain, pairwise
 
-from ringserve.loader import moves, records, trials
+from ringserve.loader import fetching, moves, records, trials
 from ringserve.loader.checks import LoadChecks, only_drained
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.progress import progress
@@ -173,4 +173,4 @@ def _notes(review: Review, live: LiveLoad) -> tuple[str, ...]:
             notes.append(f"{listed('standby', unchecked)} has not verified the weights yet")
         for host, failure in (checks.failed_dials | checks.faults).items():
             notes.append(f"standby {host} could not take over: {failure}")
-    return tuple(notes)
+    return (*notes, *fetching.uncopied(review, live.generation))

@@ -6,7 +6,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from ringserve import __version__
-from ringserve.loader import api_keys, models, moves, symptoms, troubles
+from ringserve.loader import api_keys, fetching, models, moves, symptoms, troubles
 from ringserve.loader.fleet import UNSIGNED, Fleet
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.outlook import Outlook
@@ -353,8 +353,7 @@ def _node_problems(review: Review) -> Iterator[Problem]:
             yield Problem("host_problem", f"host {name}: {node.problem}")
         for fetch in node.fetching.values():
             if fetch.error:
-                text = f"host {name} cannot fetch generation {fetch.generation}: {fetch.error}"
-                yield Problem("fetch_failing", text, name)
+                yield Problem("fetch_failing", fetching.failure(node, fetch), name)
         for generation, error in node.unready.items():
             if error:
                 text = f"gateway {name} cannot load generation {generation}'s tokenizer: {error}"

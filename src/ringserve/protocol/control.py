@@ -207,7 +207,8 @@ class Fetching(Struct, frozen=True):
     total_bytes: int
     """The node has its share when the two are equal. Bytes that it had before count as done."""
     error: str = ""
-    """Why the last try failed. The node goes on trying."""
+    """Why the last try failed. The node goes on trying. If it has its share all the same, it reads
+    the operator's folder, and has no copy of its own."""
     final: bool = False
     """Waiting will not mend that: no source has the pinned bytes, or the disk is full."""
     has_folder: bool = False

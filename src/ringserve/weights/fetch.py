@@ -1,4 +1,8 @@
-"""Carries out one order: finds a share on this node's disk, or else fetches what it lacks."""
+"""Carries out one order: gets a share into this node's depot, from its own disks if it can.
+
+The operator's folder may be deleted or overwritten at any time, so it is copied too. It is read in
+place only while that copy cannot be made.
+"""
 
 import asyncio
 import logging
@@ -17,7 +21,6 @@ from ringserve.backends.pieces import HASHING_THREADS, has_more, read_range, sta
 from ringserve.backends.registry import backend_named
 from ringserve.protocol.handshake import Identity, LinkError
 from ringserve.protocol.link import cause_of
-from ringserve.protocol.plan.url import has_credentials
 from ringserve.protocol.weights import Again, Chunk, Lack, Share, Supply, Want, Whole, chunk_bytes
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
@@ -32,6 +35,8 @@ from ringserve.weights.window import DownloadWindow
 
 STREAMS = 4
 """The pieces that a node fetches at once."""
+UNHURRIED = 6
+"""A node that can serve from the operator's folder waits so many times longer between tries."""
 _SUPPLY: Decoder[Supply] = Decoder(Supply)
 log = logging.getLogger(__name__)
 
@@ -89,29 +94,31 @@ class Fetch:
             arrival.end()
 
     async def run(self, tell: Callable[[Report], None]) -> None:
-        """Try until the share is whole."""
+        """Try until the node has its own copy of the share."""
         own = self._depot.own_folder(self.choices.share)
         self._depot.forget_verdicts()
         try:
             while True:
                 self._rerouted.clear()
-                if not (refusal := await self._judge(own)):
-                    return tell(Report(self._order, folder=str(own)))
                 search = None
                 try:
                     if not (search := await self._round()):
                         await asyncio.to_thread(self._depot.sync, self._inventory)
                         return tell(Report(self._order, folder=str(self._folder), fetched=True))
-                    self._error = f"{refusal}; {self.choices.why(search)}"
+                    why = self.choices.why(search)
                 except OSError as error:
-                    self._error = f"cannot write to {self._folder.parents[1]}: {error.strerror}"
+                    why = f"cannot write to {self._folder.parents[1]}: {error.strerror}"
                     self._release_peers()
+                refusal = await self._judge(own)
+                self._error = f"{refusal}; {why}" if refusal and search else why
                 self._sources.clear()  # Its password may have been corrected.
-                self._final, pause_s = self.choices.round_failed(search, clock.now())
+                is_final, pause_s = self.choices.round_failed(search, clock.now())
+                self._final = is_final and bool(refusal)
                 for arrival in self._arrivals.values():
                     arrival.failures += 1
                     arrival.tell()
-                tell(self.report)
+                tell(self.report if refusal else replace(self.report, folder=str(own)))
+                pause_s *= 1 if refusal else UNHURRIED
                 with suppress(TimeoutError):
                     await asyncio.wait_for(self._rerouted.wait(), pause_s)
         finally:
@@ -125,10 +132,6 @@ class Fetch:
             return ""
         if (stamps := await asyncio.to_thread(stamps_in, own)) != self._refused[0]:
             self._refused = stamps, await asyncio.to_thread(self._refusal, own)
-        # Gateways are not told a URL's credentials, so they get their files from hosts.
-        supplies = has_credentials(self.choices.share.private_url) and not inventory.copy
-        if supplies and not (self._refused[1] or set(inventory.needed(())).isdisjoint(missing)):
-            return "its folder lacks files that gateways need"
         return self._refused[1]
 
     def _note_work(self) -> None:
@@ -203,10 +206,7 @@ class Fetch:
     async def _get(self, search: Search) -> bool:
         arrival = self._arrivals[search.piece]
         if place := await asyncio.to_thread(self._depot.find, search.piece.digest):
-            chunks = read_range(place.path, place.piece.offset, place.piece.size)
-            while data := await asyncio.to_thread(next, chunks, b""):
-                await self._add(arrival, data)
-                self._note_work()
+            await self._copy(place, arrival)
         while not arrival.is_right:
             arrival.restart()
             began = clock.now()
@@ -225,6 +225,18 @@ class Fetch:
             if miss is Miss.WRONG:
                 log.warning("got %s elsewhere: %s", self._inventory.described(search.piece), cause)
         return True
+
+    async def _copy(self, place: Place, arrival: Arrival) -> None:
+        def read() -> bytes:
+            with suppress(OSError):  # The file has gone meanwhile, and suppliers are asked.
+                return next(chunks, b"")
+            return b""
+
+        chunks = read_range(place.path, place.piece.offset, place.piece.size)
+        arrival.restart()
+        while data := await asyncio.to_thread(read):
+            await self._add(arrival, data)
+            self._note_work()
 
     async def _add(self, arrival: Arrival, data: bytes) -> None:
         await arrival.add(lambda: data)

@@ -76,8 +76,9 @@ class Stock:
 
     @property
     def orders(self) -> dict[int, int]:
-        """The generation of each order that is still open."""
-        lacking = (n for n, share in self._shares.items() if not self._has(share, share.layers))
+        """The generation of each open order. One stays open until the node has its own copy."""
+        lacking = [n for n, share in self._shares.items() if not self._has(share, share.layers)]
+        lacking += (number for number, (_, report) in self._whole.items() if not report.fetched)
         return {self._reports[number].order: number for number in lacking}
 
     def heard(self, report: Report) -> None:

@@ -120,8 +120,6 @@ async def load_or_resume(
     if given is None or (live and _stays(live, memory, *given)):
         if live:
             say(f"resuming generation {live.generation} from the journal")
-        if live and _has_moved(live):
-            say(f"its weights have gone from {live.plan.model}: put them back, or `ringserve load`")
         return
     last = (await client.ask(GetLoad("read", given[0].model), Fetched)).load
     before = (last.pin.inventory or None) if last else None

@@ -1,0 +1,66 @@
+"""Nodes keep what the live and the previous weights need, whatever happens to the folder."""
+
+import shutil
+from dataclasses import replace
+
+import pytest
+
+from ringserve.backends.folder import WEIGHTS
+from ringserve.backends.stand_in import write_model
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from tests.backends.models import tiny_model
+from tests.faults.scenario import BRISK, completion, http_status
+
+EAST = ring("east", "h1 h2", 12, standby="h3")
+
+
+def overwrite(folder):
+    with (folder / WEIGHTS).open("r+b") as file:  # In place, as a link to it would show too.
+        file.write(bytes((folder / WEIGHTS).stat().st_size))
+
+
+@pytest.mark.parametrize("lose", [shutil.rmtree, overwrite])
+def test_a_trainer_may_delete_or_overwrite_its_checkpoints(cluster, start, tmp_path, lose):
+    def step(seed):
+        write_model(folder := tmp_path / f"step-{seed}", 12, seed)
+        return replace(cluster.plan(EAST, model=folder, stand_in=BRISK), model=cluster.model(seed))
+
+    run = start(step(1))
+    wait_for(lambda: not cluster.problems(), "the standby to be ready")
+    lose(tmp_path / "step-1")
+    cluster.load(step(2))
+    wait_for(lambda: not cluster.problems(), "the standby to be ready again")
+    lose(tmp_path / "step-2")
+    cluster.kill("h2")
+    wait_for(lambda: "h3" in {stage.host for stage in cluster.stages()}, "the takeover")
+    run.answers(generation=2)
+    assert run.ask(completion()).outcome == "complete"
+    run.judge()
+    assert cluster.json("rollback")["generation"] == 3
+
+
+def test_a_gateway_restarts_after_its_tokenizer_was_deleted(cluster, tmp_path):
+    def is_healthy():
+        return http_status(f"{cluster.gateways[0]}/health") == 200
+
+    cluster.up(cluster.plan(ring("east", "h1", 3), model=tiny_model(tmp_path / "step-1")))
+    shutil.rmtree(tmp_path / "step-1")
+    cluster.kill("h1")  # So that no peer has the files either.
+    cluster.restart("gw1")
+    cluster.restart("h1")
+    wait_for(is_healthy, "the gateway to serve again")
+
+
+def test_load_and_status_name_a_node_that_cannot_keep_a_copy(cluster):
+    cluster.up(cluster.plan(EAST, stand_in=BRISK))
+    shutil.rmtree(depot := cluster.node("h2").state_dir / "weights")
+    depot.write_text("not a folder")
+    warning = "host h2 has no copy of its own of generation 2"
+    [note] = cluster.json("load", cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK))[
+        "notes"
+    ]
+    assert warning in note and warning in cluster.run("status").stdout
+    depot.unlink()
+    wait_for(lambda: not cluster.problems(), "h2 to make its copy")
+    assert list(depot.rglob(WEIGHTS))
