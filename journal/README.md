@@ -31,6 +31,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [One owner for device memory, and reloads that borrow](decisions/device-memory.md) | 2027-01-08 | `host` | Stands |
 | [Moving conversations when there is room](decisions/moving-conversations.md) | 2027-01-08 | `gateway` | Stands |
 | [Weights travel by digest](decisions/weights-by-digest.md) | 2027-01-08 | `weights` | Stands |
+| [The manifest is the release, and nodes keep their own copies](decisions/the-manifest-is-the-release.md) | 2027-01-10 | `weights` | Stands |
 | [Staging before a reload](decisions/staging-before-a-reload.md) | 2027-01-08 | `host` | Stands |
 | [Refusing early, and sharing a ring among tenants](decisions/overload.md) | 2027-01-06 | `head` | In part: [admission](decisions/admission.md) replaced its shedding and resting |
 | [One rule for admission](decisions/admission.md) | 2027-01-07 | `head` | In part: [The next entry](decisions/one-admission-rule.md) replaced its order and its preemption |
