@@ -26,4 +26,4 @@ def test_a_new_template_loads_though_the_host_keeps_an_older_folder(cluster, tmp
     with Web(tmp_path) as web:
         plan = replace(cluster.plan(one, model=f"{web.url}/v2{query}"), model=model)
         assert cluster.load(plan).generation == 2
-    assert any(tmp_path.glob("h1/ringserve-weights/**/chat_template.jinja")) == bool(query)
+    assert any(tmp_path.glob("h1/ringserve-weights/**/chat_template.jinja"))

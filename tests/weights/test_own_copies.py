@@ -10,7 +10,7 @@ from ringserve.backends.stand_in import write_model
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from tests.backends.models import tiny_model
-from tests.faults.scenario import BRISK, completion, http_status
+from tests.faults.scenario import BRISK, KEYLESS, http_status
 
 EAST = ring("east", "h1 h2", 12, standby="h3")
 
@@ -27,6 +27,7 @@ def test_a_trainer_may_delete_or_overwrite_its_checkpoints(cluster, start, tmp_p
         return replace(cluster.plan(EAST, model=folder, stand_in=BRISK), model=cluster.model(seed))
 
     run = start(step(1))
+    run.load_up(4, KEYLESS)
     wait_for(lambda: not cluster.problems(), "the standby to be ready")
     lose(tmp_path / "step-1")
     cluster.load(step(2))
@@ -35,7 +36,6 @@ def test_a_trainer_may_delete_or_overwrite_its_checkpoints(cluster, start, tmp_p
     cluster.kill("h2")
     wait_for(lambda: "h3" in {stage.host for stage in cluster.stages()}, "the takeover")
     run.answers(generation=2)
-    assert run.ask(completion()).outcome == "complete"
     run.judge()
     assert cluster.json("rollback")["generation"] == 3
 

@@ -316,7 +316,7 @@ def test_a_half_upload_over_a_loaded_folder_is_refused_until_a_manifest_says_so(
     publish(folder)
     cluster.up(written)
     (folder / MANIFEST).unlink()
-    (folder / "chat_template.jinja").write_text("{{ messages[0].content }}")
+    (folder / "chat_template.jinja").write_text("{{ messages }}")
     assert "'s: chat_template.jinja\n" in cluster.run("load", written).stderr
 
 

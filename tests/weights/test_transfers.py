@@ -42,7 +42,8 @@ async def test_a_chain_costs_the_source_one_copy_of_its_layers(tmp_path, web):
 async def test_only_what_a_host_lacks_is_sent(tmp_path, web):
     own = shutil.copytree(web.folder / "v7", tmp_path / "a" / "v7")
     async with some_hosts(tmp_path) as hosts:
-        assert await hosts.fetch("a", web.model, web.pin, range(4)) == own
+        copy = await hosts.fetch("a", web.model, web.pin, range(4))
+        assert copy != own and not lacks(copy, web.pin, range(4)) and web.sent == 0
         assert web.sent == 0 and os.listdir(own.parent) == ["v7"]
         flip(own, web.pin, "padding.0")
         damaged = (own / "model.safetensors").read_bytes()
