@@ -12,6 +12,7 @@ from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from tests.cli.clients import answered_by
 from tests.faults.scenario import completion, in_background
+from tests.weights.sources import copies
 
 EAST = ring("east", "h1 h2", 12)
 
@@ -91,7 +92,8 @@ def test_a_swap_that_fails_after_the_old_ring_has_stopped_loads_it_again(cluster
     with httpx.stream("POST", url, json=completion(answer=5000), timeout=HANG_S, trust_env=False):
         loading = in_background(failure, cluster, "load", new)
         wait_for(lambda: "draining" in cluster.run("history").stdout, "the weights to be verified")
-        shutil.rmtree(new.model)
+        for weights in copies(cluster, new.model):
+            weights.unlink()
         cluster.kill("h2", whole_host=True)  # With the weights that it had read ahead.
         cluster.restart("h2")
     status, said = loading.result()

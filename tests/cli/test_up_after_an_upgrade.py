@@ -42,7 +42,7 @@ def as_of(version, pin):
 
 def resumes(given, first, newest, dropped=False):
     """`up` loaded the pin `first` as generation 1, and `newest` has replaced it."""
-    loads = {1: None if dropped else first, "newest": newest}
+    loads = {1: None if dropped else first, "newest": newest, "read": None}
 
     async def ask(request, _):
         if isinstance(request, op.GetStatus):

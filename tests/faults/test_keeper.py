@@ -27,6 +27,7 @@ from tests.faults.scenario import (
     memory_files,
     slow_to_start,
 )
+from tests.weights.sources import copies
 
 LONG = 400
 """Tokens of a prompt whose replay would stand out from a rewind."""
@@ -62,9 +63,10 @@ def run(cluster, start, request):
 
 @pytest.fixture
 def no_disk(cluster, run):
-    weights = cluster.model() / "model.safetensors"
-    hidden = weights.rename(weights.with_suffix(".hidden"))
-    return lambda: hidden.rename(weights)
+    hidden = {
+        each: each.rename(each.with_suffix(".hidden")) for each in copies(cluster, cluster.model())
+    }
+    return lambda: [away.replace(place) for place, away in hidden.items()]
 
 
 def test_any_killed_stage_comes_back_on_a_parked_process_with_its_cache(cluster, run, no_disk):

@@ -22,7 +22,7 @@ from tests.faults.scenario import (
     in_background,
     never_whole,
 )
-from tests.weights.sources import error_of_load, rot
+from tests.weights.sources import copies, error_of_load, rot
 
 RETIRED = ("generation_retired",)
 NOTHING_LOADED = (*RETIRED, "no_ring", "model_not_found")
@@ -207,7 +207,8 @@ def test_a_swap_has_read_all_its_weights_before_the_old_ring_drains(cluster, sta
     plan = replace(cluster.plan(EAST, model=folder, **tables), model=cluster.model(2))
     loading = in_background(cluster.load, plan)
     wait_for(lambda: run.state(1) == "draining", "the drain")
-    (folder / "model.safetensors").unlink()
+    for weights in copies(cluster, folder):
+        weights.unlink()
     assert loading.result().complete
     assert (long_answer.result().outcome, long_answer.result().generation) == ("complete", 1)
     assert run.ask(completion()).generation == 2

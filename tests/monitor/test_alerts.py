@@ -26,6 +26,7 @@ from tests.loader.small_disks import ON_A_SMALL_DISK, kept_full
 from tests.monitor.conftest import CHROMIUM
 from tests.monitor.prometheus import PROMETHEUS, RULES, SYMPTOMS, Prometheus
 from tests.monitor.statuses import fleet
+from tests.weights.sources import copies
 
 RINGS = ring("east", "h1 h1 h2", 12), ring("west", "h3 h4", 12)
 DELAY = {"batch_ms": 2}
@@ -90,9 +91,9 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     finally:
         traffic.close()
 
-    weights = cluster.model(seed=1) / "model.safetensors"
-    shutil.copy(cluster.model(seed=2) / weights.name, weights.with_suffix(".new"))
-    weights.with_suffix(".new").replace(weights)
+    for weights in copies(cluster, cluster.model(seed=1)):
+        shutil.copy(cluster.model(seed=2) / weights.name, weights.with_suffix(".new"))
+        weights.with_suffix(".new").replace(weights)
     cluster.kill("h2", whole_host=True)  # Its keeper too, so that the weights are read again.
     cluster.restart("h2")
     prometheus.fires("StageFailed", "Stage 2 of east fails on h2")

@@ -17,6 +17,9 @@ from urllib.parse import unquote, urlsplit
 
 import pytest
 
+from ringserve.backends.folder import WEIGHTS
+from ringserve.backends.pieces import take_inventory
+from ringserve.backends.registry import backend_for
 from ringserve.cli.changes import new_save
 from ringserve.cli.client import Client, RefusedError
 from ringserve.proof.local import wait_for
@@ -32,6 +35,13 @@ def streamed(url, name, offset, size):
         return b"".join([data async for data in Source(url).stream(name, offset, size, 1000)])
 
     return asyncio.run(read())
+
+
+def copies(cluster, model):
+    """The stand-in's file of weights in this folder, and each node's own copy of it."""
+    backend = backend_for(model)
+    digest = take_inventory(backend, model, backend.pin(model, {})).digest()
+    return [model / WEIGHTS, *cluster.root.rglob(f"{digest}/files/{WEIGHTS}")]
 
 
 def rot(path, end=None):

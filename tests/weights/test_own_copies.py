@@ -36,6 +36,7 @@ def test_a_trainer_may_delete_or_overwrite_its_checkpoints(cluster, start, tmp_p
     cluster.kill("h2")
     wait_for(lambda: "h3" in {stage.host for stage in cluster.stages()}, "the takeover")
     run.answers(generation=2)
+    cluster.restart("h2")
     run.judge()
     assert cluster.json("rollback")["generation"] == 3
 
