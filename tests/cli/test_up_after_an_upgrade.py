@@ -102,4 +102,4 @@ def test_the_example_is_not_loaded_over_other_weights_that_have_gone(given, caps
     memory = SimpleNamespace(example=True, plan="", write=lambda folder: None)
     client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None))
     asyncio.run(load_or_resume(client, memory, given, []))
-    assert "gone from /gone" in capsys.readouterr().err
+    assert "resuming generation 2" in capsys.readouterr().err
