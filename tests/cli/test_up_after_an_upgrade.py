@@ -42,7 +42,7 @@ def as_of(version, pin):
 
 def resumes(given, first, newest, dropped=False):
     """`up` loaded the pin `first` as generation 1, and `newest` has replaced it."""
-    loads = {1: None if dropped else first, "newest": newest}
+    loads = {1: None if dropped else first, "newest": newest, "read": None}
 
     async def ask(request, _):
         if isinstance(request, op.GetStatus):
@@ -102,4 +102,4 @@ def test_the_example_is_not_loaded_over_other_weights_that_have_gone(given, caps
     memory = SimpleNamespace(example=True, plan="", write=lambda folder: None)
     client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None))
     asyncio.run(load_or_resume(client, memory, given, []))
-    assert "gone from /gone" in capsys.readouterr().err
+    assert "resuming generation 2" in capsys.readouterr().err

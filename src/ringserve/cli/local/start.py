@@ -40,6 +40,7 @@ from ringserve.protocol.plan.diff import same_model
 from ringserve.protocol.plan.schema import Limits, Plan
 from ringserve.protocol.plan.url import is_url
 from ringserve.system.errors import RingserveError
+from ringserve.weights.pinning import refuse_half_replaced
 
 POLL_S = 0.1
 EXPLAIN_S = 15.0
@@ -119,9 +120,10 @@ async def load_or_resume(
     if given is None or (live and _stays(live, memory, *given)):
         if live:
             say(f"resuming generation {live.generation} from the journal")
-        if live and _has_moved(live):
-            say(f"its weights have gone from {live.plan.model}: put them back, or `ringserve load`")
         return
+    last = (await client.ask(GetLoad("read", given[0].model), Fetched)).load
+    before = (last.pin.inventory or None) if last else None
+    refuse_half_replaced(given[0].model, given[1], lambda _: before)
     memory.plan = ""  # If this load is interrupted, the last plan is no longer the one to resume.
     memory.write(client.cluster.folder)
     save = new_save(client, *given, {"by": whoami(), "reason": REASON})
