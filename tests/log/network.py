@@ -4,6 +4,8 @@ import asyncio
 import shutil
 from contextlib import AsyncExitStack, asynccontextmanager
 
+import uvloop
+
 from ringserve.log.holder import Holder
 from ringserve.log.holders import LOADER
 from ringserve.log.store import create
@@ -106,7 +108,7 @@ def scene(test):
     """Run an async test of `net`, and end the nodes that it leaves."""
 
     def run(tmp_path):
-        asyncio.run(play(test, Network(tmp_path)))
+        uvloop.run(play(test, Network(tmp_path)))
 
     run.__name__ = test.__name__
     return run

@@ -227,8 +227,9 @@ class World:
     def crash(self):
         may_split = self.faults == "split" and self.holders != {LOADER}
         stays = self.loaders[-1:] if may_split and self.chance.random() < 0.5 else []
-        self.disk = MemoryDisk(self.disk_after_a_fault())
-        self.disk.history = self.disk_history
+        if (state := self.disk_after_a_fault()) is not self.disk.state or stays:
+            self.disk = MemoryDisk(state)
+            self.disk.history = self.disk_history
         self.loaders = [*stays, Loader(self, self.disk)]
 
     def disk_after_a_fault(self):
@@ -246,7 +247,9 @@ class World:
     def probe(self):
         """Try a start on copies of the disks, with a few nodes in reach. It changes nothing."""
         loader = Loader(self, MemoryDisk(self.disk_after_a_fault()))
-        heard = self.chance.sample(list(self.nodes), min(len(self.nodes), self.chance.randint(1, 3)))
+        heard = self.chance.sample(
+            list(self.nodes), min(len(self.nodes), self.chance.randint(1, 3))
+        )
         copies = {name: MemoryDisk(self.nodes[name].state) for name in heard}
         copies[LOADER] = loader.disk
         for name in heard:

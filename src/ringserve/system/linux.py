@@ -24,7 +24,6 @@ _SYS_PIDFD_OPEN = 434
 _SYS_SCHED_SETATTR = {"x86_64": 314, "ppc64le": 355, "s390x": 345}.get(os.uname().machine, 274)
 _SHORT_SLICE_NS = 300_000
 _MFD_CLOEXEC = 1
-_FALLOC_FL_KEEP_SIZE = 1
 _IN_MODIFY = 2
 _IN_CLOSE_WRITE = 8
 _IN_EVENT = struct.Struct("iIII")
@@ -138,11 +137,6 @@ class Writers:
 
 def memory_file(name: str) -> int:
     return _checked(_libc.memfd_create(name.encode(), _MFD_CLOEXEC))
-
-
-def reserve_beyond_end(descriptor: int, size: int) -> None:
-    """Give a file blocks for that many bytes, and leave its length as it is."""
-    _checked(_libc.fallocate(descriptor, _FALLOC_FL_KEEP_SIZE, *map(ctypes.c_long, (0, size))))
 
 
 def advise(view: memoryview, advice: int) -> None:

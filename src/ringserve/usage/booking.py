@@ -363,10 +363,9 @@ class Booking:
             dates = float(request.first), latest and float(latest)
             (grown if keeps_dates else filed).append((*key, encode(request), *dates))
         into = "usage_requests (request, generation, details, began, latest)"
-        types = "bytea int8 bytea float8 float8"
         grow = "(request, generation) DO UPDATE SET details = excluded.details"
-        db.insert(into, types, grown, grow)
-        db.insert(into, types, filed, f"{grow}, began = excluded.began, latest = excluded.latest")
+        db.insert(into, grown, grow)
+        db.insert(into, filed, f"{grow}, began = excluded.began, latest = excluded.latest")
         self._requests += sum(row[:2] not in stored for row in filed)
 
     def _write_totals(self) -> None:
@@ -378,7 +377,6 @@ class Booking:
         ]
         self._db.insert(
             "usage_totals AS t",
-            "int8 int8 int8 text int8 text int8 int8",
             [(*change, stamp(*change)) for change in changes],
             "(hour, generation, tenant, ring, layer, measure) "
             "DO UPDATE SET amount = t.amount + excluded.amount, "

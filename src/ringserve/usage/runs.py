@@ -153,4 +153,4 @@ def write_accounts(db: Database, accounts: Iterable[Account]) -> None:
         (each.run.number, int(each.is_settled), msgspec.msgpack.encode(each)) for each in accounts
     ]
     update = "(run) DO UPDATE SET settled = excluded.settled, state = excluded.state"
-    db.insert("usage_accounts", "int8 int8 bytea", rows, update)
+    db.insert("usage_accounts", rows, update)

@@ -57,7 +57,7 @@ def set_aside(db: Database, expiring: dict[Key, float]) -> set[Key]:
             if any(since <= end and born <= bound for since, bound in spans):
                 kept.append((request, generation, details, float(end)))
     # Only a resend that outlived its details can be here twice, and it has added to no bill.
-    db.insert("usage_spared", "bytea int8 bytea float8", kept, "DO NOTHING")
+    db.insert("usage_spared", kept, "DO NOTHING")
     return {row[:2] for row in kept}
 
 
