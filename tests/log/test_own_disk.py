@@ -99,6 +99,18 @@ def test_a_backup_is_one_file_that_a_loader_starts_from(tmp_path):
     asyncio.run(main())
 
 
+def test_no_backup_is_made_of_a_damaged_record(tmp_path):
+    async def main():
+        async with one_disk(tmp_path / "live") as (store, writer):
+            await writer.append("keys", b"east-1")
+            with closing(sqlite3.connect(tmp_path / "live/log.sqlite")) as database, database:
+                database.execute("UPDATE log_rows SET body = x'00' WHERE stream = 'keys'")
+            with pytest.raises(StoreError, match="damaged"):
+                await store.reader.back_up(tmp_path)
+
+    asyncio.run(main())
+
+
 # These run in a process of their own, whose folder is a disk of 48 MiB.
 
 

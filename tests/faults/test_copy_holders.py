@@ -1,0 +1,70 @@
+"""The default store on real processes, when the loader's disk or the holders' are lost."""
+
+import pytest
+
+from ringserve.proof.local import wait_for
+from ringserve.proof.plans import ring
+from tests.faults.scenario import BRISK, KEYLESS, completion
+
+WITH_SPARE = ring("east", "h1 h1 h2 h3", 12, "h7")
+
+
+def reload(cluster, seed):
+    plan = cluster.plan(WITH_SPARE, model=cluster.model(seed), stand_in=BRISK)
+    return cluster.load(plan).generation
+
+
+def holders(cluster):
+    """Their names, once three nodes are."""
+
+    def settled():
+        named = cluster.json("status")["holders"]
+        return len(named) == 3 and "the loader" not in named and named
+
+    return [holder.split()[1] for holder in wait_for(settled, "three holders")]
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_loader_catches_up_beside_a_dead_holder_and_loses_no_load_key_or_bill(
+    cluster, start, disk
+):
+    run = start(cluster.plan(WITH_SPARE, stand_in=BRISK))
+    holders(cluster)
+    old = cluster.copy_disk("loader")
+    body = completion()
+    assert run.ask(body, key="once").outcome == "complete"
+    assert reload(cluster, 2) == 2
+    billed = wait_for(lambda: (found := cluster.json("usage", 1))["complete"] and found, "a bill")
+    run.load_up(9, KEYLESS)
+    dead = next(name for name in holders(cluster) if name.startswith("h"))
+    cluster.wipe("loader", old if disk == "old" else None)
+    cluster.kill(dead, whole_host=True)
+    cluster.restart("loader")
+    wait_for(lambda: run.stages(2, "h7"), "the standby to take over")
+    assert "halted" not in cluster.problems()
+    assert run.ask(body, key="once").status == 410
+    cluster.restart(dead)
+    assert reload(cluster, 3) == 3
+    assert cluster.json("usage", 1)["generations"] == billed["generations"]
+    run.judge(may_fail=["ring_unavailable"])
+
+
+def test_with_most_holders_destroyed_unload_works_and_forget_lets_the_loader_start(cluster, start):
+    run = start(cluster.plan(WITH_SPARE, stand_in=BRISK))
+    assert reload(cluster, 2) == 2
+    destroyed = [name for name in holders(cluster) if name.startswith("h")][:2]
+    cluster.kill("loader")
+    for name in destroyed:
+        cluster.wipe(name)
+    cluster.restart("loader")
+    wait_for(lambda: "awaiting_copies" in cluster.problems(), "the loader to wait")
+    assert not cluster.unload(2).error
+    wait_for(lambda: not run.stages(2), "generation 2 to stop")
+    for name in destroyed:
+        cluster.run("forget", name)
+    wait_for(lambda: "awaiting_copies" not in cluster.problems(), "the loader to start")
+    for name in destroyed:
+        cluster.restart(name)
+    assert reload(cluster, 3) > 2
+    assert run.ask(completion()).outcome == "complete"
+    run.judge()
