@@ -1,4 +1,4 @@
-"""A worker for a store's calls, which gives up on a store that does not answer."""
+"""Workers for a store's calls, which give up on a store that does not answer."""
 
 import asyncio
 from collections.abc import Callable
@@ -13,6 +13,24 @@ LONGEST_S = 960.0
 WATCH_S = 0.25
 
 T = TypeVar("T")
+
+
+class Worker(worker.Worker):
+    """Use a new one after a `StoreError`. `abort` frees the thread of a call that is given up."""
+
+    def __init__(
+        self, finish: Callable[[], None], abort: Callable[[], None] = lambda: None
+    ) -> None:
+        super().__init__(finish)
+        self._abort = abort
+
+    async def call(self, job: Callable[[], T], within_s: float | None = GIVE_UP_S) -> T:
+        try:
+            async with asyncio.timeout(within_s):
+                return await super().call(job)
+        except TimeoutError:
+            self._abort()
+            raise StoreError(f"the store has not answered for {within_s:g} s") from None
 
 
 class SharedWorker(worker.Worker):
