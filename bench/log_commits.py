@@ -40,7 +40,7 @@ async def measure(writer, clients):
     await asyncio.gather(*(client(time.monotonic() + RUN_S) for _ in range(clients)))
     cuts = statistics.quantiles(waits, n=100)
     rate = len(waits) / 2 / RUN_S
-    print(f"{clients:4} clients: {rate:6.0f} requests/s, p50 {cuts[49]:.1f} ms, p99 {cuts[98]:.1f} ms")
+    print(f"{clients} clients: {rate:.0f} requests/s, p50 {cuts[49]:.1f}, p99 {cuts[98]:.1f} ms")
 
 
 async def lead(folder, listener):

@@ -2,8 +2,10 @@
 
 import pytest
 
+from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
+from ringserve.proof.watch import usage
 from tests.faults.scenario import BRISK, KEYLESS, completion
 
 WITH_SPARE = ring("east", "h1 h1 h2 h3", 12, "h7")
@@ -34,7 +36,9 @@ def test_a_loader_catches_up_beside_a_dead_holder_and_loses_no_load_key_or_bill(
     body = completion()
     assert run.ask(body, key="once").outcome == "complete"
     assert reload(cluster, 2) == 2
-    billed = wait_for(lambda: (found := cluster.json("usage", 1))["complete"] and found, "a bill")
+    billed = rows_by_layer(
+        wait_for(lambda: (found := usage(cluster)).complete and found, "a bill"), 1
+    )
     run.load_up(9, KEYLESS)
     dead = next(name for name in holders(cluster) if name.startswith("h"))
     cluster.wipe("loader", old if disk == "old" else None)
@@ -45,7 +49,7 @@ def test_a_loader_catches_up_beside_a_dead_holder_and_loses_no_load_key_or_bill(
     assert run.ask(body, key="once").status == 410
     cluster.restart(dead)
     assert reload(cluster, 3) == 3
-    assert cluster.json("usage", 1)["generations"] == billed["generations"]
+    assert rows_by_layer(usage(cluster), 1) == billed
     run.judge(may_fail=["ring_unavailable"])
 
 
@@ -61,7 +65,7 @@ def test_with_most_holders_destroyed_unload_works_and_forget_lets_the_loader_sta
     assert not cluster.unload(2).error
     wait_for(lambda: not run.stages(2), "generation 2 to stop")
     for name in destroyed:
-        cluster.run("forget", name)
+        cluster.run("forget", "agent", name)
     wait_for(lambda: "awaiting_copies" not in cluster.problems(), "the loader to start")
     for name in destroyed:
         cluster.restart(name)

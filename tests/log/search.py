@@ -27,7 +27,7 @@ FAULTS = {
     "both": "the loader's disk fails as above, and one node's is emptied or destroyed",
     "nodes": "any nodes' disks are emptied, go back, or are destroyed and forgotten",
 }
-STEPS = 700
+STEPS = 1200
 
 
 class BrokenError(Exception):
@@ -137,11 +137,11 @@ class World:
             self.tick: 14,
             self.append: chance.choice([2, 8]),
             self.prove: 1,
-            self.link: 14,
+            self.link: chance.choice([3, 14]),
             self.cut: chance.choice([0.3, 1]),
-            self.toggle: chance.choice([0.5, 2]),
+            self.toggle: chance.choice([0.5, 2, 4]),
             self.stall: chance.choice([0, 1, 2]),
-            self.crash: chance.choice([0.5, 1, 3]),
+            self.crash: chance.choice([0, 0.3, 1, 3]),
             self.rival: chance.choice([0, 0, 0.5]),
             self.hurt_node: 0.7 if self.faults == "nodes" else 3,
             self.probe: 12,
@@ -156,7 +156,9 @@ class World:
 
     def run(self):
         actions, weights = list(self.weights), list(self.weights.values())
-        for action in self.chance.choices(actions, weights, k=self.chance.randrange(200, STEPS)):
+        for action in self.chance.choices(
+            actions, weights, k=self.chance.randrange(STEPS // 4, STEPS)
+        ):
             action()
         self.must_go_on()
 
@@ -183,7 +185,7 @@ class World:
             loader.advance(peer, said)
 
     def tick(self):
-        self.now += self.chance.choice([0.02, 0.05, 0.3])
+        self.now += self.chance.choice([0.02, 0.1, 0.6])
         self.chance.choice(self.loaders).advance(reviews=True)
 
     def append(self):

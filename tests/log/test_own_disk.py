@@ -57,7 +57,7 @@ def test_no_commit_succeeds_in_a_deleted_file_and_the_holders_restore_it(tmp_pat
 def test_a_changed_or_missing_record_is_never_read_past(tmp_path, damage):
     async def main():
         async with one_disk(tmp_path) as (store, writer):
-            for payload in b"east-1", b"east-2":
+            for payload in b"east-1", b"east-2", b"the copy now calls those confirmed":
                 await writer.append("journal", payload)
             with closing(sqlite3.connect(tmp_path / "log.sqlite")) as database, database:
                 database.execute(damage)
@@ -103,6 +103,7 @@ def test_no_backup_is_made_of_a_damaged_record(tmp_path):
     async def main():
         async with one_disk(tmp_path / "live") as (store, writer):
             await writer.append("keys", b"east-1")
+            await writer.append("journal", b"the copy now calls that confirmed")
             with closing(sqlite3.connect(tmp_path / "live/log.sqlite")) as database, database:
                 database.execute("UPDATE log_rows SET body = x'00' WHERE stream = 'keys'")
             with pytest.raises(StoreError, match="damaged"):

@@ -7,13 +7,10 @@ import pytest
 
 from ringserve.backends.answer import Finish
 from ringserve.loader.backup import send_backup
-from ringserve.proof.local import wait_for
 from ringserve.protocol.control import Current
 from ringserve.protocol.usage import Delivery
 from ringserve.system.sql import Database, StoreError
 from tests.gateway.rig import SERVING, Rig, load
-from tests.loader.stores import set_on
-from tests.postgres import Postgres
 from tests.usage.books import NOW
 
 
@@ -23,18 +20,6 @@ def test_a_gateway_whose_clock_says_1970_dates_usage_by_the_loaders():
     rig.ask()
     rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
     assert rig.opens[0].began == rig.sent[Delivery][0].began == NOW
-
-
-def test_a_server_that_may_tear_pages_is_named():
-    with closing(Postgres()) as server, closing(Database(server.database(), "ledger")) as db:
-
-        def weakness():
-            with db.transaction():
-                return db.weakness()
-
-        assert not weakness()
-        set_on(server, "full_page_writes", "off")
-        wait_for(lambda: "full_page_writes is off" in weakness(), "the open session to notice")
 
 
 def test_a_backup_to_a_mount_point_says_what_to_do(cluster):

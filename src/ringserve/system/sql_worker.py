@@ -16,21 +16,14 @@ T = TypeVar("T")
 
 
 class Worker(worker.Worker):
-    """Use a new one after a `StoreError`. `abort` frees the thread of a call that is given up."""
+    """It gives up on a whole call, which then still runs to its end."""
 
-    def __init__(
-        self, finish: Callable[[], None], abort: Callable[[], None] = lambda: None
-    ) -> None:
-        super().__init__(finish)
-        self._abort = abort
-
-    async def call(self, job: Callable[[], T], within_s: float | None = GIVE_UP_S) -> T:
+    async def call(self, job: Callable[[], T]) -> T:
         try:
-            async with asyncio.timeout(within_s):
+            async with asyncio.timeout(GIVE_UP_S):
                 return await super().call(job)
         except TimeoutError:
-            self._abort()
-            raise StoreError(f"the store has not answered for {within_s:g} s") from None
+            raise StoreError(f"the store has not answered for {GIVE_UP_S:g} s") from None
 
 
 class SharedWorker(worker.Worker):
