@@ -216,7 +216,9 @@ def test_a_report_may_lack_rows_only_if_it_says_so_and_no_disk_in_reach_has_them
     wipes = {host: Fault(15, 16, "wipe", "agent", host) for host in ("h1", "h2")}
     assert rules(lacking | {"one": wipes["h2"]}) == {(5, "rows missing")}
     assert rules(lacking | wipes) == set()
-    assert rules(lacking | {"ledger": Fault(20, 21, "old-disk", "loader", "loader")}) == set()
+    assert rules(lacking | {"ledger": Fault(20, 21, "lost-log", "loader", "loader")}) == set()
+    old_disk = Fault(20, 21, "old-disk", "loader", "loader")
+    assert rules(lacking | {"ledger": old_disk}) == {(5, "rows missing")}
     assert rules(lacking | {"silent": Fault(51.5, 53, "pause", "agent", "h2")}) == set()
     assert rules(honest | wipes | {"usage": report(52, new=(8, 0))}) == {(5, "rows missing")}
 
@@ -229,21 +231,19 @@ def test_a_load_that_never_told_its_number_explains_only_one_set_of_weights(mode
     assert rules(events) == {(1, "wrong answer")}
 
 
-def test_a_key_may_be_forgotten_with_the_stores_disk_but_an_id_may_not(honest, models):
+def test_a_key_may_be_forgotten_with_every_copy_of_the_log_but_an_id_may_not(honest, models):
     honest = {name: event for name, event in honest.items() if "usage" not in name}
     by_key = {"resend": answer(models, 16, 2, "c9", key="k")}
     by_id = {"again": answer(models, 16, 2, "c9", key="c2")}
-    lost = {"lost": Fault(15, 15.5, "old-disk", "loader", "loader")}
-    killed = {"killed": Fault(15, 15.5, "kill", "loader", "loader")}
-    away = {"away": Fault(15, 17, "pause", "gateway", "g")}
-    kept = {"kept": Fault(15, 15.5, "old-disk", "loader", "loader", copied_at=14.9)}
+    lost = {"lost": Fault(15, 15, "lost-keys", "store", "store")}
+    kept = {"kept": Fault(15, 15, "lost-keys", "store", "store", copied_at=14.9)}
     wiped = {"wiped": Fault(15, 15.5, "wipe", "gateway", "g")}
-    assert rules(honest | by_key | lost | wiped) == set()
-    for excuse in lost, wiped, lost | away, kept | wiped:
-        assert rules(honest | by_key | excuse) == {(4, "two answers")}
-    assert rules(honest | by_key | killed) == rules(honest | by_id | lost) == {(4, "two answers")}
-    other = {"other": Fault(15, 15.5, "wipe", "gateway", "g2")}
-    assert rules(honest | by_key | lost | other) == {(4, "two answers")}
+    assert rules(honest | by_key | lost) == set()
+    assert rules(honest | by_key | kept | wiped) == {(4, "two answers")}
+    assert rules(honest | by_id | lost) == {(4, "two answers")}
+    for kind in "kill", "old-disk", "wipe", "lost-log":
+        excuse = {"loader": Fault(15, 15.5, kind, "loader", "loader")}
+        assert rules(honest | by_key | excuse | wiped) == {(4, "two answers")}
 
 
 def test_an_amendment_changes_what_is_planned(honest, models):

@@ -269,6 +269,7 @@ class LocalCluster:
         """Destroy every copy of the log, and restart the loader on a backup or an empty disk."""
         [loader] = self.role("loader")
         self.wipe(loader)
+        loader.faults["lost-log"] = now()
         for node in self.role("agent") + self.role("gateway"):
             shutil.rmtree(node.state_dir / holder.NAME, ignore_errors=True)
         if backup:

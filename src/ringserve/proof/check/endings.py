@@ -1,6 +1,6 @@
 """Promise 4: every request ends, says truthfully how, and has at most one answer."""
 
-from ringserve.proof.check.facts import DISK_LOSSES, Facts
+from ringserve.proof.check.facts import Facts
 from ringserve.proof.check.verdict import Verdict
 from ringserve.proof.history import Exchange
 from ringserve.proof.oracle import choices_of
@@ -44,18 +44,11 @@ def check(facts: Facts, verdict: Verdict) -> None:
 
 
 def _key_lost(facts: Facts, first: Exchange, resend: Exchange) -> bool:
-    """The stated limit: the store lost the key, and so did the gateway that answered under it."""
-    losses = facts.store_losses + [each for each in facts.faults if each.kind == "lost-keys"]
-    in_store = (loss for loss in losses if loss.copied_at <= first.chunks[0].at)
-    in_log = (
-        fault
-        for fault in facts.faults
-        if (fault.role, fault.name) == ("gateway", first.gateway)
-        and fault.kind in (*DISK_LOSSES, "full-disk")
-    )
-    return all(
-        any(first.at <= loss.ended_at and loss.at <= resend.ended_at for loss in copy)
-        for copy in (in_store, in_log)
+    """The stated limit: every copy of the log lost the key, unnoticed or with that waived."""
+    return any(
+        loss.copied_at <= first.chunks[0].at and first.at <= loss.at <= resend.ended_at
+        for loss in facts.faults
+        if loss.kind == "lost-keys"
     )
 
 

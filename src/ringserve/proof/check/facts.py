@@ -47,11 +47,6 @@ class Facts:
         self.unloads = self.all(UnloadCommand)
         self.replaces = self.all(ReplaceCommand)
         self.faults = self.all(Fault)
-        self.store_losses = [
-            fault
-            for fault in self.faults
-            if fault.role in ("loader", "store") and fault.kind in ("wipe", "old-disk")
-        ]
         self.lists = self.all(Processes)
         self.settlements = self.all(Settled)
         self.first_load: dict[int, LoadCommand] = {}
@@ -186,8 +181,9 @@ class Facts:
         )
 
     def store_lost(self, start: float, end: float) -> bool:
-        """Whether the store's only disk was lost, or replaced by an old copy, within the span."""
-        return any(fault.at <= end and start <= fault.ended_at for fault in self.store_losses)
+        """Whether every copy of the log was lost within the span."""
+        losses = (fault for fault in self.faults if fault.kind == "lost-log")
+        return any(fault.at <= end and start <= fault.ended_at for fault in losses)
 
     def faults_during(self, start: float, end: float) -> list[Fault]:
         """The faults that were in force at some time in the span, or had only just been healed."""
