@@ -17,7 +17,6 @@ import numpy as np
 
 from ringserve.proof.bench.control import traffic as made_up
 from ringserve.proof.plans import ring
-from ringserve.proof.simulator.ledger_store import UsageStream
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import Entry, Part, Query, Report
 from ringserve.system.sql import Database
@@ -26,6 +25,7 @@ from ringserve.usage.history import History
 from ringserve.usage.ledger import Ledger
 from ringserve.usage.log import LENGTH, pack
 from ringserve.usage.search import Collected, Search
+from tests.usage.stream import UsageStream
 
 SECONDS, RINGS, GATEWAYS, START = int([*sys.argv[1:], 60][0]), 83, 32, 1_800_000_000.0
 TRAFFIC = made_up.Traffic(1900, START)

@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from msgspec.structs import replace
 
 from ringserve.migrate.ledger import payloads
-from ringserve.proof.simulator.ledger_store import InMemory, UsageStream
+from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import RESEND_S, Closed, Delivery, Entry, Query, Report, Run
 from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import LOST
@@ -16,6 +16,7 @@ from ringserve.usage.log import LENGTH, pack
 from ringserve.usage.search import Collected, Search
 from ringserve.usage.tables import transaction
 from tests.usage.model import RINGS, part, request_id, ring_id
+from tests.usage.stream import UsageStream
 
 NOW = 1_800_000_000.0  # On the hour.
 GATEWAYS = "g", "g2"

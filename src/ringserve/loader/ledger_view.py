@@ -5,11 +5,19 @@ from collections.abc import Callable
 
 from ringserve.loader import runs
 from ringserve.loader.core import Loader
+from ringserve.loader.state import State
 from ringserve.log.errors import StoreError
 from ringserve.log.records import Record
 from ringserve.log.writer import Writer
 from ringserve.usage.ledger import Journaled
 from ringserve.usage.view import Append, Appended, News, Word
+
+
+def journaled(state: State) -> Journaled:
+    recovered = state.recoveries[-1].at if state.recoveries else 0
+    named = [("agent", name) for each in state.recoveries[-1:] for name in each.agents]
+    named += (("gateway", name) for each in state.recoveries[-1:] for name in each.gateways)
+    return Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named))
 
 
 class Answers:
@@ -29,11 +37,7 @@ class Answers:
         if news.settled_runs:
             core.drop_runs(news.settled_runs)
         core.ledger_problem, core.usage_problems = news.problem, news.problems
-        recovered = state.recoveries[-1].at if state.recoveries else 0
-        named = [("agent", name) for each in state.recoveries[-1:] for name in each.agents]
-        named += (("gateway", name) for each in state.recoveries[-1:] for name in each.gateways)
-        journaled = Journaled(dict(state.runs), runs.generations(state), recovered, tuple(named))
-        told, self._told = self._told, journaled
+        told, self._told = self._told, journaled(state)
         return Word(
             core.sure,
             bool(state.halted),
@@ -41,7 +45,7 @@ class Answers:
             core.unix_time(0),
             self._writer.position.index,
             self._is_appending,
-            None if told == journaled else journaled,
+            None if told == self._told else self._told,
         )
 
     def append(self, record: Append, answer: Callable[[Appended], object]) -> None:

@@ -7,7 +7,7 @@ test can pick its seeds whatever the runs then draw.
 from dataclasses import dataclass, replace
 
 from ringserve.proof.mix import Mix
-from ringserve.proof.simulator.faults import LOST_JOURNAL
+from ringserve.proof.simulator.log_faults import LOST_LOG
 
 MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1, several=0.1)
 
@@ -22,7 +22,11 @@ class Aim:
 
 
 AIMS = {
-    "recoveries": Aim((LOST_JOURNAL, "load", "unload", "pause of a gateway"), 0.7),
+    "recoveries": Aim((LOST_LOG, "load", "unload", "pause of a gateway"), 0.7),
+    "old disks": Aim(
+        ("old disk of the loader", "empty disk of the loader", "load", "unload"), 1, 2
+    ),
+    "holders": Aim(("most holders away", "most holders destroyed", "old disk of the loader"), 8),
     "failed swaps": Aim(("ambush of a load",), 5),
     "elections": Aim(("pause of a loader", "load"), 0.7),
     "canaries": Aim(("canary",), 5),

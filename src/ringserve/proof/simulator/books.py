@@ -1,6 +1,6 @@
 """Real records, logs and scribes in a scratch folder, and the real ledger in memory.
 
-At random, the ledger's cache is emptied or put back, every copy of the log is lost, or a report is
+The ledger is kept in the log. At random, its cache is emptied or put back, or a report is
 asked for. One that calls itself complete must have exactly the rows that have run and the tokens
 that were sent. A period that was complete once must read the same ever after, unless the log was
 lost and its backup had not closed that period. Then it must list that loss.
@@ -19,15 +19,18 @@ from msgspec.structs import replace
 
 from ringserve.gateway.api.ids import parse_completion_id
 from ringserve.gateway.instructions import Passed, Text
-from ringserve.loader import runs
+from ringserve.loader import ledger_view
 from ringserve.loader.core import Loader as Core
+from ringserve.log.holders import LOADER
 from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.history import StageUsage, UsageReport
 from ringserve.proof.simulator.agent import Agent
 from ringserve.proof.simulator.gateway import Gateway
-from ringserve.proof.simulator.ledger_store import InMemory, UsageStream
-from ringserve.proof.simulator.loader import Loader, Store
+from ringserve.proof.simulator.ledger_store import InMemory
+from ringserve.proof.simulator.loader import Loader
+from ringserve.proof.simulator.lone import Task
 from ringserve.proof.simulator.site import Site
+from ringserve.proof.simulator.store import Store
 from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.handshake import Hello
@@ -36,7 +39,7 @@ from ringserve.rows import Table
 from ringserve.usage.booking import Arrival
 from ringserve.usage.gaps import LOST
 from ringserve.usage.history import History
-from ringserve.usage.ledger import Journaled, Ledger
+from ringserve.usage.ledger import Ledger
 from ringserve.usage.log import Disk
 from ringserve.usage.record import Label, Record, reopened
 from ringserve.usage.record_reader import new_record
@@ -47,10 +50,11 @@ from ringserve.usage.streams import Streams, path_of
 
 TICK_S = 0.5
 LOSS_CHANCE = 0.02
-"""At each tick, of the cache and likewise of the log. Half of the losses leave an old copy."""
+"""At each tick, of the cache. Half of the losses leave an old copy."""
 SAVE_CHANCE = 0.3
 ACCEPT_CHANCE = 0.1
 SEGMENT_BYTES = 4096
+Report = tuple[list[Line], list[Gap]]
 GROUPINGS: tuple[tuple[Grouping, ...], ...] = (("stage",), ("day", "tenant"), ("request",))
 
 
@@ -81,18 +85,18 @@ class Books:
     _runs: dict[Process, _Run] = field(default_factory=dict)
     _agents: dict[str, Agent] = field(default_factory=dict)
     _boots: dict[str, int] = field(default_factory=dict)
-    _final: dict[Query, tuple[list[Line], list[Gap]]] = field(default_factory=dict)
+    _final: dict[Query, tuple[int, Report]] = field(default_factory=dict)
+    """Each export, and the log's length once that was confirmed."""
+    _exports: dict[Query, Report] = field(default_factory=dict)
+    """Those that wait for the log."""
     _workers: set[int] = field(default_factory=set)
     """The runs that have had a client's work."""
     _now: float = EPOCH_S
     """On the leading loader's clock."""
     _copy: bytes = b""
-    _stream: UsageStream = field(default_factory=UsageStream)
-    _backup: UsageStream = field(default_factory=UsageStream)
-    _has_booked: bool = False
-    _lost_at: float = 0
-    """When the usage stream was last lost. That stands for the recovery which must follow."""
-    _final_in_copy: dict[Query, tuple[list[Line], list[Gap]]] = field(default_factory=dict)
+    _core: Core | None = None
+    """The leader whose ledger is open."""
+    _saving_for: Core | None = None
     _reopened: dict[Query, list[Line]] = field(default_factory=dict)
     """Exports that a lost ledger made."""
     _machines: set[str] = field(default_factory=set)
@@ -107,7 +111,8 @@ class Books:
         self._random = Random(self._world.random.random())
         self._scratch = TemporaryDirectory(prefix="ringserve-books-", dir="/dev/shm")
         self._db = InMemory()
-        self.store.every(TICK_S, self._tick)
+        Process(self._world, "ledger").every(TICK_S, self._tick)
+        self.store.on_loss.append(self._lost)
         self.site.usage.add = self._deliver
         self.site.usage.on_passed = self._pass
         self.site.usage.serves = self._serve
@@ -211,25 +216,30 @@ class Books:
         scribe.checkpoint(run.now(node), asked, running)
         scribe.confirm(scribe.log.sync())
 
+    def _lost(self) -> None:
+        for query, (length, report) in list(self._final.items()):
+            if length > len(self.store.log):
+                self._reopened[query] = report[0]
+                del self._final[query]
+
     def _tick(self) -> None:
-        draw, is_old = self._random.random() / LOSS_CHANCE, self._random.random() < 0.5
-        if self._has_booked and draw < 1:
-            self._world.reached["ledger lost"] += 1
-            self._stream = UsageStream(self._backup.records if is_old else [])
-            self._lost_at = self._now
-            kept = self._final_in_copy if is_old else {}
-            self._reopened |= {q: each[0] for q, each in self._final.items() if q not in kept}
-            self._final = dict(kept)
-        if self._has_booked and draw < 2:
-            self._world.reached["ledger rebuilt from the log"] += draw >= 1
-            self._db = self._stream.new_leader(self._copy if is_old else b"")
-            self._has_booked = False
-            for run in self._runs.values():
-                run.is_stale = True
-        elif self._has_booked and draw < 7:
-            self._copy, self._final_in_copy = self._db.image(), dict(self._final)
-            self._backup = UsageStream(self._stream.records)
+        draw = self._random.random() / LOSS_CHANCE
+        if self._core and draw < 1 and self._saving_for is not self._core:
+            self._world.reached["ledger rebuilt from the log"] += 1
+            self._db, self._core = InMemory(self._random.choice([b"", self._copy])), None
+        elif self._core and draw < 6:
+            self._copy = self._db.image()
         self.tick(ask=self._random.random() < 0.2)
+
+    def _open(self, loader: Loader) -> None:
+        """The cache may be ahead of the log, behind it, or of a log that was lost."""
+        self._core, self._exports = loader.core, {}
+        self._history = History(self._db, partial(loader.read, "usage"))
+        while self._history.follow():
+            pass
+        Ledger(self._db).open(self._now)
+        for run in self._runs.values():
+            run.is_stale = True
 
     def tick(self, *, ask: bool) -> None:
         for gateway in self.gateways.values():
@@ -238,7 +248,7 @@ class Books:
         if not (ask or self._random.random() < 0.3):
             return
         awake = [node for node in self._runs if not node.pauses]
-        loader = self.loaders.get(self.store.journal.lead.holder)
+        loader = self.loaders.get(self.store.turn.holder)
         core = loader.core if loader and loader.alive and not loader.pauses else None
         linked = []
         if loader and core and core.runs_known_at:
@@ -248,15 +258,42 @@ class Books:
             self._runs[node].ahead_s = self._now - node.clock
         for node in awake:
             self._round(node, self._now if ask and node in linked else 0)
-        if core and linked:
+        if loader and core and linked:
+            if core is not self._core:
+                self._open(loader)
             self._share(core)
             for node in linked:
                 self._report(self._runs[node])
-            self._has_booked = True
-            # A real report waits for a commit, which shows that this loader still leads.
-            if ask and core.sure and core.state.sequence >= self.store.journal.sequence:
+            if ask and self._could_commit(loader, core):
                 self._ask(core, {node.machine for node in linked} >= self._machines)
-            self._share(core)
+            is_due = self._exports or self._history.has_promise()
+            if self._saving_for is not core and (is_due or self._random.random() < SAVE_CHANCE):
+                self._saving_for = core
+                loader.log.spawn(self._save(loader, core))
+
+    def _could_commit(self, loader: Loader, core: Core) -> bool:
+        """A real report waits for a commit, which shows that this loader still leads."""
+        store = self.store
+        is_sound = not (store.is_lost or loader.log.away or LOADER in store.unsound())
+        return is_sound and core.sure and core.term == store.state.term
+
+    def _save(self, loader: Loader, core: Core) -> Task:
+        """Nobody hears of an export, and the journal drops no run, until the log has that."""
+        history, finished = self._history, self._share(core)
+        exports, self._exports = self._exports, {}
+        if draft := history.draft():
+            parts = [loader.log.submit("usage", *part) for part in draft.parts()]
+            yield loader.log.confirming(parts[-1])
+            first, last = parts[0].record, parts[-1].record
+            assert first and last
+            if core is not self._core:
+                return
+            history.confirm(draft, first.index, last.index, last.digest)
+        self._final = {
+            query: (len(self.store.log), e) for query, e in exports.items()
+        } | self._final
+        core.drop_runs(finished)
+        self._saving_for = None
 
     def _is_heard(self, node: Process, loader: Loader, core: Core) -> bool:
         run = self._runs[node]
@@ -264,15 +301,9 @@ class Books:
         ends = node.machine, loader.machine
         return run.number in core.state.runs and not (cuts.get(ends) or cuts.get(ends[::-1]))
 
-    def _share(self, core: Core) -> None:
-        state = core.state
-        recovered = self._lost_at + sum(each.at for each in state.recoveries[-1:])
-        journaled = Journaled(dict(state.runs), runs.generations(state), recovered)
-        finished = Ledger(self._db).follow_journal(journaled, self._now)
-        has_promise = History(self._db, self._stream.read).has_promise()
-        if has_promise or self._random.random() < SAVE_CHANCE:
-            self._stream.save(self._db)
-            core.drop_runs(finished)
+    def _share(self, core: Core) -> list[int]:
+        """Return the runs that the ledger awaits no more."""
+        return Ledger(self._db).follow_journal(ledger_view.journaled(core.state), self._now)
 
     def _report(self, run: _Run) -> None:
         ledger = Ledger(self._db)
@@ -284,7 +315,7 @@ class Books:
             (booked,) = ledger.book([Arrival(run.role, run.name, self._now, scribe.report())])
             scribe.take(booked)
 
-    def _search(self, query: Query) -> tuple[list[Line], list[Gap]]:
+    def _search(self, query: Query) -> Report:
         search = Search(self._db, query, Collected(self._now))
         return [line for lines in search.steps() for line in lines], search.answer().gaps
 
@@ -316,10 +347,10 @@ class Books:
             lines, gaps = report = self._search(query)
             if query in self._final:
                 world.reached["closed period read again"] += 1
-                was = self._final[query]
+                was = self._final[query][1]
                 world.require(report == was, f"{query} was {was}, and is now {report}")
             elif all(gap.accepted for gap in gaps):
-                self._final[query] = report
+                self._exports[query] = report
                 if self._reopened.get(query, lines) != lines:
                     world.reached["export changed by a loss"] += 1
                     world.require(bool(gaps), f"{query} has changed, and lists no gap")

@@ -3,23 +3,24 @@
 from pathlib import Path
 from random import Random
 
-from ringserve.loader.records import Retired
 from ringserve.loader.state import State
+from ringserve.log.holders import LOADER
 from ringserve.proof.history import StageProcess, UnloadCommand
 from ringserve.proof.simulator import devices
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.books import Books
 from ringserve.proof.simulator.gateway import Gateway
 from ringserve.proof.simulator.limits import Limits
-from ringserve.proof.simulator.loader import Loader, Store
+from ringserve.proof.simulator.loader import Loader
 from ringserve.proof.simulator.network import Network
 from ringserve.proof.simulator.operator import LAYERS, Operator
 from ringserve.proof.simulator.site import Site
+from ringserve.proof.simulator.store import Store
 from ringserve.proof.simulator.usage import Usage
 from ringserve.proof.simulator.world import Process, World
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import Tombstones
-from ringserve.protocol.operator import Status
+from ringserve.protocol.operator import Answer, Forget, Status
 
 SMALL_DEVICES_SHARE = 0.5
 
@@ -43,6 +44,8 @@ class Cluster:
         self.store = Store(site)
         self.loaders = {name: Loader(site, name, self.store) for name in site.loaders}
         self.gateways = {name: Gateway(site, name) for name in names("g", 1, 2)}
+        for name, gateway in self.gateways.items():
+            self.store.add_holder(gateway, "gateway", name)
         self.books = Books(site, self.store, self.loaders, self.gateways)
         self.agents: dict[str, Agent] = {}
         for name in names("h", 2, 4):
@@ -57,13 +60,27 @@ class Cluster:
         if disk.keeper:
             agent.follow(self.agents[name])
         self.agents[name] = agent
+        self.store.add_holder(agent, "agent", name)
         agent.go_on(self.books.started(agent).scribe.begin_unjournaled)
 
     def restart_gateway(self, name: str, disk: Assignment | None) -> None:
         earlier = self.gateways[name]
         gateway = self.gateways[name] = Gateway(self.site, name, disk, earlier)
+        self.store.add_holder(gateway, "gateway", name)
         gateway.mark = earlier.mark if disk else None
         gateway.go_on(self.books.started(gateway).scribe.begin_unjournaled)
+
+    def forget(self, holder: str) -> None:
+        """That declares the node's copy lost, so it must not come beside a loss of the loader's."""
+        store, (role, name) = self.store, holder.split()
+
+        def ended(_: Answer) -> None:
+            store.forgets -= 1
+            store.hurt(holder)
+
+        if store.is_lost or LOADER not in store.unsound():
+            store.forgets += 1
+            self.operator.ask(Forget("agent" if role == "agent" else "gateway", name), ended)
 
     def status(self) -> Status | None:
         leaders = [loader.core for loader in self.loaders.values() if loader.core]
@@ -80,13 +97,13 @@ class Cluster:
         memories += [gateway.core.rings.known for gateway in self.gateways.values()]
         memories += [agent.core.known for agent in self.agents.values() if agent.alive]
         copies = [known.tombstones for known in memories if known]
-        copies += [each.tombstones for each in self.store.records() if isinstance(each, Retired)]
+        copies.append(self.store.state.tombstones)
         self.site.limits.keep_fences(self._copies_in_reach())
         self.lost_unloads.update(
             event
             for event in self.world.history
             if isinstance(event, UnloadCommand)
-            and self.site.limits.journal_forgot
+            and self.site.limits.may_lose_unload(event.generation)
             and not event.error
             and not any(copy.covers_generation(event.generation) for copy in copies)
         )
@@ -99,8 +116,7 @@ class Cluster:
             *((agent, agent.core.known) for agent in self.agents.values()),
             *((gateway, gateway.core.rings.known) for gateway in self.gateways.values()),
         ]
-        copies = [each.tombstones for each in self.store.records() if isinstance(each, Retired)]
-        return copies + [
+        return [self.store.state.tombstones] + [
             known.tombstones
             for node, known in nodes
             if known and node.alive and not node.pauses and node.machine not in cut
@@ -123,7 +139,10 @@ class Cluster:
         if status is None:
             return "no one loader leads"
         if not any(loader.core and loader.core.sure for loader in self.loaders.values()):
-            return "the loader is halted"
+            awaited = [loader.log.awaited() for loader in self.loaders.values()]
+            return f"the loader is halted, or waits for {awaited}"
+        if any(loader.log.away for loader in self.loaders.values()):
+            return "most copy holders are away"
         if self.operator.open:
             return f"commands are unanswered: {list(self.operator.open.values())}"
         if self.operator.put_off:

@@ -6,13 +6,14 @@ from functools import partial
 
 from ringserve.loader.records import MoveBegan, Record
 from ringserve.proof.simulator.cluster import Cluster
-from ringserve.proof.simulator.faults import LOST_HOST, Faults, Injected
+from ringserve.proof.simulator.faults import LOST_HOST, Injected
+from ringserve.proof.simulator.log_faults import BLACKOUT, LogFaults
 
 TAKEOVER_S = 3
 """About as long as a takeover and its replay take here."""
 
 
-class CorrelatedFaults(Faults):
+class CorrelatedFaults(LogFaults):
     """Each node is struck as in a fault of its own, and so comes back at its own time."""
 
     def __init__(self, cluster: Cluster, *, only_resets: bool) -> None:
@@ -20,11 +21,12 @@ class CorrelatedFaults(Faults):
         kinds: dict[str, Callable[[], Injected]] = {
             "lost rack": self._lose_rack,
             "hung rack": self._hang_rack,
-            "site's power lost": self._cut_power,
+            BLACKOUT: self._cut_power,
             "second fault in a takeover": self._ambush_takeover,
         }
         self._all_kinds |= kinds
         if not only_resets:
+            self._random.shuffle(self._kinds)
             del self._kinds[self._random.randint(0, 8) :]
             self._kinds += self._random.sample(list(kinds.items()), self._random.randint(1, 3))
         cluster.store.on_write.append(self._count_moves)
@@ -37,14 +39,6 @@ class CorrelatedFaults(Faults):
         spares = self._cluster.operator.spares
         return self._random.sample([host for host in self._cluster.agents if host not in spares], 2)
 
-    def _switch_off(self, host: str) -> Injected:
-        agent = self._cluster.agents[host]
-        if not agent.alive:
-            return None
-        agent.kill(silently=True)
-        self._cluster.books.lose_records(agent.machine)
-        return "agent", host, partial(self._start_agent, host, agent.machine, agent.disk)
-
     def _lose_rack(self) -> None:
         for host in self._rack():
             self._strike(LOST_HOST, partial(self._switch_off, host))
@@ -55,16 +49,6 @@ class CorrelatedFaults(Faults):
 
     def _hang(self, host: str) -> Injected:
         return "stage", host, self._freeze(list(self._cluster.agents[host].stages.values()))
-
-    def _cut_power(self) -> None:
-        cluster = self._cluster
-        self._world.reached["site without power"] += 1
-        for kill in (
-            *(partial(self._switch_off, name) for name in cluster.agents),
-            *(partial(self._kill_gateway, name) for name in cluster.gateways),
-            *(partial(self._kill_loader, name) for name in cluster.loaders),
-        ):
-            self._strike("node of a site without power", kill)
 
     def _ambush_takeover(self) -> None:
         takeovers = itertools.count()

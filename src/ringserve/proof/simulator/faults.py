@@ -8,10 +8,12 @@ from typing import Literal
 from msgspec.structs import replace
 
 from ringserve.loader.records import MoveBegan, Record, RingsMoved
+from ringserve.log.holders import LOADER
 from ringserve.proof.history import Fault, ReplaceCommand
 from ringserve.proof.simulator.agent import Agent, Disk
 from ringserve.proof.simulator.cluster import Cluster
-from ringserve.proof.simulator.loader import Journal, Loader
+from ringserve.proof.simulator.copies import EMPTY
+from ringserve.proof.simulator.loader import Loader
 from ringserve.proof.simulator.world import Action, Process
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
@@ -25,7 +27,6 @@ Injected = tuple[Role, str, Action] | None
 LENGTHS_S = (0.05, 0.5, 1.5, 3, 6, 20)
 MOVE_WRITES = 5
 """The most records that one move journals."""
-LOST_JOURNAL = "old or lost journal"
 LOST_HOST = "lost host"
 NO_LOADER = "restarts with no loader"
 LOST_S = 26
@@ -47,7 +48,7 @@ class Faults:
         self._site = cluster.site
         self._random = random = cluster.world.random
         self._active: dict[Action, None] = {}
-        self._old_journal = cluster.store.backup()
+        self._old_log = cluster.store.snapshot()
         self._copied_at = cluster.world.now
         self._old_disks = {name: agent.disk.known for name, agent in cluster.agents.items()}
         kinds: dict[str, Callable[[], Injected]] = {
@@ -57,7 +58,7 @@ class Faults:
             "pause of a stage": lambda: self._pause_stage(self._stage()),
             "pause of a gateway": lambda: self._pause("gateway", cluster.gateways),
             "pause of a loader": lambda: self._pause("loader", cluster.loaders),
-            "pause of the store": lambda: self._pause("store", {"store": cluster.store}),
+            "pause of the store": lambda: self._pause("store", {"store": cluster.store.disk}),
             "kill of a stage": lambda: self._kill_stage(self._stage()),
             "stages that outlive SIGKILL": self._wedge_stages,
             "ambush of a stage": self._ambush_stage,
@@ -88,16 +89,14 @@ class Faults:
             LOST_HOST: self._lose_host,
         }
         # What only the lost journal and the lost agents knew is gone, so a run loses just one kind.
-        if random.random() < 0.3:
-            kinds[LOST_JOURNAL] = self._lose_journal
-        else:
+        self._may_lose_log = random.random() < 0.3
+        if not self._may_lose_log:
             kinds["empty disk"] = partial(self._kill_agent, disk="empty")
             kinds["old disk"] = partial(self._kill_agent, disk="old")
             kinds["replaced while paused"] = self._replace_paused
             kinds["replaced while cut off"] = self._replace_cut_off
         self._all_kinds: dict[str, Callable[[], Injected]] = {
             **kinds,
-            LOST_JOURNAL: self._lose_journal,
             "ambush of a load": self._ambush_load,
             "canary": partial(self._load, held=1),
             "load onto other weights": self._load_onto_other_weights,
@@ -106,8 +105,7 @@ class Faults:
         # Runs that each leave out some kinds reach states that a run with all of them rarely does.
         self._kinds = random.sample(list(kinds.items()), random.randint(3, len(kinds)))
         self._kinds += [("load", self._load)] * random.randint(0, 2)
-        self._losses = [(kind, how) for kind, how in kinds.items() if kind == LOST_JOURNAL]
-        self._kinds += self._losses * random.randint(0, 3)
+        self._losses: list[tuple[str, Callable[[], Injected]]] = []
         if only_resets:
             self._kinds = [("reset", self._reset)]
         else:
@@ -150,8 +148,8 @@ class Faults:
         world = self._world
         began_at = self._world.now
         world.note(f"fault: {kind}")
-        if self._world.chance(0.2):
-            self._old_journal = self._cluster.store.backup()
+        if self._world.chance(0.2) and LOADER not in self._cluster.store.unsound():
+            self._old_log = self._cluster.store.snapshot()
             self._copied_at = world.now
             self._old_disks = {name: a.disk.known for name, a in self._cluster.agents.items()}
         if injected := inject():
@@ -287,11 +285,18 @@ class Faults:
         if disk != "same":
             agent.disk.keeper = agent.disk.mark = None
             agent.disk.known = self._old_disks[agent.name] if disk == "old" else None
+            self._hurt_copy(f"agent {agent.name}", is_old=disk == "old")
         return (
             "agent",
             agent.name,
             partial(self._start_agent, agent.name, agent.machine, agent.disk),
         )
+
+    def _hurt_copy(self, holder: str, *, is_old: bool = False) -> None:
+        store = self._cluster.store
+        if LOADER not in store.unsound():
+            old = self._old_log[1].get(store.machines[holder], EMPTY)
+            store.hurt(holder, old if is_old else EMPTY)
 
     def _start_agent(self, name: str, machine: str, disk: Disk) -> None:
         self._cluster.start_agent(name, machine, disk)
@@ -299,7 +304,9 @@ class Faults:
 
     def _replace_paused(self) -> Injected:
         old = self._agent()
-        return self._replace(old, self._freeze([old, *old.stages.values()])) if old.alive else None
+        if not old.alive or LOADER in self._cluster.store.unsound():
+            return None
+        return self._replace(old, self._freeze([old, *old.stages.values()]))
 
     def _replace_cut_off(self) -> Injected:
         """A gateway and the rest of a ring lose the loader too, and so go on using the old."""
@@ -310,7 +317,7 @@ class Faults:
         old, *others = (
             cluster.agents[host] for host in min((r.hosts for r in plan.rings), key=len)
         )
-        if not old.alive:
+        if not old.alive or LOADER in cluster.store.unsound():
             return None
         gateway = random.choice(list(self._cluster.gateways))
         began_at = self._world.now
@@ -337,6 +344,7 @@ class Faults:
             del self._site.stages[stage.listed]
         self._site.list_processes()
         self._start_agent(old.name, f"{old.name}-{next(self._site.numbers)}", Disk())
+        self._hurt_copy(f"agent {old.name}")
 
         def undo() -> None:
             wake()
@@ -354,13 +362,14 @@ class Faults:
         name = self._random.choice(list(self._cluster.gateways))
         self._cluster.gateways[name].after_token = strike
 
-    def _kill_gateway(self, name: str = "") -> Injected:
+    def _kill_gateway(self, name: str = "", keeps: float = 0.7) -> Injected:
         gateways = self._cluster.gateways
         name = name or self._random.choice(list(gateways))
         if not self._kill(gateways[name]):
             return None
-        disk = gateways[name].core.rings.known if self._world.chance(0.7) else None
+        disk = gateways[name].core.rings.known if self._world.chance(keeps) else None
         if not disk:
+            self._hurt_copy(f"gateway {name}")
             self._world.history.append(
                 Fault(self._world.now, self._world.now, "wipe", "gateway", name)
             )
@@ -408,22 +417,6 @@ class Faults:
     def _start_loaders(self, *names: str) -> None:
         for name in names:
             self._cluster.loaders[name] = Loader(self._site, name, self._cluster.store)
-
-    def _lose_journal(self) -> Injected:
-        cluster = self._cluster
-        if not all(loader.alive for loader in cluster.loaders.values()):
-            return None
-        for loader in cluster.loaders.values():
-            loader.kill()
-        lost = self._world.chance(0.3)
-        cluster.store.put_back(Journal() if lost else self._old_journal)
-        now = self._world.now
-        copied_at = 0 if lost else self._copied_at
-        self._world.history.append(Fault(now, now, "lost-keys", "store", "store", copied_at))
-        cluster.note_lost_retirements()
-        self._copied_at = copied_at
-        self._old_journal = cluster.store.backup()
-        return "store", "store", partial(self._start_loaders, *cluster.loaders)
 
     def _machine(self) -> tuple[Role, str, str]:
         cluster = self._cluster
@@ -574,7 +567,7 @@ class Faults:
             if self.stopped or not moves or next(writes):
                 return
             if self._world.chance(0.7):
-                leader = cluster.store.journal.lead.holder
+                leader = cluster.store.turn.holder
                 self._strike("kill of a loader in a move", partial(self._kill_loader, leader))
             else:
                 host = self._random.choice(moves[-1].hosts)

@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from ringserve.loader.records import NodeJoined, Record
+from ringserve.loader.records import NodeJoined, NodeLeft, Record
 from ringserve.proof.simulator.world import World
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId, Tombstones
@@ -31,6 +31,9 @@ class Limits:
         """When the store was last lost or put back."""
         self.drained_in_copy: frozenset[str] = frozenset()
         """The hosts that were drained at the point to which a loss or a recovery last went back."""
+        self.uncopied: set[int] = set()
+        """The generations whose unloads have said that they had no copy yet."""
+        self._at_risk: set[int] = set()
         self._joined: dict[str, tuple[str, float]] = {}
         """The hosts in the present journal: the address of each, and since when."""
         self._first_joined: dict[str, float] = {}
@@ -41,6 +44,14 @@ class Limits:
         if isinstance(record, NodeJoined):
             self._joined[record.name] = record.address, self._world.now
             self._first_joined.setdefault(record.name, self._world.now)
+        elif isinstance(record, NodeLeft) and not record.stopped:
+            self._first_joined.pop(record.name, None)
+
+    def loaders_disk_lost(self) -> None:
+        self._at_risk |= self.uncopied
+
+    def may_lose_unload(self, generation: int) -> bool:
+        return self.journal_forgot or generation in self._at_risk
 
     @property
     def journal_forgot(self) -> bool:

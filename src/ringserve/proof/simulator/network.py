@@ -99,7 +99,6 @@ class Network:
         """How many times as long a machine takes to send rows."""
         self.lag_s: dict[str, float] = {}
         self.ends: dict[End, None] = {}
-        self.diallers: dict[Process, list[Dialler]] = {}
 
     def delay_s(self, sender: Process) -> float:
         return (0.0005 + self.lag_s.get(sender.machine, 0)) * (0.2 + self.world.random.random())
@@ -143,13 +142,12 @@ class Dialler:
         addresses: list[str],
         greeting: object,
         *,
-        on_open: Callable[[], object],
+        on_open: Callable[[], object] = lambda: None,
         on_message: Callable[[Any], object],
         on_close: Callable[[], object] = lambda: None,
     ) -> None:
         self.link: End | None = None
         self._network, self._process, self.greeting = network, process, greeting
-        network.diallers.setdefault(process, []).append(self)
         self._on_open, self._on_message, self._on_close = on_open, on_message, on_close
         self._stopped = False
         self._silent_s = math.inf
@@ -161,8 +159,6 @@ class Dialler:
             self.link.send(message)
 
     def stop(self) -> None:
-        if not self._stopped:
-            self._network.diallers[self._process].remove(self)
         self._stopped = True
         if self.link:
             self.link.close()

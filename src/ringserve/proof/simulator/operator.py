@@ -263,6 +263,9 @@ class Operator(Process):
         def ended(answer: say.Answer) -> None:
             hosts = answer.unconfirmed_hosts if isinstance(answer, say.Unloaded) else ()
             error = answer.message if isinstance(answer, say.Failure) else ""
+            if isinstance(answer, say.Unloaded) and not answer.has_copy:
+                world.reached["unload with no copy yet"] += 1
+                site.limits.uncopied.add(generation)
             used = {host for ring in load.plan.rings for host in ring.hosts}
             used.update(stage.host for stage in site.stages if stage.generation == generation)
             hosts += site.limits.unknown_hosts(used)

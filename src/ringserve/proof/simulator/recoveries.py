@@ -1,7 +1,8 @@
-"""An operator who answers each halt with `recover`, and the rules for a store that is lost.
+"""An operator who runs `forget` and `recover`, and the rules for a log whose every copy is lost.
 
-- No loader halts unless its store has lost commits.
-- A loader halts as soon as a node joins that has seen what the store lacks.
+- No loader halts unless the log has lost confirmed records.
+- A loader halts as soon as a node joins that has seen what the log lacks.
+- One old or empty disk needs no operator.
 """
 
 from functools import partial
@@ -20,8 +21,7 @@ class Recoveries:
     def __init__(self, cluster: Cluster) -> None:
         self._cluster = cluster
         self._world = cluster.world
-        self._is_lost = False
-        """The store has been lost or put back, and not recovered since."""
+        self._store = cluster.store
         self._is_unnoticed = False
         self._is_at_work = False
         self._unheard: dict[int, float] = {}
@@ -30,10 +30,27 @@ class Recoveries:
         cluster.store.on_loss.append(self._lost)
         cluster.site.on_join.append(self._node_joined)
         cluster.site.on_assign.append(self._assigned)
+        cluster.operator.every(DELAYS_S[1], self._watch)
+
+    def _watch(self) -> None:
+        store = self._store
+        for loader in self._cluster.loaders.values():
+            awaited = loader.log.awaited() if loader.alive else ()
+            empty = [name for name in awaited if not store.copy_of(name).extent().is_whole]
+            is_beyond_one = empty and len(loader.log.peers.forgotten.union(empty)) > 1
+            if is_beyond_one and not store.forgets and self._world.chance(0.3):
+                for name in empty:
+                    self._cluster.forget(name)
+            elif awaited and store.is_lost:
+                self._answer_alert()
+
+    def _admit_lost_keys(self) -> None:
+        self._world.history += self._store.key_losses
+        self._store.key_losses = []
 
     def _lost(self) -> None:
-        state = self._cluster.store.state()
-        self._is_lost, self._is_unnoticed = True, False
+        state = self._store.state
+        self._is_unnoticed = False
         self._cluster.site.limits.drained_in_copy = frozenset(state.resting_hosts)
         nodes = [agent.core.known or agent.disk.known for agent in self._cluster.agents.values()]
         nodes += [gateway.core.rings.known for gateway in self._cluster.gateways.values()]
@@ -47,12 +64,16 @@ class Recoveries:
 
     def _written(self, record: records.Record) -> None:
         if isinstance(record, records.Halted):
-            self._world.require(self._is_lost, f"a sound store has halted, since {record.why}")
+            self._world.require(
+                self._store.is_lost, f"a sound store has halted, since {record.why}"
+            )
             self._world.reached["loader halted"] += 1
             self._answer_alert()
         elif isinstance(record, records.Recovery):
-            self._is_lost = False
+            self._store.is_lost = False
             self._unheard = {}
+        elif isinstance(record, records.KeysWaived):
+            self._admit_lost_keys()
         elif isinstance(record, records.LoadSaved) and record.load.generation in self._unheard:
             self._cluster.lost_loads.update(
                 (event.generation, event.at)
@@ -64,17 +85,17 @@ class Recoveries:
     def _node_joined(self, leader: Loader, name: str, join: Join) -> None:
         seen = [(join.known.term, 0)] if join.known else []
         seen += [(join.mark.term, join.mark.index)] if join.mark else []
-        journal = self._cluster.store.journal
-        for term, index in seen if self._is_lost else ():
+        for term, index in seen if self._store.is_lost and leader.has_log else ():
             # A store that has been recovered rightly lacks some terms from before that.
-            if term > leader.state.forgiven_term and index > journal.ends.get(term, -1):
+            if term > leader.state.forgiven_term and index > self._store.ends.get(term, -1):
                 self._world.require(leader.state.halted, f"{name} has seen lost commits, in vain")
 
     def _assigned(self) -> None:
         world = self._world
-        if self._is_lost and not self._is_unnoticed:
+        if self._store.is_lost and not self._is_unnoticed:
             world.reached["limit: a store was put back, and no node in contact knew better"] += 1
             self._is_unnoticed = True
+            self._admit_lost_keys()
 
     def _answer_alert(self) -> None:
         if not self._is_at_work:
@@ -88,9 +109,9 @@ class Recoveries:
 
     def _offered(self, offer: say.Answer) -> None:
         operator = self._cluster.operator
-        if not isinstance(offer, say.Offer):
+        if not (isinstance(offer, say.Offer) and self._store.is_lost):
             self._is_at_work = False
-            if self._cluster.store.state().halted:
+            if self._store.state.halted:
                 self._answer_alert()
         elif offer.absent and self._world.chance(0.7):
             self._look_later()
@@ -109,6 +130,8 @@ class Recoveries:
             return
         kept = () if offer.later else offer.loads
         world.reached["recovered with loads" if kept else "recovered with none"] += 1
+        if world.chance(0.5):
+            operator.ask(say.WaiveKeys())
         for number in sorted(earlier - {load.generation for load in kept}):
             world.history.append(UnloadCommand(began_at, world.now, number, "", (*cluster.agents,)))
         for load in kept:

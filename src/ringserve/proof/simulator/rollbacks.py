@@ -58,7 +58,7 @@ class Rollbacks:
                     is_named = load.plan.name == event.body["model"]
                     self._world.require(is_named, f"generation {generation} has another name")
                 if self._is_rollback(generation):
-                    self._answered.setdefault(generation, self._cluster.store.journal.sequence)
+                    self._answered.setdefault(generation, self._cluster.store.state.sequence)
                 floors = {} if event.key else self._floors.get((event.gateway, event.at), {})
                 floor = floors.get(self._cluster.site.model(event.body["model"]), 0)
                 self._world.reached["request after a rollback"] += bool(floor)
@@ -105,7 +105,7 @@ class Rollbacks:
         number = moved.generation
         if self._loads[number].share is None or number in self._has_served:
             return
-        state = self._cluster.store.state()
+        state = self._cluster.store.state
         if (
             (live := state.live.get(number))
             and live.held
@@ -119,7 +119,7 @@ class Rollbacks:
         """A later load would hide the gap by the time that the cluster has settled."""
         load = self._loads.get(failure.generation)
         if load and self._model(load.generation) in self._owed and not failure.restores:
-            state = self._cluster.store.state()
+            state = self._cluster.store.state
             lineage = state.live[load.generation].lineage
             serves = any(ring.state == RingState.SERVING for ring in state.rings(lineage))
             self._world.require(serves or load.share is not None, f"{failure} leaves no ring")
@@ -129,7 +129,7 @@ class Rollbacks:
         if generation not in self._has_served:
             return []
         unloaded = self._loads[generation]
-        state = self._cluster.store.state()
+        state = self._cluster.store.state
         alike = [
             number
             for number, load in self._loads.items()

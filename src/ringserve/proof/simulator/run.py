@@ -20,6 +20,7 @@ from ringserve.proof.simulator.clients import Clients
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.correlated import CorrelatedFaults
 from ringserve.proof.simulator.faults import Faults
+from ringserve.proof.simulator.log_faults import LogFaults
 from ringserve.proof.simulator.operator import LAYERS
 from ringserve.proof.simulator.recoveries import Recoveries
 from ringserve.proof.simulator.rollbacks import Rollbacks
@@ -109,7 +110,7 @@ def _strike_anywhere(cluster: Cluster, rules: Rollbacks) -> None:
     if only_resets:
         _settle(cluster, rules)
     caches = cluster.caches()
-    faults = (CorrelatedFaults if operator.spares else Faults)(cluster, only_resets=only_resets)
+    faults = (CorrelatedFaults if operator.spares else LogFaults)(cluster, only_resets=only_resets)
     faults.start(mean_gap_s=random.choice([0.5, 1.5, 4]))
     _endure(cluster, rules, faults, random.choice([0.5, 2]), random.uniform(5, 25))
     if only_resets:
@@ -118,7 +119,7 @@ def _strike_anywhere(cluster: Cluster, rules: Rollbacks) -> None:
         _serve_afresh(cluster, rules)
         if world.chance(ROLLBACKS_SHARE):
             world.run_for(1)  # A fault at the instant of a convergence would count against that.
-            faults = Faults(cluster, only_resets=False)
+            faults = LogFaults(cluster, only_resets=False)
             faults.narrow_to_rollouts()
             faults.start(mean_gap_s=random.choice([0.7, 2]))
             _endure(cluster, rules, faults, 1, random.uniform(10, 30))

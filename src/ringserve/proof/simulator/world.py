@@ -70,7 +70,7 @@ class Process:
         """How long its clock has stood still in all."""
         self._booted_s = world.random.uniform(10, 1000)
         self._waiting: list[Action] = []
-        self.on_death: dict[Callable[[bool], None], None] = {}
+        self.on_death: dict[Callable[[bool], object], None] = {}
         """Each is told whether the death was silent, as in a power loss."""
 
     @property

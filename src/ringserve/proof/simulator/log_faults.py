@@ -1,0 +1,132 @@
+"""Faults of the log's disks and holders. `store` has the rule that they keep to."""
+
+import math
+from collections.abc import Callable
+from functools import partial
+
+from ringserve.log.holders import LOADER
+from ringserve.proof.history import Fault
+from ringserve.proof.simulator.cluster import Cluster
+from ringserve.proof.simulator.copies import EMPTY
+from ringserve.proof.simulator.faults import LOST_HOST, Faults, Injected
+from ringserve.proof.simulator.store import image_of
+
+LOST_LOG = "every copy old or lost"
+BLACKOUT = "site's power lost"
+
+
+class LogFaults(Faults):
+    def __init__(self, cluster: Cluster, *, only_resets: bool) -> None:
+        super().__init__(cluster, only_resets=only_resets)
+        self._store = cluster.store
+        kinds: dict[str, Callable[[], Injected]] = {
+            "old disk of the loader": partial(self._lose_loaders_disk, is_old=True),
+            "empty disk of the loader": partial(self._lose_loaders_disk, is_old=False),
+            "old disk of a holder": lambda: self._lose_copy(*self._holders(1), is_old=True),
+            "empty disk of a holder": lambda: self._lose_copy(*self._holders(1)),
+            "stalled disk of a holder": self._stall_copy,
+            "full disk of a holder": self._fill_copy,
+            "most holders away": partial(self._lose_holders, self._kill_node),
+            "most holders destroyed": partial(self._lose_holders, self._lose_copy),
+            "forget of a cut-off gateway": self._forget_gateway,
+            BLACKOUT: self._cut_power,
+        }
+        self._all_kinds |= kinds | {LOST_LOG: self._lose_log}
+        if self._may_lose_log:
+            self._losses = [(LOST_LOG, self._lose_log)]
+        if not only_resets:
+            self._kinds += self._random.sample(list(kinds.items()), self._random.randint(0, 6))
+            self._kinds += self._losses * self._random.randint(1, 4)
+
+    def _holders(self, count: int) -> list[str]:
+        nodes = sorted(self._store.machines.keys() - {LOADER})
+        self._random.shuffle(nodes)
+        return sorted(nodes, key=lambda name: name not in self._store.holders.named)[:count]
+
+    def _kill_node(self, holder: str) -> Injected:
+        role, name = holder.split()
+        return self._switch_off(name) if role == "agent" else self._kill_gateway(name, keeps=1)
+
+    def _switch_off(self, host: str) -> Injected:
+        agent = self._cluster.agents[host]
+        if not agent.alive:
+            return None
+        agent.kill(silently=True)
+        self._cluster.books.lose_records(agent.machine)
+        return "agent", host, partial(self._start_agent, host, agent.machine, agent.disk)
+
+    def _lose_copy(self, holder: str, *, is_old: bool = False) -> Injected:
+        if injected := self._kill_node(holder):
+            self._hurt_copy(holder, is_old=is_old)
+        return injected
+
+    def _stall_copy(self) -> Injected:
+        return "stage", "", self._freeze([self._store.copy_of(*self._holders(1))])
+
+    def _fill_copy(self) -> Injected:
+        copy = self._store.copy_of(*self._holders(1))
+        copy.is_full = True
+        return "stage", "", partial(setattr, copy, "is_full", False)
+
+    def _lose_holders(self, lose: Callable[[str], Injected]) -> None:
+        """Often the loader then restarts, and an operator unloads."""
+        for holder in self._holders(2):
+            self._strike(LOST_HOST, partial(lose, holder))
+        if self._world.chance(0.5):
+            self._strike("kill of a loader", partial(self._kill_loader, self._store.turn.holder))
+        if self._world.chance(0.5):
+            self._cluster.operator.later(self._random.uniform(0, 5), self._cluster.operator.unload)
+
+    def _forget_gateway(self) -> Injected:
+        """It lives and may answer on, so a later load must still fence it."""
+        name, site = self._random.choice(list(self._cluster.gateways)), self._site
+        pairs = [pair for each in site.loaders for pair in ((name, each), (each, name))]
+        site.network.cuts.update(pairs)
+        self._cluster.operator.later(4, partial(self._cluster.forget, f"gateway {name}"))
+        return "gateway", name, partial(site.network.heal, pairs)
+
+    def _cut_power(self) -> None:
+        cluster = self._cluster
+        self._world.reached["site without power"] += 1
+        for kill in (
+            *(partial(self._switch_off, name) for name in cluster.agents),
+            *(partial(self._kill_gateway, name) for name in cluster.gateways),
+            *(partial(self._kill_loader, name) for name in cluster.loaders),
+        ):
+            self._strike("node of a site without power", kill)
+        self._store.memos.clear()
+
+    def _lose_loaders_disk(self, *, is_old: bool) -> Injected:
+        """A database may go back under running loaders."""
+        cluster, store = self._cluster, self._store
+        log, images = self._old_log
+        names = [each.host for each in self._site.limits.machines if each.gone_at == math.inf]
+        is_only_copy = not all(map(store.has_holders, [tuple(store.log), log][: 1 + is_old]))
+        if is_only_copy or len(set(names)) < len(names) or store.unsound() or store.forgets:
+            return None
+        store.hurt(LOADER, images[LOADER] if is_old else EMPTY)
+        self._site.limits.loaders_disk_lost()
+        if len(cluster.loaders) == 1:
+            store.pending.clear()
+        cluster.note_lost_retirements()
+        killed = self._kill_loader() if len(cluster.loaders) == 1 else None
+        return killed or ("store", "store", lambda: None)
+
+    def _lose_log(self) -> Injected:
+        """Nothing is left, or a backup, or a snapshot of every copy, which only marks can show."""
+        cluster, store = self._cluster, self._store
+        if not all(loader.alive for loader in cluster.loaders.values()):
+            return None
+        for loader in cluster.loaders.values():
+            loader.kill()
+        what = self._random.choices(["nothing", "a backup", "a snapshot"], [30, 35, 35])[0]
+        self._world.reached[f"log lost, and {what} left"] += 1
+        log, images = ((), {}) if what == "nothing" else self._old_log
+        now, copied_at = self._world.now, self._copied_at * bool(log)
+        store.is_backup = what == "a backup"
+        store.pending.clear()
+        store.lose(log, {LOADER: image_of(log)} if store.is_backup else images)
+        store.key_losses.append(Fault(now, now, "lost-keys", "store", "store", copied_at))
+        cluster.note_lost_retirements()
+        self._old_log, self._copied_at = store.snapshot(), copied_at
+        return "store", "store", partial(self._start_loaders, *cluster.loaders)
