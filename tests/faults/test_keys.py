@@ -89,6 +89,8 @@ def test_a_key_outlives_the_loader_s_disk_and_its_gateway(cluster, start, how, g
     assert answer_of(run, first.body, "k").status == 410
     assert answer_of(run, first.body, "new").generation == 2
     assert not {"halted", "keys_awaited"} & set(cluster.problems())
+    if gateway == "dead":
+        cluster.restart("gw1")  # The report of usage needs its log.
     run.judge(may_fail=["store_unavailable"])
 
 

@@ -124,7 +124,7 @@ class Check:
             "awaiting_marks",
             f"the loader starts and moves nothing until {'all' if is_copy else 'most'} nodes have "
             "shown that the store from before the upgrade is not an old copy: it waits for "
-            f"{listed('node', [' '.join(node) for node in absent])}; forget those that are gone",
+            f"{listed('node', [' '.join(node) for node in absent])}; `forget` any that is gone",
         )
 
     async def converse(self, link: Link) -> None:

@@ -47,7 +47,7 @@ EXPLAIN_S = 15.0
 """How often a start that drags on says what it is waiting for."""
 STRAGGLER_S = 30.0
 """Once some ring serves, how long a resumed cluster's other rings are waited for."""
-HELD = "halted", "awaiting_copies"
+HELD = "halted", "awaiting_copies", "awaiting_marks"
 """The problems with which a loader starts nothing."""
 HELD_S = 2.0
 """Once every node has joined, such a problem lasts this long only if it needs an operator."""

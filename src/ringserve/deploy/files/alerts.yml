@@ -29,11 +29,11 @@ groups:
           summary: The log has lost commits. No standby takes over until you run `ringserve recover`.
 
       - alert: RingserveAwaitingCopies
-        expr: ringserve_problems{kind=~"awaiting_copies|copies_away"}
+        expr: ringserve_problems{kind=~"awaiting_copies|copies_away|awaiting_marks"}
         for: 1m
         labels: { severity: page }
         annotations:
-          summary: The log confirms nothing until more of its copy holders return. `ringserve status` names them.
+          summary: The loader changes nothing until more nodes return. `ringserve status` names them.
 
       - alert: RingserveStoreDown
         expr: ringserve_problems{kind=~"store_down|store_lost"}
