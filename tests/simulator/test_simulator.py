@@ -95,7 +95,6 @@ RARE = {
     "recoveries": [
         "recovered with loads",
         "recovered with none",
-        "key refused after a recovery",
         *(f"log lost, and {what} left" for what in ("nothing", "a backup", "a snapshot")),
     ],
     "old disks": ["old disk of the loader", "empty disk of the loader"],
@@ -104,6 +103,9 @@ RARE = {
         "unload with no copy yet",
         "unload or forget beside the log",
     ],
+    "lost keys": ["key refused after a recovery"],
+    "no holders": ["move with most holders away", "loader awaits its holders"],
+    "leases": ["forget done", "request refused no_ring"],
     "failed swaps": ["good weights loaded again"],
     "elections": ["loader deposed"],
     "canaries": ["promote saved", "abort unloaded"],

@@ -10,6 +10,9 @@ from ringserve.proof.mix import Mix
 from ringserve.proof.simulator.log_faults import LOST_LOG
 
 MIX = Mix(prompt=14, answer=8, keyed=0.25, resent=0.2, next_turn=0.4, hung_up=0.1, several=0.1)
+DAY_S = 60
+"""What a gateway's lease of a day is cut to, so that a run can wait for its end."""
+ONCE = 1e9
 
 
 @dataclass(frozen=True)
@@ -19,14 +22,21 @@ class Aim:
     requests_per_s: float = 0.5
     has_spares: bool = False
     mix: Mix = MIX
+    seconds: float = 15
+    day_s: float = DAY_S
 
 
 AIMS = {
     "recoveries": Aim((LOST_LOG, "load", "unload", "pause of a gateway"), 0.7),
+    "lost keys": Aim((LOST_LOG,), 5, 3, mix=replace(MIX, keyed=1, resent=0.9)),
     "old disks": Aim(
         ("old disk of the loader", "empty disk of the loader", "load", "unload"), 1, 2
     ),
     "holders": Aim(("most holders away", "most holders destroyed", "old disk of the loader"), 8),
+    "no holders": Aim(
+        ("takeover with no holders", "unload with no holders"), ONCE, has_spares=True
+    ),
+    "leases": Aim(("load beside an island",), ONCE, 1, has_spares=True, seconds=24, day_s=10),
     "failed swaps": Aim(("ambush of a load",), 5),
     "elections": Aim(("pause of a loader", "load"), 0.7),
     "canaries": Aim(("canary",), 5),

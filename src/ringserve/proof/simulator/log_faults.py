@@ -4,6 +4,8 @@ import math
 from collections.abc import Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from ringserve.log.holders import LOADER
 from ringserve.proof.history import Fault
 from ringserve.proof.simulator.cluster import Cluster
@@ -12,6 +14,8 @@ from ringserve.proof.simulator.faults import LOST_HOST, Faults, Injected
 from ringserve.proof.simulator.store import image_of
 
 LOST_LOG = "every copy old or lost"
+ALONE_S = 14
+"""Long enough for a takeover, or for a new loader and an unload."""
 BLACKOUT = "site's power lost"
 
 
@@ -31,7 +35,12 @@ class LogFaults(Faults):
             "forget of a cut-off gateway": self._forget_gateway,
             BLACKOUT: self._cut_power,
         }
-        self._all_kinds |= kinds | {LOST_LOG: self._lose_log}
+        self._all_kinds |= kinds | {
+            LOST_LOG: self._lose_log,
+            "takeover with no holders": self._take_over_alone,
+            "unload with no holders": self._unload_alone,
+            "load beside an island": self._load_beside_island,
+        }
         if self._may_lose_log:
             self._losses = [(LOST_LOG, self._lose_log)]
         if not only_resets:
@@ -77,13 +86,65 @@ class LogFaults(Faults):
         if self._world.chance(0.5):
             self._cluster.operator.later(self._random.uniform(0, 5), self._cluster.operator.unload)
 
-    def _forget_gateway(self) -> Injected:
-        """It lives and may answer on, so a later load must still fence it."""
-        name, site = self._random.choice(list(self._cluster.gateways)), self._site
-        pairs = [pair for each in site.loaders for pair in ((name, each), (each, name))]
-        site.network.cuts.update(pairs)
-        self._cluster.operator.later(4, partial(self._cluster.forget, f"gateway {name}"))
-        return "gateway", name, partial(site.network.heal, pairs)
+    def _take_over_alone(self) -> Injected:
+        """It must be the only fault, like the next."""
+        cluster = self._cluster
+        host = self._random.choice(list(self._site.stages)).host
+        self._strike(LOST_HOST, partial(self._switch_off, host))
+        wake = self._freeze([self._store.copy_of(holder) for holder in self._holders(3)])
+
+        def judge() -> None:
+            rings = status.rings if (status := cluster.status()) else ()
+            is_whole = rings and all(ring.healthy for ring in rings)
+            self._world.require(is_whole, f"the takeover from {host} has waited for holders")
+            wake()
+
+        self._world.after(ALONE_S, judge)
+        return None
+
+    def _unload_alone(self) -> Injected:
+        operator = self._cluster.operator
+        for holder in self._holders(2):
+            self._strike(LOST_HOST, partial(self._kill_node, holder))
+        if self._world.chance(0.5):
+            self._cluster.loaders[leader := self._store.turn.holder].kill()
+            self._start_loaders(leader)
+        operator.unload()
+        why = "an unload has waited for holders"
+        self._world.after(ALONE_S, lambda: self._world.require(not operator.open, why))
+        return None
+
+    def _forget_gateway(self, hosts: tuple[str, ...] = ()) -> Injected:
+        """It is cut off with these hosts, and may answer on. So a later load must fence it."""
+        cluster, network, began_at = self._cluster, self._site.network, self._world.now
+        name = self._random.choice(list(cluster.gateways))
+        island = [name, *(cluster.agents[host].machine for host in hosts)]
+        others = [each for each in network.listeners if each not in island]
+        pairs = [(a, b) for a in island for b in (others if hosts else self._site.loaders)]
+        network.cuts.update(pairs := pairs + [pair[::-1] for pair in pairs])
+        cluster.operator.later(4, partial(cluster.forget, f"gateway {name}"))
+
+        def heal() -> None:
+            network.heal(pairs)
+            self._world.history += (
+                Fault(began_at, self._world.now, "cut", "agent", h) for h in hosts
+            )
+
+        return "gateway", name, heal
+
+    def _load_beside_island(self) -> None:
+        """Only the end of the gateway's lease can make this load complete."""
+        operator = self._cluster.operator
+        old = operator.generations[max(operator.generations)]
+        plan = operator.plan(old.name)
+        ring = replace(plan.rings[0], standby=())
+        rings = (ring.placed_on(operator.spares[:1] * len(ring.stages)),)
+        hosts = tuple(host for host in self._cluster.agents if host not in operator.spares)
+        for holder in sorted(self._store.holders.named - {LOADER}):
+            operator.later(4.5, partial(self._cluster.forget, holder))
+        self._strike(LOST_HOST, partial(self._forget_gateway, hosts))
+        reload = replace(plan.reload, drain_s=0.2, dead_rings=0)
+        operator.later(6, partial(operator.load, replace(plan, rings=rings, reload=reload)))
 
     def _cut_power(self) -> None:
         cluster = self._cluster

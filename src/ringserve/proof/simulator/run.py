@@ -6,16 +6,18 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
+from unittest.mock import patch
 
 from msgspec.structs import replace
 
 from ringserve.backends.stand_in import write_model
+from ringserve.loader import core, retirement
 from ringserve.proof.check import check
 from ringserve.proof.history import Event, Exchange, LoadCommand, Settled, UnloadCommand
 from ringserve.proof.mix import Mix
 from ringserve.proof.oracle import Oracle
 from ringserve.proof.simulator.agent import Disk
-from ringserve.proof.simulator.aims import MIX, Aim, aim_of
+from ringserve.proof.simulator.aims import DAY_S, MIX, Aim, aim_of
 from ringserve.proof.simulator.clients import Clients
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.correlated import CorrelatedFaults
@@ -32,7 +34,6 @@ SETTLE_S = 150
 ONLY_RESETS_SHARE = 0.08
 ROLLBACKS_SHARE = 0.8
 CORRELATED_SHARE = 0.15
-AIMED_S = 15
 
 
 @dataclass(frozen=True)
@@ -54,8 +55,11 @@ def write_models(folder: Path) -> list[Path]:
 def simulate(seed: int, models: list[Path], trace: Callable[[str], None] | None = None) -> Result:
     world = World(seed, trace)
     cluster = Cluster(world, models)
+    day_s = aim.day_s if (aim := aim_of(seed)) else DAY_S
+    waits = patch.multiple(retirement, WAIT_S=day_s / 10, WAITS=12)
     try:
-        verdict = check(_play(cluster), Oracle())
+        with waits, patch.object(core, "LEASE_S", day_s):
+            verdict = check(_play(cluster), Oracle())
         failure = str(verdict) if verdict.violations else ""
     except Exception:  # A core that raises is a finding too.
         failure = traceback.format_exc(limit=-4)
@@ -99,7 +103,7 @@ def _strike_at(cluster: Cluster, rules: Rollbacks, aim: Aim) -> None:
     faults = CorrelatedFaults(cluster, only_resets=False)
     faults.narrow_to(*aim.kinds)
     faults.start(aim.mean_gap_s)
-    _endure(cluster, rules, faults, aim.requests_per_s, AIMED_S, aim.mix)
+    _endure(cluster, rules, faults, aim.requests_per_s, aim.seconds, aim.mix)
 
 
 def _strike_anywhere(cluster: Cluster, rules: Rollbacks) -> None:

@@ -1,0 +1,78 @@
+"""The simulator catches each of these weaker rules, within the first seeds of one aim."""
+
+from itertools import count, islice
+
+import pytest
+
+from ringserve.idempotency.rules import Batch
+from ringserve.loader import marks, retirement
+from ringserve.loader.core import Loader
+from ringserve.log.lead import Lead
+from ringserve.log.start import Start
+from ringserve.proof.simulator.aims import AIMS, aim_of
+from ringserve.proof.simulator.run import simulate, write_models
+from ringserve.usage.history import History
+from tests.log.test_search import weaken
+
+pytestmark = pytest.mark.slow
+WEAKER = {
+    "a start waits for no holder": (
+        (Start, "_awaited", "return () if is_lost", "return () if True"),
+        "old disks",
+        "is lost",
+    ),
+    "the loader's disk alone confirms": (
+        (
+            Lead,
+            "_confirm",
+            "    while self._unconfirmed",
+            "    index = self.saved\n    while self._unconfirmed",
+        ),
+        "holders",
+        "is lost",
+    ),
+    "an unload with no copy does not say so": (
+        (Loader, "_without_copy", "has_copy=False", "has_copy=True"),
+        "no holders",
+        "is not confirmed",
+    ),
+    "every commit waits for the holders": (
+        (Lead, "away", "absent = self.absent(now)", "absent = ()"),
+        "no holders",
+        "has waited for holders",
+    ),
+    "a lease has no end": (
+        (Loader, "_lease_s", "+ LEASE_S", "+ 1000"),
+        "leases",
+        "stale answer",
+    ),
+    "`forget` fences a gateway": (
+        (retirement, "unfenced_gateways", ", *ring.forgotten", ""),
+        "leases",
+        "stale answer",
+    ),
+    "no mark halts": (
+        (marks, "lacks", "return mark", "return False and mark"),
+        "recoveries",
+        "in vain",
+    ),
+    "unknown keys are taken after `recover`": (
+        (Batch, "answer", "if self.doubt_s and not", "if False and not"),
+        "lost keys",
+        "two answers",
+    ),
+    "a closed period is not logged": (
+        (History, "draft", "if not self._unlogged():", "if True:"),
+        "holders",
+        "and is now",
+    ),
+}
+
+
+@pytest.mark.parametrize("rule", WEAKER)
+def test_a_weaker_rule_is_caught(monkeypatch, tmp_path, rule):
+    change, aim, complaint = WEAKER[rule]
+    weaken(monkeypatch, *change)
+    models = write_models(tmp_path)
+    seeds = islice((seed for seed in count(1000) if aim_of(seed) is AIMS[aim]), 30)
+    assert any(complaint in simulate(seed, models).failure for seed in seeds)
