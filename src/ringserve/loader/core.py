@@ -527,6 +527,7 @@ class Loader:
         standbys.dismiss_unplanned(review)
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
+        self._news |= bool(self._journal.unassigned)  # Nodes may need no new assignment for those.
         review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)
         self._deserted = drains.deserted(review)
         self._recovering = moves.recovering(review)
