@@ -52,8 +52,6 @@ class Cluster:
             self.start_agent(name, name, Disk())
         self.operator = Operator(site, list(self.agents))
         self.lost_unloads: set[UnloadCommand] = set()
-        self.lost_loads: set[tuple[int | None, float]] = set()
-        """Loads whose numbers may be given out again: each one's, and when it was asked for."""
 
     def start_agent(self, name: str, machine: str, disk: Disk) -> None:
         agent = Agent(self.site, name, machine, disk)

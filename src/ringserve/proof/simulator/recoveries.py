@@ -9,7 +9,7 @@ from functools import partial
 
 from ringserve.loader import records
 from ringserve.loader.core import Loader
-from ringserve.proof.history import LoadCommand, UnloadCommand
+from ringserve.proof.history import UnloadCommand
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.protocol import operator as say
 from ringserve.protocol.control import Join
@@ -24,8 +24,6 @@ class Recoveries:
         self._store = cluster.store
         self._is_unnoticed = False
         self._is_at_work = False
-        self._unheard: dict[int, float] = {}
-        """The generations that no node had heard of when a snapshot was put back, and that time."""
         cluster.store.on_write.append(self._written)
         cluster.store.on_loss.append(self._lost)
         cluster.site.on_join.append(self._node_joined)
@@ -52,13 +50,6 @@ class Recoveries:
         state = self._store.state
         self._is_unnoticed = False
         self._cluster.site.limits.drained_in_copy = frozenset(state.resting_hosts)
-        nodes = [agent.core.known or agent.disk.known for agent in self._cluster.agents.values()]
-        nodes += [gateway.core.rings.known for gateway in self._cluster.gateways.values()]
-        heard = max(each.highest_generation for each in (state, *nodes) if each)
-        saved = (load.generation for load in self._cluster.site.saved.values())
-        self._unheard = {
-            each: self._world.now for each in saved if each > heard and not state.halted
-        }
         if state.halted:
             self._answer_alert()
 
@@ -71,16 +62,8 @@ class Recoveries:
             self._answer_alert()
         elif isinstance(record, records.Recovery):
             self._store.is_lost = False
-            self._unheard = {}
         elif isinstance(record, records.KeysWaived):
             self._admit_lost_keys()
-        elif isinstance(record, records.LoadSaved) and record.load.generation in self._unheard:
-            self._cluster.lost_loads.update(
-                (event.generation, event.at)
-                for event in self._world.history
-                if isinstance(event, LoadCommand)
-                and event.at < self._unheard.get(event.generation or 0, 0)
-            )
 
     def _node_joined(self, leader: Loader, name: str, join: Join) -> None:
         seen = [(join.known.term, 0)] if join.known else []

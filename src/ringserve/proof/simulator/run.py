@@ -89,11 +89,10 @@ def _play(cluster: Cluster) -> list[Event]:
     cluster.books.tick(ask=True)
     world.history.append(cluster.site.usage.report())
     world.reached["limit: unload lost with the journal"] += len(cluster.lost_unloads)
-    world.reached["limit: load lost with the journal, and its number"] += len(cluster.lost_loads)
     return [
         _for_the_checker(cluster, event) if isinstance(event, LoadCommand) else event
         for event in world.history
-        if not _is_lost(cluster, event)
+        if not (isinstance(event, UnloadCommand) and event in cluster.lost_unloads)
     ]
 
 
@@ -151,12 +150,6 @@ def _may_be_another_model(cluster: Cluster, load: LoadCommand) -> bool:
         and names[each.generation] != names[load.generation or 0]
         for each in history
     )
-
-
-def _is_lost(cluster: Cluster, event: Event) -> bool:
-    if isinstance(event, LoadCommand):
-        return (event.generation, event.at) in cluster.lost_loads
-    return isinstance(event, UnloadCommand) and event in cluster.lost_unloads
 
 
 def _endure(
