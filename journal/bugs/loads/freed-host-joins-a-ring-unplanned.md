@@ -9,4 +9,5 @@ Open, and no fix was tried. The simulator found it, at seed 280879763831 of 10,0
 
 **Not kept.** [A patch](../../experiments/excuse_a_host_that_recovers_later.patch) let the checker accept that host. That is less strict, so the checker stays as it was.
 
-**Test.** `test_a_host_that_recovers_after_a_load_gets_no_stage_of_a_ring_that_does_not_name_it` is expected to fail.
+**Test.** `test_a_host_that_recovers_after_a_load_gets_no_stage_of_a_ring_that_does_not_name_it` is expected to fail. It plays
+that scene directly, since a seed plays another run after any change to the simulator.
