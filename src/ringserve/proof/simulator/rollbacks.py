@@ -96,6 +96,10 @@ class Rollbacks:
                 self._require_ring_or_way_back(record)
             case records.RingsAdded(_, rings):
                 self._world.reached["ring returned"] += any(RETURNED in r.name for r in rings)
+            case records.Retired(tombstones):  # Only nodes may have told this loader of an unload.
+                uncopied = self._cluster.site.limits.uncopied
+                for generation in filter(tombstones.covers_generation, sorted(uncopied)):
+                    self._unload(generation)
             case records.Noted(event) if event.action == "unload" and event.generation:
                 for generation in event.generation, *self._rejected_with(event.generation):
                     self._unload(generation)
