@@ -74,10 +74,13 @@ def test_a_published_manifest_sends_nodes_nowhere_else(model, web, plan, tmp_pat
 
 
 @pytest.mark.parametrize("name", ["../x", "/tmp/x", "a/../../x", "", "a\0b"])
-@pytest.mark.parametrize("field", ["files", "whole"])
+@pytest.mark.parametrize("field", ["files", "whole", "traits"])
 def test_a_manifest_names_no_file_outside_its_folder(model, plan, tmp_path, field, name):
     manifest = json.loads(make_manifest(plan(model)).encode())
-    manifest["pin"]["inventory"][field][0][0] = name
+    if field == "traits":
+        manifest["traits"][name] = {"etags": ["0"]}
+    else:
+        manifest["pin"]["inventory"][field][0][0] = name
     (tmp_path / "m.json").write_text(json.dumps(manifest))
     with pytest.raises(PlanError, match="not within the model's folder"):
         read_plan(plan(model), tmp_path / "m.json")

@@ -40,6 +40,12 @@ def is_within_folder(name: str) -> bool:
     return "\0" not in name and not {"", ".", ".."} & set(name.split("/"))
 
 
+def check_names(names: Collection[str]) -> None:
+    for name in names:
+        if not is_within_folder(name):
+            raise ValueError(f"the file {name!r} is not within the model's folder")
+
+
 class Inventory(Struct, frozen=True, omit_defaults=True):
     files: tuple[tuple[str, _Count], ...]
     """Each one's path within the model's folder, and its size."""
@@ -54,9 +60,7 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     """Every file of the model, also one that has no piece. Pins before 0.11.0 have none."""
 
     def __post_init__(self) -> None:
-        for name in *dict(self.files), *(file.name for file in self.whole):
-            if not is_within_folder(name):
-                raise ValueError(f"the file {name!r} is not within the model's folder")
+        check_names(self.names())
         for piece in self.pieces:
             is_listed = piece.file < len(self.files) and piece.audience < len(self.audiences)
             if not is_listed or piece.offset + piece.size > self.files[piece.file][1]:

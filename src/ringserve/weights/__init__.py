@@ -1,4 +1,7 @@
-"""Gets each node its share of a model onto its own disk, from peers or else from the source.
+"""Pins a plan's model, and gets each node its share of it onto its own disk.
+
+A command uses `pinning`, which reads a folder, a `hub` commit, or a `manifest` and its `comparison`
+with the source.
 
 A node has a `courier.Courier`, which runs a helper (`process`) only while there is work. The helper
 checks and prunes the disk (`depot`), fetches (`fetch`) and supplies peers (`supply`). The decisions

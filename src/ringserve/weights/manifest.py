@@ -14,7 +14,7 @@ import msgspec
 
 from ringserve.backends.folder import CONFIG, USUAL_FILES, WEIGHTS
 from ringserve.backends.interface import ModelError, Pin
-from ringserve.backends.inventory import Inventory, WholeFile
+from ringserve.backends.inventory import Inventory, WholeFile, check_names
 from ringserve.backends.pieces import HASHING_THREADS, MANIFEST
 from ringserve.protocol.plan.file import naming
 from ringserve.protocol.plan.values import PlanError
@@ -47,6 +47,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     pin: Pin
     traits: dict[str, Traits | None] = {}
     """By file. None marks a file that the model lacks, and that a back end would have read."""
+
+    def __post_init__(self) -> None:
+        check_names(self.traits)
 
     def encode(self) -> str:
         return msgspec.json.format(msgspec.json.encode(self)).decode()
