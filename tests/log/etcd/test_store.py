@@ -193,6 +193,28 @@ async def test_a_loader_whose_copy_is_damaged_copies_the_log_again(loaders, _):
 
 
 @scene
+async def test_a_new_log_is_refused_over_patronis_store_until_it_is_converted(loaders, _):
+    for loader in loaders.all:
+        await loader.stop(wipe=loader.folder.exists())
+    assert loaders.members.ask(ALL, "kv/deleterange", key=b"head")
+    assert loaders.members.ask(ALL, "kv/put", key=b"/service/ringserve/initialize", value=b"1")
+    with pytest.raises(RingserveError, match="upgrade steps"):
+        create(loaders.members.url, CLUSTER_ID)
+    first, second, converter = loaders.all
+    first.start()
+    assert "upgrade steps" in (await loaders.stuck()).store.problems()[0].text
+    replicated.create(loaders.members.url, CLUSTER_ID, awaits_upgrade=True)
+    second.start()
+    await until(lambda: all("earlier release" in each.excuse for each in (first, second)))
+    (converter.folder / replicated.OLD_STORE).mkdir(parents=True)
+    converter.start()
+    assert await loaders.leader() is converter
+    await loaders.append(b"converted")
+    await converter.stop()
+    await loaders.append(b"next")
+
+
+@scene
 async def test_a_full_tail_refuses_keys_and_not_the_journal(loaders, monkeypatch):
     monkeypatch.setattr(tail, "MAX_TAIL_BYTES", 10_000)
     leader = await loaders.leader()

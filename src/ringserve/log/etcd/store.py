@@ -9,6 +9,7 @@ loader in reach is stuck, the first by name takes a turn that commits nothing. I
 """
 
 import asyncio
+import logging
 import secrets
 import time
 from collections.abc import Callable, Iterable, Sequence
@@ -53,15 +54,16 @@ UPGRADE = "follow the upgrade steps of 0.11.0 in the changelog"
 NOT_UPGRADED = f"the store's data is still in PostgreSQL; {UPGRADE}"
 LOSSES = NO_LOG, LACKS_COMMITS, NO_PEER
 
+log = logging.getLogger(__name__)
+
 
 def create(url: str, cluster_id: str, *, awaits_upgrade: bool = False) -> None:
     with closing(Etcd(url, cluster_id)) as etcd:
         if not awaits_upgrade and etcd.was_patronis():
             raise RingserveError(f"etcd has served an earlier store; {UPGRADE}")
+        head = replace(tail.new(cluster_id, Position()), awaits_upgrade=awaits_upgrade)
         try:
-            etcd.apply(
-                Change(replace(tail.new(cluster_id, Position()), awaits_upgrade=awaits_upgrade))
-            )
+            etcd.apply(Change(head))
         except DeposedError:
             raise RingserveError("etcd already holds a log") from None
 
@@ -91,7 +93,7 @@ class EtcdStore(Store):
         self._shortage, self._free_bytes = "", Room().free
 
     async def run(self) -> NoReturn:
-        """`stand` does the following. This only looks for absent members and a full disk."""
+        """`stand` keeps the copy up to date. This only looks for absent members and a full disk."""
         etcd = self._etcd
         members = {host: Client(etcd.credential, [host], folders.ETCD_PORT) for host in etcd.hosts}
 
@@ -170,22 +172,22 @@ class EtcdStore(Store):
         return ""
 
     async def _follow_head(self, head: Head) -> str:
-        self._stuck = ""
         lead = Lead(head.end.position.term, head.beat, head.holder)
         is_free = self._standby.should_claim(clock.now(), lead)
+        self._first_beat = head.beat if self._first_beat is None else self._first_beat
         try:
-            self._stuck = await self._follower.catch_up(head)
+            stuck = await self._follower.catch_up(head)
+            # Asking takes a second if a loader hangs, so a takeover from a live leader skips it.
+            if is_free and not stuck and head.beat == self._first_beat:
+                stuck = await self._follower.compare_with_peers(head)
         except StoreError as error:
             return f"is waiting for its store: {error}"
-        if not self._stuck:
+        self._stuck = stuck
+        if not stuck:
             await self._report(head.end)
         if head.awaits_upgrade and not self._has_old_store:
             return "is waiting for the loader that has the earlier release's store"
-        self._first_beat = head.beat if self._first_beat is None else self._first_beat
         if is_free:
-            # Asking takes a second if a loader hangs, so a takeover from a live leader skips it.
-            if not self._stuck and head.beat == self._first_beat:
-                self._stuck = await self._follower.compare_with_peers(head)
             return ""
         if head.holder == self.identity.name:
             return "is waiting for its own earlier lead to lapse"
@@ -278,6 +280,9 @@ class EtcdStore(Store):
                         await news.wait()
         except StoreError as error:
             writer.end(error)
+        except Exception:  # Or this loader would go on as a leader that never commits.
+            log.exception("the store has failed")
+            writer.end(StoreError("the store has failed"))
 
     async def _trim(self, writer: Writer, synced: Point | None) -> Point | None:
         if synced and (head := self._etcd.head):
