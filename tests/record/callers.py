@@ -1,23 +1,39 @@
 """Clients of all four APIs, which resume, resend and record: callers.py FOLDER SEED MIX GATEWAYS
 
 A call is one request. Each connection that carries a part of it is a leg. MIX is JSON, such as
-`{"chats": 2, "agents": 20}`. The clients stop when FOLDER has a file `stop`.
+`{"large": 2, "agents": 20}`. The clients stop when FOLDER has a file `stop`.
 """
 
 import asyncio
 import json
+import math
 import random
 import sys
 import time
 from pathlib import Path
 
-from tests.outside.clients import TENANTS, length, pieces, words
-
+TENANTS = {name: f"sk-{name}-0123456789abcdef0123456789" for name in ("big", "mid", "small")}
 SILENT_S = 12
 """A stream that has missed two keep-alives has lost its gateway."""
 HUNG_S = 240
 RESUMING_S = 90
 PASSING = ("stream_resumed", "gateway_stopping")
+
+
+def length(rng, median, sigma, most):
+    return max(1, min(most, round(rng.lognormvariate(math.log(median), sigma))))
+
+
+def words(rng, count):
+    return "".join(f" w{rng.randrange(64)}" for _ in range(count))
+
+
+async def pieces(reader, headers, wait):
+    if "content-length" in headers:
+        yield await wait(reader.readexactly(int(headers["content-length"])))
+        return
+    while size := int(await wait(reader.readuntil(b"\r\n")), 16):
+        yield (await wait(reader.readexactly(size + 2)))[:-2]
 
 
 def new_leg(gateway):
@@ -164,7 +180,7 @@ class Callers:
                 give_up_at = time.time() + RESUMING_S
             await asyncio.sleep(0 if leg["events"] else 0.5)
             others = [each for each in self.gateways if each != gateway or leg["how"] == "left"]
-            gateway = rng.choice(others)
+            gateway = rng.choice(others or self.gateways)
 
     async def call(self, rng, kind, asked, **changes):
         call = {name: asked.get(name) for name in ("tenant", "api", "body", "key", "pin")}
@@ -260,6 +276,25 @@ class Callers:
         asked = self.request(rng, "large", messages, length(rng, 130, 0.5, 300), plain=True)
         return await self.call(rng, "steady", asked, tenant=rng.choices([*TENANTS], [6, 2, 1])[0])
 
+    async def bind_key(self, rng):
+        """A new key is a commit, so these show when the store worked."""
+        body = {"model": "large", "prompt": "x", "max_tokens": 2, "stream": False}
+        body |= {"seed": rng.getrandbits(60), "ignore_eos": True}
+        asked = {"tenant": "small", "api": "completions", "body": body}
+        await self.call(rng, "probe", asked, key=f"key-{body['seed']}")
+
+    async def resend_keys(self, rng):
+        """Once all is calm again, no key may get a second answer."""
+        files, room = self.folder.glob("calls-*.jsonl"), asyncio.Semaphore(16)
+        calls = [json.loads(line) for file in files for line in file.read_text().splitlines()]
+        keyed = {c["key"]: c for c in calls if c["key"] and any(x["names"] for x in c["legs"])}
+
+        async def resend(call):
+            async with room:
+                await self.call(rng, "last", call)
+
+        await asyncio.gather(*map(resend, keyed.values()))
+
     async def session(self, rng):
         await asyncio.sleep(rng.uniform(0, 15))
         while self.going():
@@ -278,8 +313,11 @@ class Callers:
                     group.create_task(work(fresh(), *more))
 
         async with asyncio.TaskGroup() as group:
-            group.create_task(arrive(self.mix.get("chats"), self.chat, "large"))
-            group.create_task(arrive(self.mix.get("experts"), self.chat, "experts"))
+            for model in ("large", "second", "experts"):
+                group.create_task(arrive(self.mix.get(model), self.chat, model))
+            group.create_task(arrive(self.mix.get("keys"), self.bind_key))
+            if self.mix.get("last"):
+                group.create_task(self.resend_keys(fresh()))
             group.create_task(arrive(self.mix.get("flood"), self.single))
             for work in (self.agent, self.session):
                 for _ in range(self.mix.get(f"{work.__name__}s", 0)):

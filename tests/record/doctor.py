@@ -1,4 +1,4 @@
-"""Plants one lie for each rule of verdict.py: python -m tests.record.doctor FOLDER...
+"""Plants one lie for each rule of the judge: python -m tests.record.doctor FOLDER...
 
 A lie that a record has no place for is skipped, so give records of all the scenes between them.
 """
@@ -6,15 +6,19 @@ A lie that a record has no place for is skipped, so give records of all the scen
 import pickle
 import re
 import sys
+from contextlib import suppress
 from pathlib import Path
 
-from tests.record import verdict
+from tests.record import answers, bills, judge, loads
+from tests.record.record import Record
 
 
 def call(v, **wanted):
     """A whole answer that was sent once and ran once, with these fields in it or in its body."""
     once = {line["id"] for line in lines(v) if line["attempts"] == 1 and line["completion_tokens"]}
     for each in v.answered:
+        if bills.gaps_over(v, [each]):
+            continue
         fields = each | each["body"]
         plain = each["done"] and not {"stop", "stop_sequences"} & set(fields)
         if plain and each["id"] in once and all(fields.get(k) == w for k, w in wanted.items()):
@@ -65,6 +69,46 @@ def grow(v):
     [event for event in v.noted("memory") if event["at"] < end][-1]["bytes"] *= 2
 
 
+def forget_load(v):
+    generation = v.did("load")[-1]["result"]["generation"]
+    rows = v.last("history")["loads"]
+    rows[:] = [row for row in rows if row["generation"] != generation]
+
+
+def revive(v):
+    generation = int(v.did("unload")[0]["words"][1])
+    [row] = [row for row in v.last("history")["loads"] if row["generation"] == generation]
+    row["state"] = "serving"
+
+
+def reuse(v):
+    first, *_, last = [c for c in v.did("load", "save", "last") if "weights" in c]
+    last["result"]["generation"] = first["result"]["generation"]
+
+
+def add_load(v, state):
+    row = {"generation": 2**40, "name": "large", "model": "large1", "complete": False}
+    v.loads[2**40] = row = row | {"state": state, "outcome": "no host has it"}
+    v.last("history")["loads"].append(row)
+
+
+def add_gap(v):
+    gap = {"cause": "host h0 lost power or its disk", "since": 1, "until": 2}
+    v.last("usage", "--by", "request")["gap_details"].append(gap)
+
+
+def calm_call(v):
+    """One that met no fault, and no change that may end it."""
+    v.faults.clear()
+    v.noted("run")[0]["lossless"] = True
+    return call(v, stream=True)
+
+
+def export_again(v):
+    export = [c for c in v.did("export") if c["result"]["complete"]][-1]
+    export["result"]["lines"].append(bill(v))
+
+
 LIES = {
     "1: mixed": lambda v: call(v)["names"].append([call(v)["id"], 999]),
     "1: other model": lambda v: call(v)["body"].update(model="third"),
@@ -76,7 +120,16 @@ LIES = {
     "1: a hidden canary": lambda v: send_after(v, "hidden", 0),
     "1: older generation": lambda v: send_after(v, "load", 1),
     "1: an ended generation": lambda v: send_after(v, "abort", 0),
+    "1: no name": lambda v: call(v)["legs"][0].update(names=[], gateway="gw1"),
     "2: a stale stage lives": keep_stale,
+    "3: a saved load is lost": forget_load,
+    "3: the history changed": forget_load,
+    "3: a generation was reused": reuse,
+    "3: a saved load failed": lambda v: add_load(v, "failed"),
+    "3: a saved load never served": lambda v: add_load(v, "placing"),
+    "3: unload failed": lambda v: v.did("unload")[0].update(status=1),
+    "3: an unload was undone": revive,
+    "3: no convergence": lambda v: v.did("last")[0].update(status=1),
     "3: a doubled stage": lambda v: stages(v).append(stages(v)[0]),
     "3: a host not named": lambda v: stages(v).append(["1", "large", "0", "h9", 1]),
     "3: not converged": lambda v: v.noted("settled")[0]["stages"].pop(),
@@ -86,11 +139,17 @@ LIES = {
     "4: two answers": lambda v: call(v).update(key="chatcmpl-1-0"),
     "4: no answer or refusal": lambda v: call(v)["legs"][-1].update(done=False),
     "4: no retry": lambda v: call(v)["legs"][0].update(status=429),
-    "4: a lost stream": lambda v: call(v, stream=True).update(done=False, code="stalled"),
+    "4: a lost stream": lambda v: calm_call(v).update(done=False, code="stalled"),
+    "4: a cut answer has a finish reason": lambda v: call(v, n=1).update(done=False, code="x"),
+    "4: a key is lost": lambda v: call(v).update(kind="last", done=False, status=503),
     "4: a refusal with no cause": lambda v: call(v).update(status=500, id=None),
     "4: memory grows": grow,
     "5: an answer's usage": lambda v: add(call(v)["usage"][0], 1, 1),
-    "5: a gap with no loss": lambda v: v.last("usage", "--by", "request").update(complete=False),
+    "5: a gap stays": lambda v: v.last("usage", "--by", "request").update(complete=False),
+    "5: gaps and complete disagree": lambda v: v.last("usage").update(complete=True, gaps=["x"]),
+    "5: a gap with no loss": add_gap,
+    "5: a total differs": lambda v: add(bill(v), "cached_tokens", 1),
+    "5: a closed period changed": export_again,
     "5: bill": lambda v: add(bill(v), "completion_tokens", 1),
     "5: a wrong bill": lambda v: add(bill(v), "prompt_tokens", 1),
     "5: another's bill": lambda v: bill(v).update(tenant="other"),
@@ -101,21 +160,31 @@ LIES = {
     "5: a stage's rows": lambda v: add(v.last("usage", "--by", "stage")["stages"][0], "rows", 1),
     "5: periods do not add up": lambda v: v.did("rest")[0]["result"]["lines"].append(bill(v)),
     "another tenant's cache": lambda v: bill(v, kind="copied").update(cached_tokens=16),
+    "a problem stays": lambda v: v.last("status")["problems"].append({"kind": "copies_away"}),
     "a device overfull": lambda v: add(device(v), "cache_bytes", 4e10),
 }
 
+
+def caught(honest, rules):
+    """Those of the rules that convict this record with their lie in it."""
+    before, saved, found = judge.judge(honest), pickle.dumps(honest), set()
+    for rule in rules:
+        with suppress(IndexError, StopIteration):
+            LIES[rule](doctored := pickle.loads(saved))
+            found |= (
+                {rule} if len(judge.judge(doctored)[rule]) > len(before.get(rule, [])) else set()
+            )
+    return found
+
+
+def every_rule():
+    texts = (Path(module.__file__).read_text() for module in (answers, loads, bills))
+    return {*LIES, *re.findall(r'(?<!f)"(\d: [^"]+)"', "".join(texts))}
+
+
 if __name__ == "__main__":
-    rules = re.findall(r'(?<!f)"(\d: [^"]+)"', Path(verdict.__file__).read_text())
-    missed = {*LIES, *rules}
+    missed = every_rule()
     for folder in sys.argv[1:]:
-        honest = verdict.Verdict(Path(folder), Path(sys.executable).with_name("ringserve"))
-        before, saved = honest.judge(), pickle.dumps(honest)
-        for rule in sorted(missed):
-            try:
-                LIES[rule](doctored := pickle.loads(saved))
-            except (IndexError, StopIteration):
-                continue
-            if len(doctored.judge()[rule]) > len(before[rule]):
-                missed.remove(rule)
+        missed -= caught(Record(Path(folder), judge.PROGRAM), missed)
     print(len(LIES) - len(missed), "lies were caught. Missed:", sorted(missed))
     sys.exit(bool(missed))

@@ -46,6 +46,6 @@ def scorer(folder):
 
 if __name__ == "__main__":
     seed = int(sys.argv[1])
-    write("v4", seed, "qwen3_moe", **QWEN)
-    write("v5", seed + 1, "mixtral", num_local_experts=4)
-    write("v6", seed + 2, "qwen3_moe", **QWEN, norm_topk_prob=True)
+    write("experts1", seed, "qwen3_moe", **QWEN)
+    write("experts2", seed + 1, "mixtral", num_local_experts=4)
+    write("experts3", seed + 2, "qwen3_moe", **QWEN, norm_topk_prob=True)

@@ -1,277 +1,250 @@
 """Records what clients and operators send and get back while nodes fail. README.md has the runs."""
 
 import argparse
-import asyncio
 import json
 import os
 import random
+import resource
 import signal
 import subprocess
 import sys
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing
+from contextlib import closing
 from pathlib import Path
 
-from tests.outside.clients import Clients
-from tests.record.cluster import HOSTS, Cluster, until
+from tests.record import source
+from tests.record.cluster import LOADERS, Cluster, until
+from tests.record.faults import FAULTS, Faults
+from tests.record.operators import (
+    CHANGES,
+    ROUGH_CHANGES,
+    Operator,
+    Restless,
+    accept_gaps,
+    export,
+    settle,
+    watch,
+)
+from tests.record.scenes import BRIEF, SCENES
+from tests.record.stores import CASES, Case, draw_case
 
-WEIGHTS = {"a": (1, 2, 3), "b": (4, 5, 6), "large": (1, 2, 3), "experts": (4, 5, 6)}
-MODELS = ["a", "b"]
-
-
-class Traffic(Clients):
-    async def turn(self, rng, tenant, body):
-        body["model"] = rng.choice(self.args.models)
-        return await super().turn(rng, tenant, body)
-
-    async def bind_keys(self):
-        """A new key is a commit, so these show when the store worked."""
-        rng = random.Random(f"{self.args.seed}/keys")
-        async with asyncio.TaskGroup() as group:
-            while time.time() < self.until:
-                body = {"model": "a", "prompt": "x", "max_tokens": 2, "stream": False}
-                body["seed"] = rng.getrandbits(60)
-                group.create_task(self.send(rng, "small", body, f"key-{body['seed']}", "probe"))
-                await asyncio.sleep(0.5)
-
-    async def run(self):
-        rng = random.Random(self.args.seed)
-        async with asyncio.TaskGroup() as group:
-            group.create_task(self.bind_keys())
-            while time.time() < self.until:
-                await asyncio.sleep(rng.expovariate(self.args.rate))
-                group.create_task(self.conversation(random.Random(rng.getrandbits(64))))
-
-    async def resend_all(self):
-        """Once all is calm again, every key must still have its answer."""
-        rng, room = random.Random(0), asyncio.Semaphore(16)
-
-        async def resend(seen):
-            async with room:
-                await self.send(rng, seen["tenant"], seen["body"], seen["key"], "last")
-
-        record = map(json.loads, Path(self.record.name).read_text().splitlines())
-        keyed = {s["key"]: s for s in record if s["key"] and s.get("status") == 200}
-        await asyncio.gather(*map(resend, keyed.values()))
+# Two sets of 12 layers leave a device 69,000 rows, so that even light traffic fills what is lent.
+TIGHT = """[stand_in]
+batch_ms = 1.0
+row_us = 2.0
+read_ns = 0.95
+attend_ns = 0.04
+load_s = 1
+device_gb = 73
+[limits]
+context_tokens = 16384
+cache_rows = 100000
+spare_after_s = 5
+"""
+EXPERTS = "[llama]\nthreads = 1\n[limits]\ncache_rows = 6144\nspare_after_s = 5\n"
+TESSALY = "[stand_in]\nbatch_ms = 1.0\nrow_us = 5.0\nload_s = 10\ndevice_gb = 73\n"
+LIGHT = "[stand_in]\nbatch_ms = 1.0\nload_s = 1\n[reload]\nplace_s = 120\n"
+FEATURES = ("calm", "gateways", "serial", "storm")
 
 
-class Operator:
-    """Changes one model, one command at a time."""
+def hosts(*numbers):
+    return [f"h{number}" for number in numbers]
 
-    def __init__(self, cluster, model, seed, hosts):
-        self.cluster, self.model, self.hosts = cluster, model, hosts
-        self.rng, self.done, self.weights = random.Random(f"{seed}/{model}"), [], WEIGHTS[model][0]
-        self.plans = 0
 
-    def plan(self, weights, rings=None, strategy="overlap", ghost=False):
-        rng, hosts = self.rng, self.rng.sample(self.hosts, len(self.hosts))
-        text = f'name = "{self.model}"\nmodel = "{self.cluster.folder}/v{weights}"\n'
-        text += "[stand_in]\nbatch_ms = 1.0\nload_s = 1\n"
-        text += f'[reload]\nstrategy = "{strategy}"\nplace_s = {8 if ghost else 40}\n'
-        for index, name in enumerate(rings or ["east", "west"][: rng.randint(1, 2)]):
-            first, last = hosts[2 * index], "ghost" if ghost else hosts[2 * index + 1]
-            text += f'[[rings]]\nname = "{name}"\nstandby = {json.dumps(hosts[4:5])}\n'
-            text += f'stages = [{{host = "{first}", layers = "0-5"}}, '
-            text += f'{{host = "{last}", layers = "6-11"}}]\n'
-            if ghost:
-                break
-        self.plans += 1
-        (path := self.cluster.folder / f"{self.model}{self.plans}.toml").write_text(text)
-        return path
+def module(name, *words):
+    env = os.environ | {"PYTHONPATH": str(Path(__file__).parents[2]), "HF_HUB_OFFLINE": "1"}
+    argv = [sys.executable, "-m", f"tests.record.{name}", *map(str, words)]
+    return subprocess.Popen(argv, env=env)
 
-    def run(self, *words, **facts):
-        return self.cluster.run(*words, "--timeout", 90, model=self.model, **facts)
 
-    def change(self, kind):
-        rng, own = self.rng, ["--model", self.model]
-        weights = rng.choice([each for each in WEIGHTS[self.model] if each != self.weights])
-        facts = {"weights": weights, "kind": kind}
-        if kind == "amend":
-            self.run("load", self.plan(self.weights), "--amend", "--beside", kind=kind)
-            return
-        if kind == "rollback":
-            result = self.run("rollback", *own, kind=kind)
-            loads = self.cluster.run("history").get("loads", [])
-            folders = [
-                row["model"] for row in loads if row["generation"] == result.get("generation")
-            ]
-            weights = int(folders[0][-1]) if folders else weights
-        elif kind == "rollback to":
-            generation, facts["weights"] = rng.choice(self.done[-5:])
-            result, weights = self.run("rollback", generation, **facts), facts["weights"]
-        elif kind == "canary":
-            plan = self.plan(weights)
-            held = self.run("load", plan, "--beside", "--force", "--hold", "40%", **facts)
-            time.sleep(rng.uniform(1, 6))
-            if "error" in held or rng.random() < 0.5:
-                self.run("abort", *own, kind="abort")
-                return
-            result = self.run("promote", "--force", *own, kind="promote")
+class Run:
+    def __init__(self, cluster, args):
+        self.cluster, self.args, self.rng = cluster, args, random.Random(args.seed)
+        self.first, self.clients = args.scenes[0], []
+        self.changes, self.gap_s = (CHANGES, 40) if self.first in FEATURES else (ROUGH_CHANGES, 8)
+        if self.first in FEATURES:
+            self._set_features()
+        elif self.first in BRIEF:
+            self._set_brief()
         else:
-            plan = self.plan(weights, None, "swap" if kind == "swap" else "overlap", kind == "fail")
-            result = self.run("load", plan, "--beside", "--force", **facts)
-        if "error" not in result:
-            self.done.append((result["generation"], weights))
-            self.weights = weights
+            self._set_light()
+        # In these, every fault has a standby or ends in time, so none may cost a stream.
+        cluster.note("run", lossless=self.first in (*FEATURES, *BRIEF, "rotation"))
 
-    def work(self, stop, kinds, gap_s=8):
-        while not stop.wait(self.rng.uniform(1, gap_s)):
-            self.change(self.rng.choice(kinds))
+    def _write_weights(self, model, layers, *options):
+        for n in (1, 2, 3):
+            seed = self.rng.randrange(10**6)
+            self.cluster.must(
+                "stand-in", f"{model}{n}", "--layers", layers, "--seed", seed, *options
+            )
+            self.cluster.note("weights", folder=f"{model}{n}", seed=seed, layers=layers)
 
+    def _operator(self, model, placed, *rest):
+        return Operator(self.cluster, model, self.args.seed, {model: placed}, *rest)
 
-def export(cluster, stop):
-    began = int(time.time())
-    while not stop.wait(10):
-        period = ["--since", began, "--until", int(time.time()) - 2]
-        cluster.run("usage", "--by", "tenant,model,generation", *period, kind="export")
+    def _deploy_fetching(self, count):
+        os.environ["SSL_CERT_FILE"] = str(self.cluster.folder / "source.pem")
+        self.cluster.deploy(self.args.store, hosts(*range(1, count + 1)), fetching=True)
+        source.serve(self.cluster.folder, self.args.seed)
+        self.operators[0].fetching = True
 
+    def _set_features(self):
+        args, layers = self.args, 4
+        self._write_weights("large", 36, "--layer-mb", 1)
+        if args.real:
+            layers = json.loads((args.real / "config.json").read_text())["num_hidden_layers"]
+            for n in (1, 2, 3):
+                Path(f"experts{n}").symlink_to(args.real)
+        else:
+            assert not module("experts", args.seed).wait()
+        large = self._operator("large", hosts(1, 2, 3), hosts(4, 5), 36, TIGHT)
+        experts = self._operator("experts", hosts(6, 7), hosts(8), layers, EXPERTS)
+        if args.two_rings:
+            large.standby, large.rings["west"] = [], hosts(4, 5, 5)
+        self.operators = self.restless = [large, experts]
+        self.mixes = [
+            ("callers", {"large": args.rate, "experts": args.rate / 2, "agents": args.agents}),
+            ("stock", {"large": args.rate / 2, "experts": args.rate / 6}),
+        ]
+        self._deploy_fetching(8)
 
-def random_faults(cluster, rng, seconds):
-    """One machine of the store fails at a time, and any other node beside it."""
-    end = time.time() + seconds
+    def _set_brief(self):
+        self._write_weights("large", 96, "--layer-mb", 0)
+        placed, sessions = sorted(hosts(*range(1, 7)) * 2), self.args.sessions
+        self.operators, self.restless = [self._operator("large", placed, [], 96, TESSALY)], []
+        self.mixes = [("callers", {"sessions": sessions // 2, "flood": sessions / 60})] * 2
+        self._deploy_fetching(7)
 
-    def strike_among(roles, gap_s, rng):
-        while time.sleep(rng.expovariate(1 / gap_s)) or time.time() < end:
-            node = rng.choice([node for role in roles for node in cluster.role(role)])
-            how = rng.choice(["kill", "pause", "cut", *["kill alone"] * (node.role == "agent")])
-            nodes = [node]
-            if how == "cut" or rng.random() < 0.3:
-                nodes = [each for each in cluster.nodes.values() if each.machine == node.machine]
-            with cluster.failing(how, *nodes):
-                time.sleep(rng.choice([0.5, 2, 4, 8, 15, 26 if "loader" in roles else 6]))
-            if node.role == "etcd" or len(nodes) > 1:
-                until(cluster.is_whole, 90)
+    def _set_light(self):
+        """One model that the scenes change, and beside it one whose operator never rests."""
+        args, cluster = self.args, self.cluster
+        names = hosts(*range(1, 1 + (2 if args.up else args.hosts)))
+        self._write_weights("large", 12)
+        self.operators = [self._operator("large", (names * 2)[:2], names[2:4], 12, LIGHT)]
+        self.restless, mix = [], {"large": args.rate, "keys": 2}
+        if self.first not in ("amendments", "upgrade", "takeover", "losses", "rotation"):
+            self._write_weights("second", 12)
+            self.restless = [Restless(cluster, "second", args.seed, names)]
+            self.operators += self.restless
+            mix["second"] = args.rate
+        self.mixes = [("callers", mix)] * bool(args.gateways)
+        if args.up:
+            self.operators[0].standby = []
+            cluster.options = [self.operators[0].plan(1), "--port", "8000"]
+            more = ["--replicated"] * (args.store == "etcd")
+            assert cluster.up(*cluster.options, *more, "--gateways=2", "--api-keys=keys.toml")
+        else:
+            cluster.deploy(args.store, names, args.gateways)
 
-    groups = [(["loader", "etcd"], 10), (["agent"], 8), (["gateway"], 25)]
-    with ThreadPoolExecutor() as pool:
-        jobs = [pool.submit(strike_among, *each, random.Random(rng.random())) for each in groups]
-    for job in jobs:
-        job.result()
+    def _call(self, name, mix):
+        gateways = ",".join(node.address for node in self.cluster.role("gateway"))
+        seed = f"{self.args.seed}-{len(self.clients)}"
+        self.clients.append(module(name, self.cluster.folder, seed, json.dumps(mix), gateways))
 
-
-def members(cluster, names):
-    """`etcd0` leads etcd, and `loader0` is the leading loader."""
-    [first] = until(cluster.store_leaders, 60)[:1]
-    leader = cluster.run("status").get("loader")
-    found = {
-        "etcd": sorted(cluster.role("etcd"), key=lambda node: node is not first),
-        "loader": sorted(cluster.role("loader"), key=lambda node: node.name != leader),
-    }
-    return {name: found[name[:-1]][int(name[-1])] for name in names}
-
-
-def directed(cluster, case, operator):
-    """A case is steps such as `wipe:loader0+etcd0,2,kill:etcd1`, where a number is seconds to wait.
-
-    `stop` interrupts `ringserve up`, `crash` kills it, `blackout` kills its nodes too, and `up`
-    resumes it. `heal` ends the faults so far.
-    """
-    steps = [step.partition(":")[::2] for step in case.split(",")]
-    nodes = members(cluster, [name for _, names in steps if names for name in names.split("+")])
-    if case.startswith("copy"):
-        for node in nodes.values():
-            cluster.copy_disk(node)
-        return True
-    with ExitStack() as faults:
-        for how, names in steps:
-            victims = [nodes[name] for name in names.split("+") if name]
-            if how[0].isdigit():
-                time.sleep(float(how))
-            elif how == "heal":
-                faults.close()
-            elif how in ("stop", "crash", "blackout"):
-                down_at = time.time()
-                cluster.down(how)
-            elif how == "up":
-                if not cluster.up(*cluster.options):
-                    cluster.note("case", case=case, seconds=None, whole=False)
+    def _play(self, scene, pool):
+        """Returns whether the cluster is fit for the next scene."""
+        cluster, operator, end = self.cluster, self.operators[0], time.time() + self.args.seconds
+        if groups := FAULTS.get(scene):
+            gap_s = 5 * len(groups) if scene in FEATURES else 4
+            faults = [Faults(cluster, self.rng.random()) for _ in groups]
+            list(pool.map(lambda each, kinds: each.work(kinds, gap_s, end), faults, groups))
+        elif scene in SCENES:
+            SCENES[scene](cluster, operator, self.rng)
+            settle(cluster, operator.rings)
+        elif scene == "disks":
+            while time.time() < end:
+                if not Case(cluster, operator, draw_case(cluster, self.rng)).play():
                     return False
-                cluster.note("fault", how="kill", nodes=list(cluster.nodes), began=down_at)
-            elif how.endswith("-disk"):
-                for node in victims:
-                    cluster.change_disk(node, how.removesuffix("-disk"))
-            else:
-                faults.enter_context(cluster.failing(how, *victims))
-        began, plan = time.time(), operator.plan(operator.weights, ["east"])
-        words = ["load", plan, "--beside", "--force", "--no-wait"]
-        saved = operator.run(*words, weights=operator.weights, kind="save")
-        seconds = None if "error" in saved else round(time.time() - began, 1)
-    whole = bool(seconds and until(cluster.is_whole, 120))
-    cluster.note("case", case=case, seconds=seconds, whole=whole)
-    print(case, seconds, whole, round(time.time() - began), flush=True)
-    return whole
+        else:
+            return all(Case(cluster, operator, text).play() for text in CASES.get(scene, [scene]))
+        return True
 
+    def _conclude(self):
+        """With the faults over, each model gets a last load, and each key a last resend."""
+        cluster = self.cluster
+        for operator in self.operators if self.first not in BRIEF else []:
+            operator.load("last")
+        settle(cluster)
+        until(lambda: not cluster.run("status").get("problems", True), 10)
+        cluster.run("status", kind="last")
+        self.cluster.expect("the clients ran to their end", not any(c.wait() for c in self.clients))
+        if self.mixes:
+            self._call("callers", {"last": True})
+            self.clients[-1].wait()
+        time.sleep(3)
+        for operator in self.operators:
+            operator.unload()
+        settle(cluster, {})
+        accept_gaps(cluster, cluster.run("usage"), "lost power")
 
-def conclude(cluster, operators, traffic):
-    until(cluster.is_whole, 60)
-    time.sleep(5)
-    asyncio.run(traffic.resend_all())
-    for operator in operators:
-        plan = operator.plan(operator.weights)
-        operator.run("load", plan, "--beside", "--force", weights=operator.weights, kind="last")
-    until(lambda: not cluster.run("status").get("problems", True), 20)
-    cluster.run("status", kind="last")
-    cluster.run("history", kind="last")
-    for by in ("request", "tenant,model", "stage"):
-        cluster.run("usage", "--by", by, kind=f"by {by}")
-    events = map(json.loads, (cluster.folder / "events.jsonl").read_text().splitlines())
-    for event in list(events):
-        if event.get("kind") == "export" and event["result"].get("complete"):
-            cluster.run(*event["words"], kind="export")
+    def _collect(self):
+        cluster = self.cluster
+        cluster.run("history")
+        for by in ("tenant,model", "stage"):
+            cluster.run("usage", "--by", by)
+        lines = cluster.run("usage", "--by", "request").get("requests", [])
+        for line in self.rng.sample(lines, min(10, len(lines))):
+            cluster.run("usage", "--request", line["id"], kind="sample")
+        later = cluster.run("usage", "--since", int(time.time()) - 1)
+        cluster.expect("a report of a later time is complete", later.get("complete"), report=later)
+        for event in map(json.loads, (cluster.folder / "events.jsonl").read_text().splitlines()):
+            if "export" in event.get("kind", "") and event["result"].get("complete"):
+                cluster.run(*event["words"], kind=event["kind"])
 
-
-def main(cluster, args):
-    for seed in range(1, 7):
-        words = f"stand-in v{seed} --layers 12 --seed {seed}".split()
-        subprocess.run([cluster.program, *words], check=True, capture_output=True, **cluster.user)
-    hosts = HOSTS[:2] if args.cases else HOSTS
-    operators = [Operator(cluster, model, args.seed, hosts) for model in MODELS]
-    if args.cases:
-        for operator in operators:
-            operator.plan = lambda w, _=0, *more, o=operator: Operator.plan(o, w, ["east"], *more)
-    if args.shape == "up":
-        cluster.options = [operators[0].plan(1), "--port", "8000"]
-        assert cluster.up(*cluster.options, "--replicated", "--gateways=2", "--api-keys=keys.toml")
-    else:
-        cluster.deploy(args.shape == "replicated")
-    for operator in operators:
-        until(lambda o=operator: o.change("load") or o.done, 100)
-    args.gateways = ",".join(node.address for node in cluster.role("gateway"))
-    args.models, args.mix, args.stock = MODELS, "mixed", False
-    traffic, stop = Traffic(args, (cluster.folder / "clients.jsonl").open("w")), threading.Event()
-    traffic.until = float("inf")
-    kinds = ["load", "load", "canary", "rollback", "rollback to"]
-    kinds += [] if args.cases else ["swap", "fail", "amend", "amend", "canary"]
-    with ThreadPoolExecutor() as pool:
-        jobs = [pool.submit(asyncio.run, traffic.run()), pool.submit(export, cluster, stop)]
-        jobs += [pool.submit(each.work, stop, kinds) for each in operators[bool(args.cases) :]]
-        try:
-            if args.cases:
-                time.sleep(5)
-                all(directed(cluster, case, operators[0]) for case in args.cases)
-            else:
-                random_faults(cluster, random.Random(args.seed), args.seconds)
-        finally:
-            traffic.until = 0
-            stop.set()
-    for job in jobs:
-        job.result()
-    conclude(cluster, operators, traffic)
+    def record(self):
+        cluster, calm, stop = self.cluster, threading.Event(), threading.Event()
+        for operator in self.operators:
+            assert until(lambda o=operator: o.change("load") or o.done, 100)
+        for name, mix in self.mixes:
+            self._call(name, mix)
+        with ThreadPoolExecutor(12) as pool:
+            watchers = [pool.submit(export, cluster, stop, 10)]
+            watchers += [] if self.args.up else [pool.submit(watch, cluster, stop)]
+            try:
+                time.sleep(25 if self.first in (*FEATURES, *BRIEF) else 3)
+                jobs = [pool.submit(o.work, calm, self.changes, self.gap_s) for o in self.restless]
+                if not all(self._play(scene, pool) for scene in self.args.scenes):
+                    cluster.close()
+                    os._exit(1)
+                calm.set()
+                for job in jobs:
+                    job.result()
+                (cluster.folder / "stop").touch()
+                self._conclude()
+            finally:
+                (cluster.folder / "stop").touch()
+                calm.set()
+                stop.set()
+        for job in watchers:
+            job.result()
+        self._collect()
 
 
 if __name__ == "__main__":
+    installed = str(Path(sys.executable).with_name("ringserve"))
     parser = argparse.ArgumentParser()
-    parser.add_argument("shape", choices=["sqlite", "replicated", "up"])
     parser.add_argument("folder", type=Path)
     parser.add_argument("seed", type=int)
-    parser.add_argument("cases", nargs="*")
-    parser.add_argument("--seconds", type=float, default=180)
-    parser.add_argument("--rate", type=float, default=2)
-    parser.add_argument("--program", default=str(Path(sys.executable).with_name("ringserve")))
+    parser.add_argument("scenes", nargs="+", help="scenes, or cases as stores.py defines them")
+    parser.add_argument("--store", choices=LOADERS, default="default")
+    parser.add_argument("--up", action="store_true", help="on one machine, under `ringserve up`")
+    parser.add_argument("--hosts", type=int, default=4)
+    parser.add_argument("--gateways", type=int, default=2)
+    parser.add_argument("--seconds", type=float, default=240, help="of random faults")
+    parser.add_argument("--rate", type=float, default=1, help="conversations a second")
+    parser.add_argument("--two-rings", action="store_true")
+    parser.add_argument("--agents", type=int, default=20, help="clients with long contexts")
+    parser.add_argument("--real", type=Path, help="a model's folder, in place of the experts")
+    parser.add_argument("--sessions", type=int, default=800)
+    parser.add_argument("--program", default=installed)
+    parser.add_argument("--old", help="the program that `upgrade` begins with")
     parser.add_argument("--ordinary-user", action="store_true")
     args = parser.parse_args()
-    with closing(Cluster(args.folder.resolve(), args.program, not args.ordinary_user)) as cluster:
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    folder, program = args.folder.resolve(), args.old or args.program
+    with closing(Cluster(folder, program, not args.ordinary_user)) as cluster:
+        cluster.new_program = args.program
         signal.signal(signal.SIGTERM, lambda *_: cluster.close() or os._exit(1))
-        main(cluster, args)
+        Run(cluster, args).record()

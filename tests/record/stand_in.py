@@ -2,14 +2,16 @@
 
 import ctypes
 import functools
+import hashlib
+import re
 import subprocess
 import tempfile
+import zlib
 
 import numpy as np
 import xxhash
 
-from tests.outside.judge import SYLLABLES, ids_of, prompt_of, tensor
-
+SYLLABLES = [c + v for c in "bdfghjklmnprstvz" for v in "aeio"]
 SOURCE = """
 typedef unsigned u;
 void run(u *w, int layers, u *memory, u *ids, int count, u position, u *restrict x) {
@@ -26,6 +28,22 @@ void run(u *w, int layers, u *memory, u *ids, int count, u position, u *restrict
     }
 }
 """
+
+
+def tensor(seed, name):
+    data = hashlib.shake_256(f"stand-in/{seed}/{name}".encode()).digest(16384)
+    return np.frombuffer(data, "<u4") | np.uint32(1)
+
+
+def ids_of(text):
+    return [zlib.crc32(piece.encode()) for piece in re.findall(r"\s?\S{1,16}|\s", text)]
+
+
+def prompt_of(body):
+    ids = []
+    for message in [*body["messages"], {"role": "assistant", "content": ""}]:
+        ids += [zlib.crc32(b"\xff" + message["role"].encode()), *ids_of(message["content"])]
+    return ids
 
 
 @functools.cache

@@ -12,8 +12,7 @@ import anthropic
 import openai
 
 from ringserve.client.transport import AsyncTransport
-from tests.outside.clients import TENANTS
-from tests.record.callers import HUNG_S, Callers, begin, headers_of, new_leg, take
+from tests.record.callers import HUNG_S, TENANTS, Callers, begin, headers_of, new_leg, take
 
 NAMED = ("model", "stream", "messages", "input", "prompt", "max_tokens")
 

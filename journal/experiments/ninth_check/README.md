@@ -2,7 +2,7 @@
 
 Directed runs of one ring with spare hosts, and a verdict on what the clients got.
 [The report](../../reviews/ninth-check.md) has the results. Nothing here imports ringserve. The HTTP client, the
-process recorder and the stand-in's definition come from [`tests/outside`](../../../tests/outside/README.md).
+process recorder and the stand-in's definition come from `tests/outside`, as of commit c4cf386d.
 
 ## Shaped hosts
 

@@ -1,6 +1,6 @@
 # Reproductions from the outside check
 
-The recorder and the judge are in [`tests/outside`](../../../tests/outside/README.md). These scripts
+The recorder and the judge are in `tests/outside`, as of commit c4cf386d. These scripts
 showed three of [their findings](../../reviews/independent-checks.md), at `97e7dba`.
 
 | Command | Shows |

@@ -4,7 +4,7 @@ Directed runs against kept memory, takeovers, sick hosts and final bills. [The r
 has the results, and [the eleventh](../../reviews/eleventh-check.md) those of the last five rows of cases.
 Nothing here imports ringserve. The traffic and the recorded commands come from
 [the ninth check](../ninth_check/README.md), and the stand-in's definition from
-[`tests/outside`](../../../tests/outside/README.md).
+`tests/outside`, as of commit c4cf386d.
 
 ## Shaped hosts
 
