@@ -173,6 +173,18 @@ def test_recover_gives_up_the_missing_copies_only_for_what_the_operator_was_show
     assert world.placed() == placed
 
 
+def test_a_recover_that_is_sent_again_gives_up_no_copies_of_the_recovered_log():
+    world, _ = loaded()
+    restart_with_no_log(world)
+    request = op.Recover(world.ask(op.GetOffer()).version, change_id=7)
+    assert world.ask(request) == op.Done()
+    restart_with_no_log(world)
+    again = world.begin(request)
+    assert world.answer(again, 30) is None and not world.has_log
+    start_the_log(world)
+    assert world.answer(again) == op.Done() and world.core.sure
+
+
 @pytest.mark.parametrize("disk", ["kept", "lost"])
 def test_a_standby_takes_over_from_a_host_that_was_lost_with_most_holders(disk):
     world, _ = loaded(plan("a", {"east": "h1 h2"}, "h3"))

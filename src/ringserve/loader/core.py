@@ -627,7 +627,7 @@ class Loader:
             return self._handle_unsure(message)
         if self._is_alone and isinstance(message, operator.Forget):
             return recovery.forget(self._review, message)
-        if isinstance(message, operator.Recover) and not self.has_log:
+        if isinstance(message, operator.Recover) and not (self.has_log or begun):
             recovery.check(self._review, message)
             self.out.append(GiveUp())
             return Progress("")  # The command asks again, of the loader that then starts.
