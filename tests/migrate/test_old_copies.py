@@ -3,6 +3,7 @@
 import json
 import shutil
 import sqlite3
+import subprocess
 from contextlib import closing
 
 import pytest
@@ -10,7 +11,6 @@ import pytest
 from ringserve.migrate import history, tables
 from ringserve.migrate.node import OldMark
 from ringserve.proof.local import wait_for
-from ringserve.system.linux import reserve_beyond_end
 from tests.migrate import folders
 from tests.migrate.clients import resend_all
 
@@ -55,8 +55,10 @@ def test_the_nodes_marks_show_which_part_went_back(tmp_path, release, part):
 def test_a_store_is_the_same_only_under_its_own_sealed_lock(tmp_path):
     folders.unpack("0.10.0", tmp_path)
     assert history_of(tmp_path).origin == "copied"
-    with (lock := tmp_path / "cluster/loader-loader/journal.lock").open("r+b") as file:
-        reserve_beyond_end(file.fileno(), 2 * lock.stat().st_blksize)
+    lock = tmp_path / "cluster/loader-loader/journal.lock"
+    subprocess.run(
+        ["fallocate", "--keep-size", "-l", str(2 * lock.stat().st_blksize), lock], check=True
+    )
     for start, origin in (history.BOOT_ID.read_text(), "same"), ("another boot", "restarted"):
         row = f"('inode {lock.stat().st_ino}', '{start}')"
         change(
@@ -137,3 +139,29 @@ def test_keys_that_the_old_store_was_awaiting_are_not_lost(only_copy, cluster, r
     folders.wait_until_sound(cluster)
     wait_for(lambda: "keys_awaited" not in cluster.problems(), "unknown keys to be taken")
     assert resend_all(cluster, seen) == []
+
+
+@pytest.mark.parametrize("release", ["0.10.0"])
+def test_a_disk_from_before_the_upgrade_loses_nothing_since(only_copy, cluster, release):
+    """The loader converts it again, and leads that log for several terms with no node in reach."""
+    folders.unpack(release, cluster.root)
+    old_disk = shutil.copytree(cluster.folder / "loader-loader", cluster.root / "old")
+    folders.start(cluster)
+    folders.wait_until_sound(cluster)
+    wait_for(lambda: len(cluster.json("status")["holders"]) == 3, "three copies of the log")
+    cluster.run("unload", 4)
+    history = cluster.json("history")
+    cluster.wipe("loader")
+    shutil.copytree(old_disk, cluster.node("loader").state_dir, dirs_exist_ok=True)
+    for node in NODES:
+        cluster.kill(node)
+    for _ in range(3):
+        cluster.restart("loader")
+        wait_for(lambda: "awaiting_marks" in cluster.problems(), "the loader to lead")
+    for node in NODES:
+        cluster.restart(node)
+    wait_for(lambda: {"awaiting_copies", "halted"} & {*cluster.problems()}, "the loader to stop")
+    cluster.wipe("loader")
+    cluster.restart("loader")
+    wait_for(lambda: cluster.json("history") == history, "the loader to catch up")
+    folders.wait_until_sound(cluster)
