@@ -7,7 +7,7 @@ from tests.migrate.write import LINES, complete
 DAY_S = 86_400
 
 
-def resend_all(cluster, seen):
+def resend_all(cluster, seen, retired_below=3):
     """Return the resends that were rightly taken for new requests, since their keys had expired."""
     age_s = time.time() - seen["at"]
     new = []
@@ -18,7 +18,7 @@ def resend_all(cluster, seen):
         reply = complete(cluster.gateways[0], request["tenant"], request["body"], headers)
         if reply.status_code != 200:
             assert reply.status_code == 410, reply.text
-            assert request["generation"] < 3 or age_s > DAY_S - 3600, reply.text
+            assert request["generation"] < retired_below or age_s > DAY_S - 3600, reply.text
         elif reply.json()["id"] == first["id"]:
             assert reply.json()["choices"] == first["choices"]
         else:

@@ -112,8 +112,8 @@ def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(
     cluster.run("promote", 4)
     assert ask(cluster, seed=3)[0] == 4
     cluster.run("rollback")
-    # These releases noted where their store was, so they would take this one for a copy.
-    is_copy = release.startswith(("0.8.0", "0.10.0"))
+    # That release noted where its store was, so it would take this one for a copy.
+    is_copy = release.startswith("0.10.0")
     following = ask(cluster, seed=1)[0]
     assert following > seen["at"] if is_copy else following == 5
     cluster.run("rollback", 2)
@@ -121,20 +121,18 @@ def test_a_cluster_of_an_earlier_release_opens_whole_and_serves(
 
 
 @pytest.mark.parametrize("release", ["0.5.0", "0.7.0", "c23142a"])
-def test_a_store_that_is_lost_in_the_upgrade_is_recovered_from_the_old_gateways(
-    only_copy, cluster, release
-):
+def test_a_store_that_is_lost_in_the_upgrade_is_recovered_with_a_plan(only_copy, cluster, release):
     seen = folders.unpack(release, cluster.root)
     store = cluster.folder / "loader-loader"
     shutil.rmtree(store)
-    cluster.run("recover", "--state-dir", store)
-    folders.start(cluster)
-    cluster.recover()
-    folders.wait_until_sound(cluster)
-    status = cluster.json("status")
-    assert (rings(status), stages(status)) == (rings(seen["status"]), stages(seen["status"]))
-    assert ask(cluster, seed=1)[0] == 3
-    resend_all(cluster, seen)
+    store.mkdir()
+    folders.start(cluster, wait=False)
+    plan = cluster.plan(ring("east", "h1 h5", 4), model=cluster.model(1, layers=4))
+    [generation] = cluster.recover("--plan", plan.path, "--accept-keys")["generations"]
+    folders.wait_for_logs(cluster, "gateway gw1", "gateway gw2")
+    wait_for(cluster.all_joined, "every node to join")
+    assert ask(cluster, seed=1)[0] == generation > seen["at"]
+    assert resend_all(cluster, seen, retired_below=generation) == []
 
 
 @pytest.mark.parametrize("release", ["0.7.0"])

@@ -142,7 +142,7 @@ def test_keys_that_the_old_store_was_awaiting_are_not_lost(only_copy, cluster, r
 
 
 @pytest.mark.parametrize("release", ["0.10.0"])
-def test_a_disk_from_before_the_upgrade_loses_nothing_since(only_copy, cluster, release):
+def test_a_disk_from_before_the_upgrade_catches_up(only_copy, cluster, release):
     """The loader converts it again, and leads that log for several terms with no node in reach."""
     folders.unpack(release, cluster.root)
     old_disk = shutil.copytree(cluster.folder / "loader-loader", cluster.root / "old")
@@ -160,8 +160,6 @@ def test_a_disk_from_before_the_upgrade_loses_nothing_since(only_copy, cluster, 
         wait_for(lambda: "awaiting_marks" in cluster.problems(), "the loader to lead")
     for node in NODES:
         cluster.restart(node)
-    wait_for(lambda: {"awaiting_copies", "halted"} & {*cluster.problems()}, "the loader to stop")
-    cluster.wipe("loader")
-    cluster.restart("loader")
     wait_for(lambda: cluster.json("history") == history, "the loader to catch up")
     folders.wait_until_sound(cluster)
+    assert "halted" not in cluster.problems()

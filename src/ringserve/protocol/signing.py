@@ -22,7 +22,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from msgspec.structs import replace
 
 from ringserve.protocol.control import Assignment, Seal
-from ringserve.protocol.fence import Move, Notice, Refused, RingId
+from ringserve.protocol.fence import Move, Notice, Refused, RingId, Tombstones
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.weights import Grant
 
@@ -86,7 +86,9 @@ class Signer:
     def believed(self, known: Assignment) -> Assignment | None:
         """As much of a node's memory as a loader has signed."""
         signers = self.signers
-        sealed = self._unsealed(known.seal) if known.seal else None
+        # A node that was converted from an early release has notices, but no seal.
+        blank = Assignment(0, 0, 0, (), Tombstones(), {}) if known.notices else None
+        sealed = self._unsealed(known.seal) if known.seal else blank
         if sealed is None:
             return None
         if max(sealed.term, sealed.sequence, sealed.highest_generation) >= NUMBER_LIMIT:
