@@ -167,6 +167,8 @@ class Upgrade:
     async def converse(self, link: Link) -> None:
         if self._check:
             await self._check.converse(link)
+        else:  # The log has not started, and the node would dial again at once.
+            await asyncio.sleep(2)
 
 
 def _of(stream: Stream, payloads: Iterator[bytes]) -> Iterator[tuple[Stream, bytes]]:
