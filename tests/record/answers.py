@@ -1,5 +1,7 @@
 """The rules for what clients got: promises 1 and 4."""
 
+from tests.record.operators import SHORT_DRAIN_S
+
 COMPLETING = ("load", "swap", "promote", "rollback", "rollback to", "last")
 EARLY_200_S = 40
 """A stream that has waited so long gets its 200, which may lack the id and the generation."""
@@ -93,6 +95,8 @@ def _is_excused(r, call):
         return True
     if call["code"] != "generation_retired":
         return not call["body"]["stream"] and resent
+    if call["body"]["model"] == "second" and call["end"] - call["sent"] >= SHORT_DRAIN_S:
+        return True
     kinds = _during(r, call, "unload", "rollback", "rollback to")
     has_left = any(leg["how"] == "left" for leg in call["legs"])
     return "unload" in kinds or (kinds and resent) or (call["status"] == 410 and has_left)
@@ -106,7 +110,7 @@ def _refusals(r, call):
         allowed |= {410}
     if _may_fail(r, call):
         allowed |= {503, *[410] * bool(call["key"]), *[404] * _is_unloaded(r, call)}
-    is_struck = r.met(call["sent"], call["end"], "" if call["key"] else ("h", "gw"))
+    is_struck = r.met(call["sent"], call["end"], *[""] if call["key"] else ["h", "gw"])
     if is_struck or call["code"] == "gateway_full" or r.is_given_up(0):
         allowed |= {503}
     return allowed

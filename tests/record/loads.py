@@ -92,7 +92,7 @@ def saved_loads(r):
 
 def problems(r):
     """The models share their hosts, so one's standby may be running the other's stages."""
-    status = [c for c in r.did("last") if c["words"] == ["status"]][-1]["result"]
+    status = r.did("calm")[-1]["result"]
     busy = {stage["host"] for stage in status["stages"]}
     plans = [_plan(r, command) for command in _changes(r) if command["kind"] == "last"]
     lists = [ring["standby"] for plan in plans for ring in plan["rings"] if ring["standby"]]

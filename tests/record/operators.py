@@ -10,6 +10,7 @@ import psutil
 from tests.record import source
 from tests.record.cluster import until
 
+SHORT_DRAIN_S = 20
 CHANGES = ["load", "load", "replace", "canary", "hidden", "rollback", "rollback to", "regret"]
 ROUGH_CHANGES = [*CHANGES, "swap", "fail", "amend", "amend", "unload", "old hosts"]
 
@@ -132,13 +133,13 @@ class Operator:
 
 
 class Restless(Operator):
-    """Draws new rings, splits and limits for each plan."""
+    """Draws new rings and splits for each plan."""
 
     patience_s = 150
 
     def __init__(self, cluster, model, seed, hosts):
         super().__init__(cluster, model, seed, {}, [], 12, "")
-        self.hosts = hosts
+        self.hosts, self.cache_rows = hosts, self.rng.choice([30_000, 1_500_000])
 
     def cuts(self, count):
         return [0, *sorted(self.rng.sample(range(1, self.layers), count - 1)), self.layers]
@@ -146,8 +147,8 @@ class Restless(Operator):
     def settings(self, kind):
         text = "[stand_in]\nbatch_ms = 1.0\nrow_us = 5.0\nload_s = 1\n"
         text += f'[reload]\nstrategy = "{"swap" if kind == "swap" else "overlap"}"\n'
-        text += f"drain_s = 20\nplace_s = {8 if kind == 'fail' else 90}\n"
-        return text + f"[limits]\ncache_rows = {self.rng.choice([30_000, 1_500_000])}\n"
+        text += f"drain_s = {SHORT_DRAIN_S}\nplace_s = {8 if kind == 'fail' else 90}\n"
+        return text + f"[limits]\ncache_rows = {self.cache_rows}\n"
 
     def plan(self, weights, kind=""):
         rng, hosts = self.rng, self.rng.sample(self.hosts, len(self.hosts))

@@ -168,7 +168,7 @@ class Run:
             operator.load("last")
         settle(cluster)
         until(lambda: not cluster.run("status").get("problems", True), 10)
-        cluster.run("status", kind="last")
+        cluster.run("status", kind="calm")
         self.cluster.expect("the clients ran to their end", not any(c.wait() for c in self.clients))
         if self.mixes:
             self._call("callers", {"last": True})

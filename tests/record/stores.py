@@ -9,8 +9,10 @@ model. `loader`, `etcd`, `holder` and `spare` are all of those, and `all` is eve
 """
 
 import shutil
+import threading
 import time
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 from tests.record.cluster import until
@@ -28,7 +30,7 @@ LONE = [
     "save,export,power:all,2",
     "power:holder0,power:loader,2,start:loader,save",
     "kill:holder0+holder1,3,try,unload,kill:loader,start:loader,4,unload",
-    "copy:store,mute:holder2,save,export,old:store+loader,pause:holder0,6",
+    "copy:store,mute:holder2,save,export,kill:loader,old:store,pause:holder0,start:loader,6",
     "copy:holder0,cut:holder1,save,power:holder0,old-disk:holder0,kill:loader,2",
     "cut:loader/holder,try,export,wipe:store",
     "frozen:holder0+holder1,try,unload,export",
@@ -106,7 +108,7 @@ def cast(cluster, operator):
 class Case:
     def __init__(self, cluster, operator, text):
         self.cluster, self.operator, self.text = cluster, operator, text
-        self.named, self.faults = cast(cluster, operator), []
+        self.named, self.faults, self.exports = cast(cluster, operator), [], []
 
     def _nodes(self, names):
         nodes = [node for name in names.split("+") if name for node in self.named[name]]
@@ -130,6 +132,8 @@ class Case:
         began = time.time()
         is_back = self.save_step() and self.whole_step()
         print(self.text, f"{time.time() - began:.1f} s" if is_back else "FAILED", flush=True)
+        for thread in self.exports:
+            thread.join()
         if is_back and "error" not in self.operator.wait():
             accept_gaps(self.cluster, self.cluster.run("usage"), "lost power")
         return is_back
@@ -160,7 +164,12 @@ class Case:
 
     def export_step(self):
         period = ["--since", int(time.time()) - 3600, "--until", int(time.time())]
-        self.cluster.run("usage", "--by", "tenant,generation", *period, kind="extra export")
+        words = ["usage", "--by", "tenant,generation", *period]
+        # A report waits for a minute for a node whose disk is frozen, and the case does not.
+        run = partial(self.cluster.run, *words, kind="extra export")
+        self.exports.append(thread := threading.Thread(target=run))
+        thread.start()
+        thread.join(10)
 
     def takeover_step(self):
         gone = self.named["stage0"][0].name

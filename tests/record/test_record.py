@@ -72,7 +72,7 @@ def broken(folder, rows, problems=(), hosts=()):
     status = {"problems": [{"kind": k} for k in problems], "stages": [{"host": h} for h in hosts]}
     commands = [
         {"words": ["load", "a1.toml"], "result": {}, "kind": "last", "model": "a"},
-        {"words": ["status"], "result": status, "kind": "last"},
+        {"words": ["status"], "result": status, "kind": "calm"},
         {"words": ["status"], "result": {"problems": []}},
         {"words": ["history"], "result": {"loads": rows}},
     ]
