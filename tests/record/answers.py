@@ -2,7 +2,7 @@
 
 from tests.record.operators import SHORT_DRAIN_S
 
-COMPLETING = ("load", "swap", "promote", "rollback", "rollback to", "last")
+COMPLETING = ("load", "attempt", "swap", "promote", "rollback", "rollback to", "last")
 EARLY_200_S = 40
 """A stream that has waited so long gets its 200, which may lack the id and the generation."""
 

@@ -23,7 +23,7 @@ def commands(r):
         kind, status = command.get("kind"), command["status"]
         if command.get("model"):
             r.counts[f"{kind}: exit {status}"] += 1
-            r.require(status != 124 or kind == "try", "a command did not end", command)
+            r.require(status != 124 or kind in ("try", "attempt"), "a command did not end", command)
         r.require("Traceback" not in command["said"], "a command crashed", command)
         r.require(kind != "fail" or status, "a ghost served", command)
         r.require(kind != "unload" or not status, "3: unload failed", command)
@@ -98,8 +98,14 @@ def problems(r):
     lists = [ring["standby"] for plan in plans for ring in plan["rings"] if ring["standby"]]
     kinds = Counter(problem["kind"] for problem in status["problems"])
     expected = Counter(no_standby=sum(map(busy.issuperset, lists)))
-    r.require(kinds <= expected, "a problem stays", status["problems"])
-    left = [each for each in r.last("status")["problems"] if each["kind"] != "nothing_loaded"]
+    # After a recovery, unknown keys are refused for a day.
+    lasting = Counter(["keys_awaited", "requests_refused"] * r.is_given_up(0))
+    r.require(kinds <= expected + lasting, "a problem stays", status["problems"])
+    left = [
+        each
+        for each in r.last("status")["problems"]
+        if each["kind"] not in {"nothing_loaded", *lasting}
+    ]
     r.require(not left, "a problem stays", left)
 
 

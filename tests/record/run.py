@@ -124,7 +124,10 @@ class Run:
         self._write_weights("large", 12)
         self.operators = [self._operator("large", (names * 2)[:2], names[2:4], 12, LIGHT)]
         self.restless, mix = [], {"large": args.rate, "keys": 2}
-        if self.first not in ("amendments", "upgrade", "takeover", "losses", "rotation"):
+        if (
+            self.first not in ("amendments", "upgrade", "takeover", "rotation")
+            and "losses" not in self.first
+        ):
             self._write_weights("second", 12)
             self.restless = [Restless(cluster, "second", args.seed, names)]
             self.operators += self.restless

@@ -8,6 +8,7 @@ etcd, `holder0` has a copy of the log, `spare0` has none, and `stage0` runs a st
 model. `loader`, `etcd`, `holder` and `spare` are all of those, and `all` is every node.
 """
 
+import os
 import shutil
 import threading
 import time
@@ -41,6 +42,17 @@ LONE = [
     "kill:holder0,1.2,power:loader,kill:spare0,1,start:loader+spare0,save",
     "copy:store+holder0,rotate,save,rotate,kill:loader,start:loader,rotate,save,old:store",
     "copy:holder0,save,old:holder0,save,wipe:store",
+]
+AWKWARD = [
+    "save,export,kill:loader,damaged-disk:loader",
+    "save,export,power:all,damaged-disk:holder0,empty-disk:store",
+    "copy:store,SIGTERM:holder0,2,SIGTERM:holder1,2,SIGTERM:holder2,2,save,SIGTERM:spare0,2,"
+    "power:all,old-disk:store,start:store+loader+holder+spare0+spare1,save",
+    "SIGTERM:holder0,2,SIGTERM:holder1,2,SIGTERM:holder2,2,SIGTERM:spare0,2,SIGTERM:spare1,2,"
+    "power:all,start:store+loader+holder+spare0+spare1,save",
+    "copy:store,cut:holder0,4,cut:holder1,4,save,export,kill:loader,old:store,heal:cut,"
+    "pause:holder2+spare,start:loader,4,try,export",
+    "cut:gw1+h1+h2,8,forget:gw1,attempt,5",
 ]
 SMALL = [
     FIRST_DISK,
@@ -77,7 +89,13 @@ LOSSES = [
     "backup,save,export,power:all,empty-disk:store+holder,restore,heal,recover",
     "kill:loader+holder+store,empty-disk:store+holder,heal,recover",
 ]
-CASES = {"lone": LONE, "small": SMALL, "replicated": ETCD, "losses": LOSSES}
+ETCD_LOSSES = [
+    "save,export,power:all,empty-disk:e3+l3,start:e1+e2+l1+l2+spare,5,without:e3,save",
+    "save,export,kill:etcd,empty-disk:etcd,heal,recover",
+    "copy:etcd,save,export,power:all,old-disk:etcd,heal,recover",
+]
+CASES = {"lone": LONE, "awkward": AWKWARD, "small": SMALL, "replicated": ETCD}
+CASES |= {"losses": LOSSES, "replicated-losses": ETCD_LOSSES}
 CASES["takeover"] = ["kill:stage0+holder0+holder1,takeover", "power:stage0+holder0,takeover"]
 
 
@@ -159,6 +177,10 @@ class Case:
         """A load that the store may be unable to confirm."""
         self.operator.load("try", "--no-wait", timeout=4)
 
+    def attempt_step(self):
+        """A load that may be unable to complete."""
+        self.operator.load("attempt", "--keep-hosts", timeout=25)
+
     def unload_step(self):
         self.operator.unload()
 
@@ -194,6 +216,19 @@ class Case:
         for node in nodes:
             self.cluster.change_disk(node, "wipe")
 
+    def damaged_disk_step(self, *nodes):
+        for path in [path for node in nodes for path in Path(node.state_dir).rglob("*.sqlite*")]:
+            with path.open("r+b") as file:
+                for offset in range(self.operator.rng.randrange(9000), path.stat().st_size, 9000):
+                    os.pwrite(file.fileno(), b"?", offset)
+
+    def without_step(self, node):
+        other = next(each for each in self.cluster.role("etcd") if each is not node)
+        folder, lost = f"c/store/{other.address.partition(':')[0]}", node.address.partition(":")[0]
+        with self.cluster.network.on(other.machine):
+            result = self.cluster.run("store", "start", folder, "--without", lost)
+        self._expect("two members start without the third", "error" not in result)
+
     def start_step(self, *nodes):
         """Ahead of the other nodes that are down."""
         for node in nodes:
@@ -227,6 +262,7 @@ class Case:
             plan = operator.plan(operator.weights)
             result = operator.run("recover", "--plan", plan, weights=operator.weights, kind="save")
         self._expect("the cluster is recovered", "error" not in result)
+        cluster.run("history")
         time.sleep(10)
         accept_gaps(cluster, cluster.run("usage"), "lost power")
         accept_gaps(cluster, cluster.run("usage"), "the store was lost")
