@@ -4,13 +4,16 @@ import asyncio
 from unittest.mock import Mock
 
 import pytest
+from msgspec.structs import replace
 
 from ringserve.loader import records, shell
 from ringserve.loader.core import Loader
 from ringserve.loader.state import State
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Join
+from ringserve.protocol.operator import Unload
 from ringserve.system import clock
+from tests.loader.world import World, plan
 
 PATIENCE_S = 30
 
@@ -52,3 +55,15 @@ def test_a_commit_and_a_nodes_news_each_bring_a_review_without_a_tick(monkeypatc
 
     with pytest.raises(EnoughError):
         asyncio.run(lead())
+
+
+def test_a_host_that_joins_with_its_assignment_already_in_force_confirms_an_unload():
+    world = World("h1 h2")
+    world.load(plan("a", {"east": "h1 h2"}))
+    world["h1"].up = False
+    assert world.ask(Unload(1)).unconfirmed_hosts == ("h1",)
+    world.run(10)
+    known = replace(world["h2"].known, sequence=world.core.state.sequence)
+    world["h1"].known, world["h1"].up = SIGNER.sign(known), True
+    world.run(3)
+    assert not world.core.state.leftovers

@@ -527,7 +527,8 @@ class Loader:
         standbys.dismiss_unplanned(review)
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
-        self._news |= bool(self._journal.unassigned)  # Nodes may need no new assignment for those.
+        # A node that proves to have its assignment already will bring no news of that.
+        self._news |= bool(self._journal.unassigned) or not all(n.sent for n in self.fleet.joined())
         review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)
         self._deserted = drains.deserted(review)
         self._recovering = moves.recovering(review)
