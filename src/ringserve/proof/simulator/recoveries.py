@@ -37,10 +37,16 @@ class Recoveries:
             empty = [name for name in awaited if not store.copy_of(name).extent().is_whole]
             is_beyond_one = empty and len(loader.log.peers.forgotten.union(empty)) > 1
             if is_beyond_one and not store.forgets and self._world.chance(0.3):
-                for name in empty:
+                for name in filter(partial(self._runs_nothing_unseen, loader.core), empty):
                     self._cluster.forget(name)
             elif awaited and store.is_lost:
                 self._answer_alert()
+
+    def _runs_nothing_unseen(self, leader: Loader | None, holder: str) -> bool:
+        """`forget` declares that of a host which is not in contact."""
+        agent = self._cluster.agents.get(holder.removeprefix("agent "))
+        is_heard = bool(agent and leader and agent.name in leader.fleet.agents)
+        return not agent or (is_heard if agent.alive else not agent.disk.keeper)
 
     def _admit_lost_keys(self) -> None:
         self._world.history += self._store.key_losses
