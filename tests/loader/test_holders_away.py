@@ -199,6 +199,19 @@ def test_a_standby_takes_over_from_a_host_that_was_lost_with_most_holders(disk):
     assert world.core.sure and world.placed() == moved
 
 
+def test_a_takeover_gives_its_standby_no_stage_of_a_load_that_awaits_its_copies():
+    world, _ = loaded(plan("a", {"east": "h1 h2"}, "h3"))
+    world.holders_away = True
+    link = world.begin(op.Save(99, later := plan("b", {"east": "h1 h2"}), PIN))
+    world.run(1)
+    lose(world, "h2", 10)
+    assert (1, "east", "h3") in world.placed()
+    world["h2"].up, world.holders_away = True, False
+    assert world.answer(link).generation == 2
+    world.run(10)
+    assert world.placed() == placement(2, later)
+
+
 @pytest.mark.parametrize(("lost", "made"), [("h2", "h3"), ("h3", "h2")])
 def test_of_two_moves_with_one_number_only_the_confirmed_one_is_left(lost, made):
     world, _ = loaded(ON_H1)

@@ -4,7 +4,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import chain, pairwise
 
-from ringserve.loader import fetching, moves, records, standbys, trials
+from ringserve.loader import fetching, moves, records, trials
 from ringserve.loader.checks import LoadChecks, only_drained
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.progress import progress
@@ -167,13 +167,8 @@ def _notes(review: Review, live: LiveLoad) -> tuple[str, ...]:
     if not review.fleet.gateways:
         notes.append("no gateway is in contact, so no chat has been tried")
     for ring in live.planned():
-        first, written = (
-            ring.ring.placed_on(ring.first_hosts),
-            standbys.as_written(review.state, ring),
-        )
-        if written.same_slices(first) and set(first.hosts) - {*written.hosts, *written.standby}:
-            first = written  # A move ended after the load was saved, and before it had rings.
-        if moved := first.substitutions(ring.ring.stage_hosts):
+        if ring.first_hosts != ring.ring.stage_hosts:
+            moved = ring.ring.placed_on(ring.first_hosts).substitutions(ring.ring.stage_hosts)
             notes.append(f"stages of ring {ring.name} have moved {moves.described(moved)}")
     if checks := review.standby_checks.get(live.generation):
         if unchecked := review.fleet.silent(sorted(checks.idle)) + checks.verifying:

@@ -85,13 +85,13 @@ def _is_on_todays_hosts(written: Ring) -> bool:
 
 def has_left(state: State, ring: LiveRing, host: str) -> bool:
     """A later plan that gives the replacement stages of its own has no more use for the host."""
-    replacement, written = state.replaced.get(host), as_written(state, ring)
+    replacement, written = state.replaced.get(host), _written(state, ring)
     inherits = replacement in ring.ring.standby and _is_on_todays_hosts(written)
     is_named = host in ring.first_hosts + written.hosts + written.standby
     return replacement in ring.hosts and (is_named or inherits)
 
 
-def as_written(state: State, ring: LiveRing) -> Ring:
+def _written(state: State, ring: LiveRing) -> Ring:
     rings = state.live[ring.id.generation].target.written.rings
     return next((each for each in rings if each.name == ring.name), ring.ring)
 
@@ -101,7 +101,7 @@ def _is_dismissed(state: State, ring: LiveRing, host: str) -> bool:
     if host not in state.replaced or host in state.given_up:
         return False
     kept_up = (each for target in state.intent(ring).targets() for each in target.plan.rings)
-    return not any(host in each.standby for each in (as_written(state, ring), *kept_up))
+    return not any(host in each.standby for each in (_written(state, ring), *kept_up))
 
 
 def returning(state: State, ring: LiveRing) -> list[str]:

@@ -460,7 +460,9 @@ class State(Struct):
             live = self.live.get(target.generation)
             running = live.standing() if live else {}
             hosts = {name: each.ring.stage_hosts for name, each in running.items()}
-            return intents.moved(target, hosts, left, replaces=replaces)
+            # A ring that is wanted and has yet to be added keeps the hosts that its plan names.
+            follows = {} if target in self.intent(ring).wanted() else left
+            return intents.moved(target, hosts, follows, replaces=replaces)
 
         live = self.live[ring.id.generation]
         live.target = moved(live.target)
