@@ -54,15 +54,15 @@ def serves(cluster):
         return False
 
 
-def recover(cluster):
+def recover(cluster, *options):
     """Recover a halted store, and accept its one gap once every node has reported."""
 
     def gaps():
         return cluster.json("usage")["gap_details"]
 
-    wait_for(lambda: "halted" in cluster.run("status", check=False).stdout, "the loader to halt")
-    assert not cluster.json("usage")["complete"]
-    cluster.run("recover", "--yes")
+    wait_for(lambda: {"halted", "awaiting_copies"} & {*cluster.problems()}, "the loader to halt")
+    assert cluster.run("usage", "--require-complete", check=False).returncode
+    cluster.recover(*options)
     wait_for(lambda: [gap["cause"] for gap in gaps()] == [LOST], "the logs to be read")
     assert not cluster.json("usage", "--since", time.time())["complete"]
     wait_for(

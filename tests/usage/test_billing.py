@@ -3,10 +3,10 @@
 import json
 import shutil
 import signal
-import sqlite3
 import time
 from collections import Counter
-from contextlib import closing, contextmanager, suppress
+from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import httpx
 import pytest
@@ -74,47 +74,44 @@ def test_the_ledger_catches_up_on_a_generation_that_its_journal_never_had(cluste
     cluster.up(cluster.plan(RING))
     got = ask(cluster, 20)
     copied = cluster.json("backup", cluster.root / "last night")
-    assert {"journal.sqlite", "ledger.sqlite"} <= set(copied["files"])
+    assert "log.sqlite" in copied["files"]
     assert cluster.run("backup", copied["folder"], check=False).returncode
     for seed in 2, 3:
-        cluster.load(cluster.plan(RING, model=cluster.model(seed)))
+        cluster.load(plan := cluster.plan(RING, model=cluster.model(seed)))
         got += ask(cluster, 20)
     before = cluster.json("usage")
-    cluster.wipe("loader")
-    state_dir = cluster.node("loader").state_dir
-    if store == "lost":
-        cluster.run("recover", "--state-dir", state_dir)
-    else:
-        shutil.copytree(copied["folder"], state_dir, dirs_exist_ok=True)
-    cluster.restart("loader")
-    recover(cluster)
+    cluster.lose_log(Path(copied["folder"]) if store == "backup" else None)
+    recover(cluster, *([] if store == "backup" else ["--plan", plan.path]))
     assert_billed(cluster, got)
     assert cluster.json("usage")["stages"] == before["stages"]
     if store == "backup":
         wait_for(lambda: "backup" in cluster.run("history").stdout, "the history to say so")
 
 
-def test_an_old_copy_of_the_ledger_alone_halts_the_loader_and_keeps_what_it_had_closed(cluster):
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_a_loader_on_an_old_or_empty_disk_repeats_every_export_with_no_operator(cluster, disk):
+    """The gateway and the head have lost their logs too, so only the store has the tokens."""
+
+    def exports():
+        keys = "tenant", "stage", "request"
+        return [cluster.run("usage", "--by", by, "--json", "--until", end).stdout for by in keys]
+
     cluster.up(cluster.plan(RING))
-    got, end = ask(cluster, 20), time.time()
-    first = export(cluster, "--until", end)
-    copy = cluster.json("backup", cluster.root / "last night")["folder"]
+    got = ask(cluster, 20)
+    old_disk = cluster.copy_disk("loader") if disk == "old" else None
     got += ask(cluster, 20)
-    assert_billed(cluster, got)
-    state_dir = cluster.node("loader").state_dir
-    with closing(sqlite3.connect(f"{copy}/ledger.sqlite")) as file:
-        [(commits,)] = file.execute("SELECT commits FROM usage_ledger")
-    mark = cluster.node("gw1").state_dir / "mark.json"
-    wait_for(lambda: json.loads(mark.read_text())["ledger"] > commits, "a later mark")
-    stop(cluster, "loader")
-    for path in state_dir.glob("ledger.sqlite*"):
-        path.unlink()
-    shutil.copy(f"{copy}/ledger.sqlite", state_dir)
-    cluster.restart("loader")
-    assert export(cluster, "--until", end) == first
-    recover(cluster)
-    assert export(cluster, "--until", end) == first
-    assert_billed(cluster, got)
+    end = time.time()
+    first = exports()
+    assert all(json.loads(each)["complete"] for each in first)
+    cluster.wipe("loader", old_disk)
+    for name in "gw1", "h1":
+        cluster.kill(name)
+        shutil.rmtree(cluster.node(name).state_dir / "usage")
+    for name in "gw1", "h1", "loader":
+        cluster.restart(name)
+    wait_for(lambda: serves(cluster), "the ring")
+    assert exports() == first and "halted" not in cluster.problems()
+    assert_billed(cluster, got + ask(cluster, 5), complete=False)
 
 
 def test_a_month_can_be_closed_after_a_busy_host_is_lost(cluster):
@@ -181,10 +178,8 @@ def test_a_resend_after_an_export_is_billed_in_the_next_period_and_changes_no_by
     assert [line["cached_tokens"] for line in lines] == [0, 0]
     assert [line["completed"] for line in lines] == [0, 1]
     assert export(cluster, "--until", end) == first
-    cluster.wipe("loader")
-    cluster.run("recover", "--state-dir", cluster.node("loader").state_dir)
-    cluster.restart("loader")
-    recover(cluster)
+    cluster.lose_log()
+    recover(cluster, "--plan", cluster.plan(RING).path)
     again = json.loads(export(cluster, "--until", end))
     assert again["tenants"] == json.loads(first)["tenants"] and again["accepted_gaps"]
 

@@ -15,7 +15,6 @@ from ringserve.proof.plans import ring
 from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.usage import Sending
 from ringserve.rows import CHOICE_SHIFT
-from ringserve.usage import tables
 from ringserve.usage.streams import Streams, left_in
 from tests.usage.books import NOW, Books, ended, in_each_order
 from tests.usage.model import part
@@ -81,10 +80,6 @@ def test_a_bill_of_format_7_stays_as_it_was_and_a_resend_adds_nothing(books):
         books.report("h6", part("solo", 0, (1, session, cached, 10, books.now)))
         books.deliver(ended(1, "completed", began=books.now, cached=cached, born=NOW))
         books.checkpoint(1)
-    commits = tables.commits(books.db)
-    with books.db.transaction():
-        books.db.execute("UPDATE usage_ledger SET version = 7")
-    assert tables.commits(books.db) == commits
     books.report("h6", part("solo", 0, (1, 3, 0, 10, books.now)))
     books.deliver(word(2, (0,)))
     books.checkpoint(1)

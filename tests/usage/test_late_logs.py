@@ -181,11 +181,10 @@ def test_a_gateway_that_is_away_during_a_recovery_is_awaited(cluster):
         return [g["cause"] for g in cluster.json("usage")["gap_details"] if not g["accepted"]]
 
     cluster.up(cluster.plan(RING), "--gateways", 2)
+    backup = cluster.backup()
     got = ask(cluster, 3)
     cluster.kill("gw1")
-    cluster.wipe("loader")
-    cluster.make_journal()
-    cluster.restart("loader")
+    cluster.lose_log(backup)
     cluster.recover()
     assert "gateway gw1 did not report" in causes()
     cluster.restart("gw1")

@@ -45,6 +45,7 @@ def test_a_gateway_that_returns_on_a_copy_from_between_two_runs_has_a_gap(cluste
         return " ".join(gap["cause"] for gap in cluster.json("usage")["gap_details"])
 
     cluster.up(cluster.plan(RING), "--gateways", 2)
+    backup = cluster.backup()
     ask(cluster, 1)
     assert cluster.json("usage")["complete"]
     stopped = cluster.node("gw1").process
@@ -55,9 +56,7 @@ def test_a_gateway_that_returns_on_a_copy_from_between_two_runs_has_a_gap(cluste
     cluster.restart("gw1")
     wait_for(lambda: len(list(cluster.node("gw1").state_dir.glob("usage/log/*/"))) > 1, "a run")
     cluster.wipe("gw1", old_disk)
-    cluster.wipe("loader")
-    cluster.make_journal()
-    cluster.restart("loader")
+    cluster.lose_log(backup)
     cluster.recover()
     assert "gw1 did not report" in causes()
     cluster.restart("gw1")

@@ -1,15 +1,8 @@
-"""A gateway's wrong clock, a database that may tear pages, and a backup to a mount point."""
-
-import asyncio
-from contextlib import closing
-
-import pytest
+"""A gateway's wrong clock, and a backup to a mount point."""
 
 from ringserve.backends.answer import Finish
-from ringserve.loader.backup import send_backup
 from ringserve.protocol.control import Current
 from ringserve.protocol.usage import Delivery
-from ringserve.system.sql import Database, StoreError
 from tests.gateway.rig import SERVING, Rig, load
 from tests.usage.books import NOW
 
@@ -25,11 +18,3 @@ def test_a_gateway_whose_clock_says_1970_dates_usage_by_the_loaders():
 def test_a_backup_to_a_mount_point_says_what_to_do(cluster):
     refused = cluster.run("backup", "/dev/shm", check=False)
     assert refused.returncode and "name a new folder inside it" in refused.stderr
-
-
-def test_a_backup_of_a_store_whose_files_are_gone_fails(tmp_path):
-    with closing(Database(tmp_path, "journal")) as journal, journal.transaction():
-        pass
-    journal.path.unlink()
-    with pytest.raises(StoreError, match="journal"):
-        asyncio.run(send_backup(None, tmp_path / "ledger.sqlite"))
