@@ -59,6 +59,8 @@ def test_a_host_that_was_renamed_with_no_loader_has_its_rows_booked(cluster):
     cluster.node("h1").argv = argv
     for name in "loader", "h1":
         cluster.restart(name)
+    wait_for(lambda: "awaiting_copies" in cluster.problems(), "the loader to miss h1's copy")
+    cluster.run("forget", "agent", "h1")
 
     def rows():
         report = json.loads(cluster.run("usage", "--json", check=False).stdout or "{}")

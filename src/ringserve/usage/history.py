@@ -10,7 +10,6 @@ Only a leader's cache is ever ahead of the log. That is harmless unless the log 
 and then the cache is rebuilt, as it is if its last record is not in the log.
 """
 
-from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from itertools import islice
@@ -37,6 +36,7 @@ RECORD_CHANGES = 200_000
 """So many changes are logged without waiting for their turn."""
 MAX_CHANGES = 1_000_000
 """With so many that the log has not confirmed, booking waits. The nodes keep their logs."""
+_ROWS = "SELECT rowid, * FROM usage_{} WHERE rowid"
 
 Row = tuple[Any, ...]
 """A rowid, and then the columns of `TABLES`."""
@@ -78,6 +78,12 @@ class _Whole(NamedTuple):
 
     def changes(self) -> Changes:
         return msgspec.msgpack.decode(pyzstd.decompress(self.data), type=Changes)
+
+
+def _checked(name: str, rows: list[Row]) -> list[Row]:
+    if name == "totals" and any(stamp(*row[1:-1]) != row[-1] for row in rows):
+        raise DamageError("the ledger has a total that does not match its stamp")
+    return rows
 
 
 class History:
@@ -172,24 +178,15 @@ class History:
             if next(self._records(self._newest()[0]), None):
                 raise DamageError("the ledger's cache has fallen behind the log")
             changes = Changes(release=self._restate())
-            ids: defaultdict[str, set[int]] = defaultdict(set)
-            for name, rowid in db.execute("SELECT * FROM usage_changes WHERE name IS NOT NULL"):
-                ids[name].add(rowid)
-            for name, wanted in ids.items():
-                rows = self._rows(name, wanted)
-                if rows:
-                    changes.rows[name] = rows
-                if gone := wanted.difference(row[0] for row in rows):
-                    changes.deleted[name] = sorted(gone)
+            changed = "SELECT id FROM usage_changes WHERE name = ?"
+            for (name,) in db.execute("SELECT DISTINCT name FROM usage_changes WHERE name NOTNULL"):
+                rows = db.execute(f"{_ROWS.format(name)} IN ({changed})", (name,))
+                changes.rows[name] = _checked(name, rows)
+                gone = f"{changed} AND id NOT IN (SELECT rowid FROM usage_{name}) GROUP BY id"
+                changes.deleted[name] = [rowid for (rowid,) in db.execute(gone, (name,))]
             [(last_change,)] = db.execute("SELECT MAX(rowid) FROM usage_changes")
         data = pyzstd.compress(msgspec.msgpack.encode(changes), 1)
         return Draft(data, changes.release, last_change)
-
-    def _rows(self, name: str, ids: set[int]) -> list[Row]:
-        rows = self._db.among(f"SELECT rowid, * FROM usage_{name} WHERE rowid", ids)
-        if name == "totals" and any(stamp(*row[1:-1]) != row[-1] for row in rows):
-            raise DamageError("the ledger has a total that does not match its stamp")
-        return rows
 
     def _restate(self) -> int:
         """Mark the current rows of the oldest records as changed. Return what that releases."""
@@ -207,7 +204,8 @@ class History:
             if wanted <= 0 or record.last.index >= newest:
                 break
             for name, rows in record.changes().rows.items():
-                current = set(self._rows(name, {row[0] for row in rows})).intersection(rows)
+                present = _checked(name, db.among(_ROWS.format(name), (row[0] for row in rows)))
+                current = set(present).intersection(rows)
                 marks = ((name, row[0]) for row in current)
                 # Safeguard: what is released has been restated
                 db.execute_many("INSERT INTO usage_changes VALUES (?, ?)", marks)

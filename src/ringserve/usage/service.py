@@ -502,13 +502,17 @@ class LedgerService:
         if until is not None and 0 < until - self._now() < COLLECT_S:  # The operator's clock.
             await asyncio.sleep(until - self._now() + 0.001)
         is_sure = await self._is_sure(1)
-        await self._share()
+        if not (is_sure and self._shared):
+            await self._share()
         if not is_sure:
             return Collected(self._now(), is_sure=False)
         # After a loader with a slightly faster clock, a silent run would seem to have answered.
         await asyncio.sleep(self._latest - self._now() + 0.001)
         through = self._now()
         end = min(through, until or through)
+        if end == through:  # The nodes need not wait for the booking that is under way.
+            self._ask(through)
+        await self._share()
         behind = await self._call(partial(self._ledger.behind, end))
         is_fresh = clock.now() < self._awake_since + JOURNAL_S  # Some nodes have yet to dial.
         if behind or is_fresh or end == through:
@@ -520,9 +524,18 @@ class LedgerService:
         await self._share()
         return Collected(through, is_sure and self._loader.word.sure)
 
+    def _ask(self, through: float) -> None:
+        for node in self._nodes.values():
+            if node.asked < through:
+                node.asked, self._answered_at = through, clock.now()
+                self._unanswered.add(node)
+                self._hurry.set()  # It cannot answer until its earlier report is booked.
+                self._send_collect(node)
+
     async def _ask_all(self, through: float, missing: set[tuple[str, str]]) -> None:
         began = clock.now()
         while True:
+            self._ask(through)
             give_up_at = began + COLLECT_S
             owing = False
             for node in self._nodes.values():
@@ -530,11 +543,6 @@ class LedgerService:
                     missing.discard(node.name)
                     continue
                 owing = True
-                if node.asked < through:
-                    node.asked, self._answered_at = through, began
-                    self._unanswered.add(node)
-                    self._hurry.set()  # It cannot answer until its earlier report is booked.
-                    self._send_collect(node)
                 if not self.problem:
                     give_up_at = max(give_up_at, node.free_since + COLLECT_S)
             if not (missing or owing) or clock.now() >= min(give_up_at, began + CATCH_UP_S):
