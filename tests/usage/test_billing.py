@@ -81,9 +81,10 @@ def test_the_ledger_catches_up_on_a_generation_that_its_journal_never_had(cluste
         got += ask(cluster, 20)
     before = cluster.json("usage")
     cluster.lose_log(Path(copied["folder"]) if store == "backup" else None)
-    recover(cluster, *([] if store == "backup" else ["--plan", plan.path]))
+    recover(cluster, "--plan", plan.path)
     assert_billed(cluster, got)
-    assert cluster.json("usage")["stages"] == before["stages"]
+    stages = cluster.json("usage")["stages"]  # The plan is a new generation, which has no rows.
+    assert [line for line in stages if line["rows"]] == before["stages"]
     if store == "backup":
         wait_for(lambda: "backup" in cluster.run("history").stdout, "the history to say so")
 

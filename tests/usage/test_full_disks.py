@@ -9,7 +9,7 @@ from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from tests.hosts import conftest
 from tests.hosts.conftest import machines  # noqa: F401
-from tests.usage.bills import KEY, ask, assert_billed, recover, serves
+from tests.usage.bills import KEY, ask, assert_billed, serves
 
 TWICE_ON_A_SMALL_DISK = 'mount -t tmpfs -o size=64m tmpfs "$0" && "$@"; exec "$@"'
 
@@ -38,7 +38,6 @@ def test_a_restored_backup_has_what_was_served_on_full_disks(machines, monkeypat
         shutil.copytree(backup, machines.node("l1").state_dir, dirs_exist_ok=True)
         with machines.network.on("l1"):
             machines.restart("l1")
-        recover(machines)
         wait_for(lambda: serves(machines), "the ring")
         assert got["completed"] == 240
         assert_billed(machines, got)

@@ -76,6 +76,7 @@ def test_a_full_ledger_waits_for_room_and_deletes_nothing(story, monkeypatch):
                 with pytest.raises(RingserveError, match="disk is full"):
                     await world.usage()
                 await until(lambda: ledger._waiting)
+            await until(lambda: not ledger.problem)
             assert await world.usage() == (9, "")
 
     story(tell)

@@ -35,7 +35,7 @@ from ringserve.protocol.usage import (
 )
 from ringserve.rows import tenant_id
 from ringserve.system.sql import Database
-from ringserve.usage import spared
+from ringserve.usage import recovery, spared
 from ringserve.usage.accounting import Claim, Counts, Request, Settlement, claim_of
 from ringserve.usage.earlier.entries import OldEntries
 from ringserve.usage.expiry import RETENTION_S
@@ -248,6 +248,10 @@ class Booking:
             account.run = replace(account.run, idle_since=self._head.lost_at)
         if account.whole or closed.dead:
             account.ended_at = min(account.ended_at, at)
+        if account.ended_at < account.doubted_until:  # A run that nothing knows may have followed.
+            later = recovery.stand_in((account.run.role, account.run.name), account.doubted_until)
+            if not read_accounts(self._db, [later.run.number]):
+                self._accounts[later.run.number] = later
 
     def _take_delivery(self, delivery: Delivery, dating: _Dating) -> None:
         earliest, now = dating

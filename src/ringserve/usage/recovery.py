@@ -29,8 +29,11 @@ def begin(db: Database, head: Head, named: Collection[Node], now: float) -> None
         account.seal(min(head.closed, now))
         account.doubted_until = now
     busy = {(each.run.role, each.run.name) for each in accounts if each.run.idle_since == NEVER}
-    made_up = (Run(tenant_id(repr((node, now))), *node, now) for node in set(named) - busy)
-    write_accounts(db, [*accounts, *(Account(run, stands_in=True) for run in made_up)])
+    write_accounts(db, [*accounts, *(stand_in(node, now) for node in set(named) - busy)])
+
+
+def stand_in(node: Node, recovered_at: float) -> Account:
+    return Account(Run(tenant_id(repr((node, recovered_at))), *node, recovered_at), stands_in=True)
 
 
 def note_returns(db: Database) -> None:
