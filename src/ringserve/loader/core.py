@@ -527,6 +527,7 @@ class Loader:
         standbys.dismiss_unplanned(review)
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
+        self._news |= bool(self._journal.unassigned)  # Nodes may need no new assignment for those.
         review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)
         self._deserted = drains.deserted(review)
         self._recovering = moves.recovering(review)
@@ -626,7 +627,7 @@ class Loader:
             return self._handle_unsure(message)
         if self._is_alone and isinstance(message, operator.Forget):
             return recovery.forget(self._review, message)
-        if isinstance(message, operator.Recover) and not self.has_log:
+        if isinstance(message, operator.Recover) and not (self.has_log or begun):
             recovery.check(self._review, message)
             self.out.append(GiveUp())
             return Progress("")  # The command asks again, of the loader that then starts.
