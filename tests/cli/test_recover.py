@@ -1,27 +1,20 @@
 """`recover` and old disks of the loader, on real processes."""
 
-import json
 import shutil
-import sqlite3
-import subprocess
-from contextlib import closing
 
 import pytest
 
+from ringserve.loader import head_memo
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import settle
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
-from ringserve.loader import head_memo
-from tests.cli.losses import halt
 from tests.cli.clients import ask, placed
-from tests.known.marks import given, known
+from tests.cli.losses import halt
 
 EAST = ring("east", "h1", 12)
 NO_SOCKETS = shutil.ignore_patterns("*.sock")
-
-
 
 
 def test_a_recovery_can_be_repeated_and_a_later_halt_asks_for_nothing_that_it_refuses(cluster):
@@ -39,8 +32,6 @@ def test_a_recovery_can_be_repeated_and_a_later_halt_asks_for_nothing_that_it_re
     # Once the ledger has answered, the loader has heard of its gap.
     wait_for(lambda: "gap" in cluster.run("usage", "--json", check=False).stdout, "the ledger")
     assert cluster.problems() == ["halted"]
-
-
 
 
 def test_no_number_is_used_twice_after_every_folder_is_put_back(cluster):
@@ -82,6 +73,7 @@ def test_a_load_comes_back_from_its_hosts_when_the_gateway_is_lost_with_the_load
         cluster.wipe(name)
     for name in "loader", "gw1":
         cluster.restart(name)
+    wait_for(cluster.all_joined, "every node")
     wait_for(lambda: ask(cluster).is_success, "an answer")
     assert (placed(cluster), ask(cluster).json()["choices"]) == (stages, answer)
 
@@ -178,5 +170,3 @@ def test_a_recovery_with_the_same_options_is_taken_for_a_repeat(cluster):
     cluster.recover(*options)
     cluster.run("load", cluster.plan(EAST, model=cluster.model(2)))
     assert cluster.json("recover", *options)["recovered"]
-
-

@@ -89,6 +89,9 @@ def test_up_says_what_to_run_if_every_copy_is_lost(cluster, survivor):
 
 def test_up_with_most_of_its_nodes_left_out_says_to_forget_them(cluster):
     cluster.up(plan := cluster.plan(ring("east", "h1", 12)), "--gateways", 3)
+    cluster.kill("gw1")
+    holders = ["agent h1", "gateway gw2", "gateway gw3"]
+    wait_for(lambda: cluster.json("status")["holders"] == holders, "the others to hold the log")
     for gateway in "gw2", "gw3":  # One that is stopped in good order leaves by itself.
         cluster.kill(gateway)
     stop(cluster)

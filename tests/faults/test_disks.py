@@ -1,6 +1,5 @@
 """Promises 3 and 5 when a node comes back with an old disk, or with none."""
 
-import json
 import shutil
 import time
 
@@ -9,7 +8,6 @@ import pytest
 from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
-from ringserve.proof.processes import alive
 from ringserve.proof.watch import settle, usage
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.state_file import StateFile
@@ -94,7 +92,9 @@ def test_a_journal_that_forgot_reuses_and_revives_nothing(cluster, start, journa
 
 
 @pytest.mark.parametrize("survivor", ["a backup", "nothing"])
-def test_a_recovery_from_the_loss_of_every_copy_reuses_and_revives_nothing(cluster, start, survivor):
+def test_a_recovery_from_the_loss_of_every_copy_reuses_and_revives_nothing(
+    cluster, start, survivor
+):
     run = start(cluster.plan(EAST, stand_in=BRISK))
     run.load_up(30, KEYLESS)
     backup = cluster.backup() if survivor == "a backup" else None
@@ -106,12 +106,12 @@ def test_a_recovery_from_the_loss_of_every_copy_reuses_and_revives_nothing(clust
     wait_for(lambda: cluster.problems() == ["awaiting_copies"], "the loader to wait")
     run.answers(generation=2)
     assert "nodes hold generation 2" in cluster.run("recover", "--yes", check=False).stderr
-    assert cluster.stages() == stages
-    run.judge()
+    assert cluster.stages() == stages and not run.failures()
     plan = cluster.plan(EAST, model=cluster.model(3), stand_in=BRISK)
     [newest] = cluster.recover("--plan", plan)["generations"]
     assert newest > 2 and cluster.load(plan).generation == newest
-    assert run.ask(completion()).generation == newest
+    run.answers(generation=newest)
+    run.judge(may_fail=["generation_retired", "no_ring", "model_not_found"])
     assert generations_since(run, forgot_at) <= {2, newest}
 
 
@@ -334,7 +334,9 @@ def test_usage_is_not_complete_after_the_ledger_and_all_its_witnesses_forgot(clu
     assert cluster.json("usage", "--generation", newest)["complete"]
 
 
-def test_under_a_loader_with_no_log_a_restarted_agent_goes_on_and_a_rebooted_one_waits(cluster, start):
+def test_under_a_loader_with_no_log_a_restarted_agent_goes_on_and_a_rebooted_one_waits(
+    cluster, start
+):
     run = start(cluster.plan(EAST, WEST, stand_in=BRISK))
     cluster.lose_log(cluster.backup())
     pids = {stage.pid for stage in run.stages(host="h2")}
@@ -357,8 +359,6 @@ def test_unload_stops_a_generation_that_a_loader_with_no_log_never_knew(cluster,
     assert (unloaded.error, unloaded.unconfirmed_hosts, cluster.stages()) == ("", (), [])
     assert run.health() == 503
     assert cluster.recover()["generations"] == []
-
-
 
 
 @pytest.mark.parametrize("files", ["*.sqlite*", "log.sqlite*", "usage.sqlite*"])
@@ -431,7 +431,9 @@ def holders(cluster):
 
 
 @pytest.mark.parametrize("loader", ["runs on", "restarts"])
-def test_unload_succeeds_with_most_holders_away_and_outlives_the_loaders_disk(cluster, start, loader):
+def test_unload_succeeds_with_most_holders_away_and_outlives_the_loaders_disk(
+    cluster, start, loader
+):
     start(cluster.plan(EAST, stand_in=BRISK), "--spare-hosts", "h9")
     away, old_disk = holders(cluster)[:2], cluster.copy_disk("loader")
     for name in away:
@@ -488,5 +490,3 @@ def test_forgetting_most_holders_goes_on_from_the_log_that_survives(cluster, sta
     again = run.ask(completion(), key="k")
     assert again.status == 410 or again.completion == first.completion
     assert not set(holders(cluster)) & set(lost)
-
-

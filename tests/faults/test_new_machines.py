@@ -6,10 +6,11 @@ from ringserve.proof.plans import ring
 
 def test_a_load_is_not_complete_on_the_word_of_a_forgotten_hosts_successor(cluster):
     reload = {"drain_s": 1, "place_s": 10}
-    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 2, "--spare-hosts", "h2")
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", 2, "--spare-hosts", "h2,h3")
     new = cluster.plan(ring("east", "h2", 12), model=cluster.model(2), reload=reload)
-    cluster.pause("gw2")
-    cluster.pause("h1")
+    for name in "gw2", "h1":
+        cluster.pause(name)
+        wait_for(lambda: name not in str(cluster.json("status")["holders"]), "a new holder")  # noqa: B023
     with cluster.paused("gw1"), cluster.paused("h2"):  # Only then can a host in use be forgotten.
         cluster.restart(cluster.role("loader")[0])
         wait_for(lambda: "awaiting_copies" in cluster.problems(), "the loader to wait for copies")

@@ -155,7 +155,8 @@ def test_a_stage_that_restarts_on_other_bytes_never_serves(cluster, start):
     folder = shutil.copytree(cluster.model(1), cluster.root / "current")
     run = start(replace(cluster.plan(EAST, model=folder, stand_in=BRISK), model=cluster.model(1)))
     run.load_up()
-    shutil.copytree(cluster.model(2), folder, dirs_exist_ok=True)
+    for weights in copies(cluster, folder):
+        shutil.copy(cluster.model(2) / weights.name, weights)
     run.kill_with_memory(run.stages(1, "h2")[0])
     wait_for(lambda: "layers.6" in cluster.json("status")["stages"][2]["error"], "the refusal")
     wait_for(lambda: run.health() == 503, "the head's grace of 0.75 s to end", 5)

@@ -367,17 +367,17 @@ class Loader:
 
     def status(self) -> operator.Status:
         status = summary.status(self._review, self._name, self._outlooks, self.ledger_problem)
-        problems, of_usage = status.problems, self.usage_problems
+        problems, of_parts = status.problems, [*self.usage_problems, *self.key_problems]
         if self.state.halted:
             kept = (problem for problem in problems if problem.kind in _NOT_OF_LOADS)
             halted = [marks.halted(self.state)] if self.has_log else []
             problems = *halted, *self.fleet.store_problems, *recovery.outage(self._review), *kept
             status = replace(status, loads=recovery.known_loads(self._review, status.loads))
-            # A halted loader refuses to accept a gap, so it does not ask for that.
-            of_usage = [problem for problem in of_usage if problem.kind != "usage_gap"]
+            # A halted loader refuses to accept a gap or lost keys, so it does not ask for that.
+            of_parts = [each for each in of_parts if each.kind not in ("usage_gap", "keys_awaited")]
         if self.held:
             problems = self.held, *problems
-        return replace(status, problems=(*problems, *of_usage, *self.key_problems))
+        return replace(status, problems=(*problems, *of_parts))
 
     def check_invariants(self) -> None:
         self.state.check_invariants()

@@ -25,6 +25,7 @@ from ringserve.loader.ledger_view import Answers
 from ringserve.loader.replay import Replay
 from ringserve.loader.review import listed
 from ringserve.log.errors import DeposedError, StoreError
+from ringserve.log.holders import LOADER
 from ringserve.log.store import Store
 from ringserve.log.writer import Writer
 from ringserve.protocol import credentials
@@ -359,7 +360,8 @@ class LoaderNode:
         is_empty = not replay.state.sequence
         core = self._new_core(replay, writer.inherited)
         core.marks.recall(head_memo.read(self._identity.cluster.id), lost_copies=writer.lost)
-        if writer.lost and (self._has_given_up or is_backup or is_empty):
+        is_sole_backup = is_backup and self._store.holders() == (LOADER,)
+        if is_sole_backup or (writer.lost and (self._has_given_up or is_backup or is_empty)):
             core.halt(f"most copies of its log were lost{', and it has a backup' * is_backup}")
         self._has_given_up = False
         core.repeat(pending)
