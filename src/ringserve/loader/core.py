@@ -367,17 +367,17 @@ class Loader:
 
     def status(self) -> operator.Status:
         status = summary.status(self._review, self._name, self._outlooks, self.ledger_problem)
-        problems, of_usage = status.problems, self.usage_problems
+        problems, of_parts = status.problems, [*self.usage_problems, *self.key_problems]
         if self.state.halted:
             kept = (problem for problem in problems if problem.kind in _NOT_OF_LOADS)
             halted = [marks.halted(self.state)] if self.has_log else []
             problems = *halted, *self.fleet.store_problems, *recovery.outage(self._review), *kept
             status = replace(status, loads=recovery.known_loads(self._review, status.loads))
-            # A halted loader refuses to accept a gap, so it does not ask for that.
-            of_usage = [problem for problem in of_usage if problem.kind != "usage_gap"]
+            # A halted loader refuses to accept a gap or lost keys, so it does not ask for that.
+            of_parts = [each for each in of_parts if each.kind not in ("usage_gap", "keys_awaited")]
         if self.held:
             problems = self.held, *problems
-        return replace(status, problems=(*problems, *of_usage, *self.key_problems))
+        return replace(status, problems=(*problems, *of_parts))
 
     def check_invariants(self) -> None:
         self.state.check_invariants()
@@ -527,7 +527,8 @@ class Loader:
         standbys.dismiss_unplanned(review)
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
-        self._news |= bool(self._journal.unassigned)  # Nodes may need no new assignment for those.
+        # A node that proves to have its assignment already will bring no news of that.
+        self._news |= bool(self._journal.unassigned) or not all(n.sent for n in self.fleet.joined())
         review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)
         self._deserted = drains.deserted(review)
         self._recovering = moves.recovering(review)
