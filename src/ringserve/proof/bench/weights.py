@@ -48,7 +48,7 @@ class Delivery:
             for model in (self.model, cluster.root / "nowhere" / self.model.name)
         )
         manifest = json.loads(cluster.run("plan", "manifest", here, within_s=LIMIT_S).stdout)
-        manifest |= dict.fromkeys(("model", "folder"), str(self._plan.model))
+        manifest |= dict.fromkeys(("model", "folder", "link"), str(self._plan.model))
         self._manifest = cluster.root / "manifest.json"
         self._manifest.write_text(json.dumps(manifest))
         address = f"{self._network.add(SOURCE)}:7401"
@@ -80,7 +80,7 @@ class Delivery:
         sent_before, _ = self._network.sent(SOURCE)
         began = time.time()
         self.load("--no-wait")
-        times = [self._await_share(host) - began for host in names]
+        times = [self._await_share(host, began) - began for host in names]
         say(f"every host has its weights after {max(times):.1f} s")
         return {
             "bytes": self._copy_bytes,
@@ -97,20 +97,24 @@ class Delivery:
         self.load()
         return figures
 
-    def _await_share(self, host: str) -> float:
+    def _await_share(self, host: str, began: float) -> float:
         """The host's own log has the time, so that no polling of the loader disturbs the run."""
         log = self._cluster.root / f"agent-{host}.log"
 
-        def fetched() -> list[str]:
-            lines = _lines_with(FETCHED, log)
+        def fetched() -> list[float]:
+            # The host has also logged its copy of the first generation.
+            times = [at for line in _lines_with(FETCHED, log) if (at := _time_of(line)) > began]
             for line in (
-                () if lines else _lines_with(LOAD_ENDED, log.with_name("loader-loader.log"))
+                () if times else _lines_with(LOAD_ENDED, log.with_name("loader-loader.log"))
             ):
                 raise RingserveError(json.loads(line)["message"])
-            return lines
+            return times
 
-        [line, *_] = wait_for(fetched, f"the weights to reach {host}", 60 + 5 * self._floor_s())
-        return datetime.fromisoformat(json.loads(line)["time"]).timestamp()
+        return min(wait_for(fetched, f"the weights to reach {host}", 60 + 5 * self._floor_s()))
+
+
+def _time_of(line: str) -> float:
+    return datetime.fromisoformat(json.loads(line)["time"]).timestamp()
 
 
 def _lines_with(text: str, log: Path) -> list[str]:
