@@ -71,14 +71,18 @@ class Machines(LocalCluster):
             yield
         self._healed(node, "cut")
 
-    @contextmanager
-    def full_disk(self, name):
-        """For a node in `small_disks`."""
-        node, at = self.node(name), now()
+    def fill_disk(self, name):
+        """For a node in `small_disks`. Return the file that fills it."""
+        node = self.node(name)
         filler = f"/proc/{node.process.pid}/root{node.state_dir}/filler"
         with open(filler, "ab", buffering=0) as file, pytest.raises(OSError, match="No space"):
             for _ in range(128):
                 file.write(bytes(1 << 20))
+        return filler
+
+    @contextmanager
+    def full_disk(self, name):
+        node, at, filler = self.node(name), now(), self.fill_disk(name)
         yield
         os.unlink(filler)
         self.history.append(Fault(at, now(), "full-disk", node.role, name))

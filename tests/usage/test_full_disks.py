@@ -24,10 +24,13 @@ def test_a_restored_backup_has_what_was_served_on_full_disks(machines, monkeypat
     backup = machines.json("backup", machines.root / "backup")["folder"]
 
     def named():
+        for name in "h1", "gw1":  # A holder that is replaced deletes its copy, which frees room.
+            machines.fill_disk(name)
         problems = machines.json("status")["problems"]
         return {each["subject"] for each in problems if each["kind"] == "disk_full"}
 
     with machines.full_disk("h1"), machines.full_disk("gw1"):
+        wait_for(lambda: named() >= {"h1", "gw1"}, "status to name the full disks")
         got += ask(machines, 200)
         wait_for(lambda: named() >= {"h1", "gw1"}, "status to name the full disks")
         for name in "gw1", "h1":
