@@ -10,7 +10,7 @@ from ringserve.proof.processes import alive, title
 from ringserve.usage import service
 from ringserve.usage.ledger import Ledger
 from tests.faults.scenario import Scenario, completion
-from tests.usage.world import answered
+from tests.usage.world import answered, until
 
 
 def test_the_answers_to_a_query_are_booked_together_though_one_is_late(story, monkeypatch):
@@ -29,6 +29,24 @@ def test_the_answers_to_a_query_are_booked_together_though_one_is_late(story, mo
     booked, book = [], Ledger.book
     monkeypatch.setattr(service, "STRAGGLER_S", 60)
     monkeypatch.setattr(Ledger, "book", lambda self, some: booked.append(some) or book(self, some))
+    story(tell)
+
+
+def test_a_query_that_finds_another_s_answer_waiting_to_be_booked_stops_nothing(story, monkeypatch):
+    async def tell(world):
+        async with world.loader() as ledger, world.gateway() as gateway, world.agent() as agent:
+            await world.completed()
+            async with agent._in_round:
+                gateway.running = lambda: [answered(1)]
+                first = asyncio.ensure_future(world.completed())
+                await until(lambda: any(is_answer for *_, is_answer in ledger._waiting))
+                second = asyncio.ensure_future(world.completed())
+                asked = gateway._asked
+                await until(lambda: gateway._asked > asked)
+            async with asyncio.timeout(30):
+                assert [await first, await second] == [(1, "")] * 2
+
+    monkeypatch.setattr(service, "STRAGGLER_S", 60)
     story(tell)
 
 

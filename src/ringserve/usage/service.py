@@ -73,7 +73,7 @@ LINES_AT_ONCE = 250
 CLOCK_OFF_S = 5.0
 
 T = TypeVar("T")
-_Waiting = tuple[Arrival, asyncio.Future[wire.Booked], bool]
+_Waiting = tuple["_Node", Arrival, asyncio.Future[wire.Booked], bool]
 """The last says whether the report answers a query."""
 FROM_NODE = msgspec.msgpack.Decoder(wire.NodeToLedger)
 FROM_OPERATOR = msgspec.msgpack.Decoder(wire.OperatorToLedger)
@@ -273,7 +273,7 @@ class LedgerService:
     def _hang_up(self) -> None:
         for node in self._nodes.values():
             node.link.abort()
-        for _, booked, _ in self._waiting:
+        for *_, booked, _ in self._waiting:
             if not booked.done():
                 booked.set_exception(LinkError("the ledger has hung up"))
         self._waiting.clear()
@@ -326,9 +326,8 @@ class LedgerService:
             future: asyncio.Future[wire.Booked] = asyncio.get_running_loop().create_future()
             self._running_since(message.running_since)
             arrival = Arrival(*node.name, self._now(), message)
-            self._waiting.append(
-                (arrival, future, node.collected < node.asked <= message.collected)
-            )
+            is_answer = node.collected < node.asked <= message.collected
+            self._waiting.append((node, arrival, future, is_answer))
             self._work.set()
             behind = message.collected < node.asked
             is_last = self._unanswered == {node}
@@ -405,8 +404,9 @@ class LedgerService:
         )
         taken = {}
         size = 0
-        for arrival, booked, is_answer in self._waiting:
-            if not (is_answer and awaits_answers):
+        for node, arrival, booked, is_answer in self._waiting:
+            # A node that a later query has asked can answer only once this report is booked.
+            if not (is_answer and awaits_answers) or node in self._unanswered:
                 taken[booked] = arrival
                 if (size := size + sum(map(len, arrival.report.entries))) >= MAX_BOOKED_BYTES:
                     self._hurry.set()
@@ -416,7 +416,7 @@ class LedgerService:
             if not booked.done():
                 booked.set_result(reply)
         self._gather_s = min(max(GATHER_S, 2 * (clock.now() - began)), MAX_GATHER_S)
-        self._waiting = [each for each in self._waiting if each[1] not in taken]
+        self._waiting = [each for each in self._waiting if each[2] not in taken]
         self._work.set() if self._waiting else self._work.clear()
 
     async def _answer(self, link: Link, message: wire.OperatorToLedger) -> None:
