@@ -6,6 +6,7 @@ import time
 import pytest
 
 from ringserve.proof.check.usage import rows_by_layer
+from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import settle, usage
@@ -490,3 +491,21 @@ def test_forgetting_most_holders_goes_on_from_the_log_that_survives(cluster, sta
     again = run.ask(completion(), key="k")
     assert again.status == 410 or again.completion == first.completion
     assert not set(holders(cluster)) & set(lost)
+
+
+def test_a_takeover_waits_for_no_holder_that_was_lost_with_the_host(
+    cluster, start, record_property
+):
+    run = start(cluster.plan(ring("east", "h1 h2 h3 h4", 12, "h7 h8 h9"), stand_in=BRISK))
+    run.load_up(10, KEYLESS)
+    lost = {"h2", *[name for name in holders(cluster) if name != "gw1"][:2]}
+    for name in lost:
+        cluster.pause(name)
+    lost_at = now()
+    wait_for(lambda: {stage.host for stage in cluster.stages()} & {"h7", "h8", "h9"}, "a takeover")
+    run.answers(20)
+    record_property("longest gap in seconds", round(run.longest_gap(lost_at), 1))
+    assert "copies_away" in cluster.problems()
+    for name in lost:
+        cluster.resume(name)
+    run.judge()
