@@ -130,9 +130,11 @@ def placement(r):
         generation = str(command["result"].get("generation"))
         made |= {generation} if "weights" in command else set()
         for ring in _plan(r, command)["rings"]:
+            # A host that gave way to a standby becomes one.
+            spares = ring["standby"] and [*ring["standby"], *(s["host"] for s in ring["stages"])]
             for index, stage in enumerate(ring["stages"]):
                 for key in (generation, None):
-                    named[key, ring["name"], str(index)] |= {stage["host"], *ring["standby"]}
+                    named[key, ring["name"], str(index)] |= {stage["host"], *spares}
     replacements = [c for c in r.commands if c.get("kind") == "replace"]
     for event in r.noted("stages"):
         places = [tuple(stage[:4]) for stage in event["stages"]]
