@@ -280,9 +280,11 @@ class Agent(Process):
             self.core.rings[ring].stages[index].recall_cost(*kept.note.cost)
         self.stages[ring, index] = stage
         self._memories[ring, index] = order.stage_id, memory
-        if self.listed:
+        if self.listed or self._site.limits.is_joined(self.name, self.machine):
             self._site.stages[stage.listed] = None
             self._site.list_processes()
+        if not self.listed:  # The loader still uses this machine, so the checker must see a move.
+            self.world.after(0.001, partial(self._unlist, stage))
         self.core.stage_spawned(ring, index, stage.listed.pid, stage.blocks.seals)
 
     def _require_room(self, slot: tuple[str, int]) -> None:

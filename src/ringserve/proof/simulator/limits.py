@@ -67,6 +67,9 @@ class Limits:
     def undrain_lost(self, host: str, asked_at: float) -> bool:
         return asked_at <= self.lost_at and host in self.drained_in_copy
 
+    def is_joined(self, host: str, address: str) -> bool:
+        return self._joined.get(host, ("", 0))[0] == address
+
     def was_unknown(self, host: str, at: float) -> bool:
         """Whether the present journal had no record of the host at that time."""
         return self._first_joined.get(host, math.inf) >= at
