@@ -12,6 +12,7 @@ from ringserve.loader.records import MoveBegan
 from ringserve.loader.shell import HOLDERS_S
 from ringserve.loader.state import State
 from ringserve.log.election import POLL_S, Lead, Standby
+from ringserve.log.holders import LOADER
 from ringserve.log.records import Record, Stream
 from ringserve.proof.simulator.audit import AuditedLoader
 from ringserve.proof.simulator.lone import Append, Lone, Task
@@ -108,7 +109,8 @@ class Loader(Process):
         self.world.reached["start without most holders"] += is_lost
         leader = self._new_core(log.lead.first - 1)
         leader.marks.recall(store.memos.get(self.machine), lost_copies=is_lost)
-        if is_lost and (self._has_given_up or store.is_backup or is_empty):
+        is_sole_backup = store.is_backup and log.lead.holders.named == {LOADER}
+        if is_sole_backup or (is_lost and (self._has_given_up or store.is_backup or is_empty)):
             leader.halt("most copies of its log were lost")
         self._has_given_up = log.gives_up = False
         leader.repeat(store.pending[self.machine])
