@@ -160,12 +160,11 @@ class LogFaults(Faults):
     def _lose_loaders_disk(self, *, is_old: bool) -> Injected:
         """A database may go back under running loaders."""
         cluster, store = self._cluster, self._store
-        log, images = self._old_log
+        old = self._old_log[1][LOADER] if self._world.chance(0.8) else store.first_image
         names = [each.host for each in self._site.limits.machines if each.gone_at == math.inf]
-        is_only_copy = not all(map(store.has_holders, [tuple(store.log), log][: 1 + is_old]))
-        if is_only_copy or len(set(names)) < len(names) or store.unsound() or store.forgets:
+        if len(set(names)) < len(names) or store.unsound() or store.forgets:
             return None
-        store.hurt(LOADER, images[LOADER] if is_old else EMPTY)
+        store.hurt(LOADER, old if is_old else EMPTY)
         self._site.limits.loaders_disk_lost()
         if len(cluster.loaders) == 1:
             store.pending.clear()

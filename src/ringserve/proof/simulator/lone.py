@@ -11,6 +11,7 @@ from ringserve.log.holders import LOADER
 from ringserve.log.lead import Lead
 from ringserve.log.messages import Idle
 from ringserve.log.peers import Peer, Peers
+from ringserve.log.problems import ANY_NODE
 from ringserve.log.records import Record, Stream
 from ringserve.log.seals import Seals
 from ringserve.log.start import Start
@@ -71,7 +72,7 @@ class Lone:
         return bool(self.lead and self.peers[LOADER].extent.confirmed >= self.lead.first)
 
     def awaited(self) -> tuple[str, ...]:
-        return self.start.awaited if self.start else self.away
+        return self.start.awaited if self.start else () if self.has_started else self.away
 
     def spawn(self, task: Task) -> None:
         self._tasks[task] = lambda: True
@@ -83,7 +84,9 @@ class Lone:
         return append
 
     def confirming(self, append: Append) -> Condition:
-        return lambda: self.lead and append.is_within(self.lead.confirmed.index)
+        return lambda: (
+            self.lead and self.lead.is_on_a_node and append.is_within(self.lead.confirmed.index)
+        )
 
     def wake(self) -> None:
         self._loader.after(0, self._advance)
@@ -146,7 +149,9 @@ class Lone:
             if reviews:
                 lead.review(now)
             lead.step(now)
-            if reviews or self.away:
+            if self.has_started and not lead.is_on_a_node:
+                self.away = (ANY_NODE,)
+            elif reviews or self.away:
                 self.away = lead.away(now)
-            if lead.confirmed != confirmed:
+            if lead.confirmed != confirmed and lead.is_on_a_node:
                 self._store.confirm(lead.confirmed.digest)

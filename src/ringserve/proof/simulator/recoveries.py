@@ -33,7 +33,8 @@ class Recoveries:
     def _watch(self) -> None:
         store = self._store
         for loader in self._cluster.loaders.values():
-            awaited = loader.log.awaited() if loader.alive else ()
+            waits = (loader.log.awaited() or loader.log.away) if loader.alive else ()
+            awaited = [name for name in waits if name in store.machines]
             empty = [name for name in awaited if not store.copy_of(name).extent().is_whole]
             is_beyond_one = empty and len(loader.log.peers.forgotten.union(empty)) > 1
             if is_beyond_one and not store.forgets and self._world.chance(0.3):

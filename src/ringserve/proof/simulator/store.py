@@ -63,7 +63,8 @@ class Store:
         self._written = {first.digest: first}
         self._proposed = Holders.of(first)
         self._restart((first,))
-        self.disk.image, self.disk.on_row = image_of((first,)), self._note_row
+        self.disk.image = self.first_image = image_of((first,))
+        self.disk.on_row = self._note_row
 
     def _restart(self, log: tuple[Record, ...]) -> None:
         self.log: list[Record] = []
@@ -133,12 +134,6 @@ class Store:
 
     def copy_of(self, holder: str) -> Copy:
         return self.disks[self.machines[holder]]
-
-    @staticmethod
-    def has_holders(log: tuple[Record, ...]) -> bool:
-        """Until nodes hold a new cluster's log, the loader's disk is its only copy."""
-        own = [record for record in log if record.stream == "log"]
-        return bool(own) and {LOADER} not in Holders.of(own[-1]).groups
 
     def hurt(self, holder: str, image: Image | None = None) -> None:
         """With no image, the copy is only declared lost."""
