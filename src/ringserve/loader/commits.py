@@ -16,7 +16,8 @@ LOOK_S = 0.05
 
 
 class ToLog:
-    def __init__(self, writer: Writer, folder: Path, files: Worker) -> None:
+    def __init__(self, writer: Writer, pending: list[Event], folder: Path, files: Worker) -> None:
+        self._beside = BesideLog(pending, folder, files)
         self._writer = writer
         self._folder = folder
         self._files = files
@@ -34,6 +35,8 @@ class ToLog:
         try:
             while not proof.done():
                 if writer.away:
+                    if not self._has_confirmed:  # A node may yet show a later log than this one.
+                        await self._beside.save(commit)
                     return None
                 await asyncio.wait([proof], timeout=LOOK_S)
             proof.result()

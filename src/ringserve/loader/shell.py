@@ -366,7 +366,9 @@ class LoaderNode:
         self._has_given_up = False
         core.repeat(pending)
         keys = KeyService(self._keys, writer, lambda: core.key_facts(clock.now()))
-        leadership = Leadership(core, self._store, ToLog(writer, folder, self._files), keys)
+        leadership = Leadership(
+            core, self._store, ToLog(writer, pending, folder, self._files), keys
+        )
         leadership.answers = Answers(core, writer)
         leadership.backups = self._backups
         self._become(leadership)

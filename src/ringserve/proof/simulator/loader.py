@@ -40,7 +40,7 @@ class Loader(Process):
         self._is_shared = len(site.loaders) > 1
         self._standby = Standby()
         self._turn = 0
-        self._has_given_up = False
+        self._has_given_up = self._has_confirmed = False
         self._journaled: Append | None = None
         self._links: dict[int, End] = {}
         self._binds: list[tuple[float, Bind, End]] = []
@@ -112,7 +112,7 @@ class Loader(Process):
         is_sole_backup = store.is_backup and log.lead.holders.named == {LOADER}
         if is_sole_backup or (is_lost and (self._has_given_up or store.is_backup or is_empty)):
             leader.halt("most copies of its log were lost")
-        self._has_given_up = log.gives_up = False
+        self._has_given_up = self._has_confirmed = log.gives_up = False
         leader.repeat(store.pending[self.machine])
         yield from self._bind_keys(leader)
 
@@ -192,11 +192,7 @@ class Loader(Process):
     def _commit(self, leader: core.Loader, commit: core.Commit) -> Task:
         """As in `loader.commits`."""
         log, lead, store, head = self.log, self.log.lead, self._store, None
-        if not leader.has_log:
-            pending = store.pending[self.machine]
-            pending += (news := stored.pending_of(commit.entries, pending))
-            self.world.reached["unload or forget beside the log"] += len(news)
-        elif lead:
+        if leader.has_log and lead:
             if commit.entries:
                 self._journaled = append = log.submit("journal", stored.encode(commit.entries))
                 yield lambda: append.is_within(lead.saved)
@@ -211,6 +207,11 @@ class Loader(Process):
             else:
                 moves = (each for each in commit.entries if isinstance(each.record, MoveBegan))
                 self.world.reached["move with most holders away"] += any(moves)
+        if head is None and not (leader.has_log and self._has_confirmed):
+            pending = store.pending[self.machine]
+            pending += (news := stored.pending_of(commit.entries, pending))
+            self.world.reached["unload or forget beside the log"] += len(news)
+        self._has_confirmed |= head is not None
         if leader is self.core:
             leader.committed(self.clock, head)
             if leader.mark:
