@@ -1,0 +1,27 @@
+import asyncio
+from contextlib import closing
+
+from ringserve.loader import records, stored
+from ringserve.loader.commits import ToLog
+from ringserve.loader.instructions import Commit
+from ringserve.protocol.operator import Event
+from ringserve.system.worker import Worker
+from tests.log.stores import one_disk
+
+UNLOAD = Event(1.0, "unload", 3)
+
+
+def test_an_unload_stays_beside_a_log_until_the_term_has_confirmed_a_commit(tmp_path):
+    async def scene(files):
+        async with one_disk(tmp_path) as (_, writer):
+            saver = ToLog(writer, [], tmp_path, files)
+            writer.needs_node = True
+            entry = records.Entry(1, 1.0, records.Noted(UNLOAD))
+            assert await saver.save(Commit((entry,), None)) is None
+            assert stored.read_pending(tmp_path) == [UNLOAD]
+            writer.needs_node, writer.away = False, ()
+            assert await saver.save(Commit((), None))
+            assert stored.read_pending(tmp_path) == []
+
+    with closing(Worker(lambda: None)) as files:
+        asyncio.run(scene(files))
