@@ -157,6 +157,8 @@ class Cluster:
         for load in filter(state.is_wanted, live):
             if not load.complete or sum(e.lineage == load.lineage for e in live) > 1:
                 return f"generation {load.generation} has not replaced the others: {status.loads}"
+        if state.unsilenced:
+            return f"retired rings may still answer: {[*state.unsilenced]}"
         if unused := self._unused_rings(state):
             return f"gateways will not use {unused}"
         transient = ("incoming", "outgoing", "stopping")
