@@ -34,6 +34,8 @@ class Limits:
         self.uncopied: set[int] = set()
         """The generations whose unloads have said that they had no copy yet."""
         self._at_risk: set[int] = set()
+        self._blank_until = -math.inf
+        """Until then, the loader's disk had no journal."""
         self._joined: dict[str, tuple[str, float]] = {}
         """The hosts in the present journal: the address of each, and since when."""
         self._first_joined: dict[str, float] = {}
@@ -41,14 +43,16 @@ class Limits:
         self._fenced_at: dict[RingId, float] = {}
 
     def journaled(self, record: Record) -> None:
+        self._blank_until = min(self._blank_until, self._world.now)
         if isinstance(record, NodeJoined):
             self._joined[record.name] = record.address, self._world.now
             self._first_joined.setdefault(record.name, self._world.now)
         elif isinstance(record, NodeLeft) and not record.stopped:
             self._first_joined.pop(record.name, None)
 
-    def loaders_disk_lost(self) -> None:
+    def loaders_disk_lost(self, *, is_blank: bool) -> None:
         self._at_risk |= self.uncopied
+        self._blank_until = math.inf if is_blank else self._blank_until
 
     def may_lose_unload(self, generation: int) -> bool:
         return self.journal_forgot or generation in self._at_risk
@@ -74,9 +78,10 @@ class Limits:
         """Whether the present journal had no record of the host at that time."""
         return self._first_joined.get(host, math.inf) >= at
 
-    def unknown_hosts(self, used: set[str]) -> tuple[str, ...]:
+    def unknown_hosts(self, used: set[str], at: float, *, has_copy: bool) -> tuple[str, ...]:
         """Of a generation's hosts, those that an unload could not know it had to name."""
-        hosts = tuple(sorted(used - self._joined.keys())) if self.journal_forgot else ()
+        unknown = used - self._joined.keys() if self.journal_forgot else set()
+        hosts = tuple(sorted(used if at <= self._blank_until and not has_copy else unknown))
         self._world.reached["limit: unload with a host that the journal never knew"] += bool(hosts)
         return hosts
 

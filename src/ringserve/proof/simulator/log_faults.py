@@ -165,7 +165,7 @@ class LogFaults(Faults):
         if len(set(names)) < len(names) or store.unsound() or store.forgets:
             return None
         store.hurt(LOADER, old if is_old else EMPTY)
-        self._site.limits.loaders_disk_lost()
+        self._site.limits.loaders_disk_lost(is_blank=not is_old or old is store.first_image)
         if len(cluster.loaders) == 1:
             store.pending.clear()
         cluster.note_lost_retirements()

@@ -263,12 +263,13 @@ class Operator(Process):
         def ended(answer: say.Answer) -> None:
             hosts = answer.unconfirmed_hosts if isinstance(answer, say.Unloaded) else ()
             error = answer.message if isinstance(answer, say.Failure) else ""
-            if isinstance(answer, say.Unloaded) and not answer.has_copy:
+            has_copy = not isinstance(answer, say.Unloaded) or answer.has_copy
+            if not has_copy:
                 world.reached["unload with no copy yet"] += 1
                 site.limits.uncopied.add(generation)
             used = {host for ring in load.plan.rings for host in ring.hosts}
             used.update(stage.host for stage in site.stages if stage.generation == generation)
-            hosts += site.limits.unknown_hosts(used)
+            hosts += site.limits.unknown_hosts(used, began_at, has_copy=has_copy)
             doubled = site.limits.doubled_hosts(generation, began_at)
             world.history.append(
                 UnloadCommand(began_at, world.now, generation, error, hosts, doubled)
