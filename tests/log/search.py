@@ -130,6 +130,7 @@ class World:
         self.requests, self.answers = [], []
         self.down, self.destroyed = set(), set()
         self.hurt = None
+        self.by_holders, self.sorted_states = {}, 0
         self.loaders = [Loader(self, self.disk)]
         self.weights = {
             self.deliver: 60,
@@ -140,19 +141,20 @@ class World:
             self.link: chance.choice([3, 14]),
             self.cut: chance.choice([0.3, 1]),
             self.toggle: chance.choice([0.5, 2, 4]),
-            self.stall: chance.choice([0, 1, 2]),
+            self.leave: chance.choice([0, 3]),
+            self.stall: chance.choice([0, 2, 5]),
             self.crash: chance.choice([0, 0.3, 1, 3]),
             self.rival: chance.choice([0, 0, 0.5]),
             self.hurt_node: 0.7 if self.faults == "nodes" else 3,
-            self.probe: 12,
+            self.probe: 2,
         }
-        self.stalled = None
+        self.stalled = []
 
     @property
     def holders(self):
         """Those of the last confirmed record."""
-        own = (record for record in self.confirmed.values() if record.stream == "log")
-        return Holders.of(max(own, key=lambda record: record.index)).named
+        last = self.confirmed[len(self.confirmed)]
+        return Holders.of(self.confirmed[last.next_lasts[0]]).named
 
     def run(self):
         actions, weights = list(self.weights), list(self.weights.values())
@@ -165,7 +167,7 @@ class World:
     # What may happen.
 
     def _pick(self, queue):
-        ready = [at for at, (_, peer, _) in enumerate(queue) if peer.name != self.stalled]
+        ready = [at for at, (_, peer, _) in enumerate(queue) if peer.name not in self.stalled]
         return queue.pop(self.chance.choice(ready)) if ready else (None, None, None)
 
     def deliver(self, fails=0.01):
@@ -173,11 +175,14 @@ class World:
         if not peer or peer.name in self.destroyed:
             return
         disk = loader.disk if peer.name == LOADER else self.nodes[peer.name]
-        luck = self.chance.random()
+        luck, was_whole = self.chance.random(), disk.extent().is_whole
         said = disks.answer(disk, request) if luck >= fails / 2 else None
         self.answers.append((loader, peer, said if luck >= fails else Failed("it is full")))
         if peer.name == LOADER:
             self.check_readers(disk)
+        elif was_whole != disk.extent().is_whole:
+            for _ in range(8):
+                self.probe()
 
     def reply(self):
         loader, peer, said = self._pick(self.answers)
@@ -219,8 +224,14 @@ class World:
             self.down.add(name := self.chance.choice(list(self.nodes)))
             self.cut(name)
 
+    def leave(self):
+        """A node says that it is stopping, so the loader replaces one that still answers."""
+        for peer in self.loaders[-1].peers.values():
+            peer.is_leaving = peer.name != LOADER and self.chance.random() < 0.3
+
     def stall(self):
-        self.stalled = self.chance.choice([None, *self.nodes])
+        count = self.chance.randrange(min(len(self.nodes), 3))
+        self.stalled = self.chance.sample(list(self.nodes), count)
 
     def rival(self):
         """A second loader takes its turn on the same database, and the first does not notice."""
@@ -240,35 +251,50 @@ class World:
         alone = {LOADER} if self.faults == "both" else set()
         if self.faults == "nodes" or self.holders == {LOADER} or alone & self.holders:
             return self.disk.state
-        for state in self.chance.choices([self.disk.state, None, 0, 0], k=8):
-            state = self.chance.choice(self.disk_history) if state == 0 else state
-            if not state or ((named := holders_in(state)) != {LOADER} and not alone & named):
-                return state
-        return None
+        for state in self.disk_history[self.sorted_states :]:
+            self.by_holders.setdefault(holders_in(state), []).append(state)
+        self.sorted_states = len(self.disk_history)
+        pasts = [
+            states
+            for named, states in self.by_holders.items()
+            if named != {LOADER} and not alone & named
+        ]
+        old = self.chance.choice(self.chance.choice(pasts)) if pasts else None
+        return self.chance.choice([self.disk.state, None, old, old])
 
-    def probe(self):
-        """Try a start on copies of the disks, with a few nodes in reach. It changes nothing."""
-        loader = Loader(self, MemoryDisk(self.disk_after_a_fault()))
-        heard = self.chance.sample(
-            list(self.nodes), min(len(self.nodes), self.chance.randint(1, 3))
-        )
+    def starts(self, state, heard):
+        """Try a start on copies of the disks, with these nodes in reach. It changes nothing."""
+        loader = Loader(self, MemoryDisk(state))
         copies = {name: MemoryDisk(self.nodes[name].state) for name in heard}
         copies[LOADER] = loader.disk
         for name in heard:
             loader.peers.link(name, name, self.now)
         while not (started := loader.start.step(self.now)):
             if not loader.peers.out:
-                return
+                return False
             name, request = loader.peers.out.pop(0)
             loader.peers.answered(loader.peers[name], disks.answer(copies[name], request), self.now)
         self.check_start(loader, started)
+        return True
+
+    def probe(self):
+        """A start with few nodes may wait but loses nothing, and one with all but one must not."""
+        chance, state = self.chance, self.disk_after_a_fault()
+        likely = sorted(holders_in(state) - {LOADER}) if state and chance.random() < 0.7 else []
+        nodes = likely or list(self.nodes)
+        self.starts(state, chance.sample(nodes, min(len(nodes), chance.choice([1, 2, 2, 3]))))
+        if self.faults != "nodes" and LOADER not in self.holders and chance.random() < 0.3:
+            dead = self.hurt or chance.choice(list(self.nodes))
+            if not self.starts(state, [name for name in self.nodes if name != dead]):
+                raise BrokenError(f"no loader starts without {dead}")
 
     def hurt_node(self):
         name = self.chance.choice(list(self.nodes))
         if self.faults == "both":
             if LOADER in self.holders:
                 return
-            name = self.hurt = self.hurt or name
+            longest = max(self.nodes, key=lambda name: self.nodes[name].extent().last)
+            name = self.hurt = self.hurt or longest
         elif self.faults != "nodes":
             return
         self.cut(name)
@@ -308,6 +334,8 @@ class World:
         for record in reversed(news):
             self.confirmed[record.index] = record
             self.newest_term = max(self.newest_term, record.term)
+        for _ in range(4 * any(record.stream == "log" for record in news)):
+            self.probe()
         while loader.proofs and loader.proofs[0][0] <= lead.proved:
             if loader.proofs.pop(0)[1] > lead.term:
                 raise BrokenError("a deposed loader has proved its lead")
@@ -322,7 +350,7 @@ class World:
         """After a last crash, a loader commits beside any one dead node, with no operator."""
         self.crash()
         loader = self.loaders[-1]
-        self.loaders, self.down, self.stalled = [loader], set(), None
+        self.loaders, self.down, self.stalled = [loader], set(), []
         if self.faults == "nodes":
             empty = {name for name, disk in self.nodes.items() if not disk.extent().is_whole}
             loader.peers.forgotten |= empty | self.destroyed
