@@ -197,6 +197,20 @@ async def test_a_disk_from_before_any_node_gives_way_to_their_log(net):
 
 
 @scene
+async def test_the_loaders_disk_alone_confirms_nothing(net):
+    async with net.leader() as (store, writer):
+        writer.needs_node = True
+        pending, proof = writer.submit("journal", b"load"), asyncio.create_task(writer.prove())
+        await pending.saved
+        await until(lambda: writer.away and store._lead.confirmed.index >= pending.record.index)
+        assert not pending.confirmed.done() and not proof.done()
+        assert [problem.kind for problem in store.problems()] == ["copies_away"]
+        net.start("a")
+        await asyncio.gather(pending.confirmed, proof)
+        assert query(net, "a", "SELECT 1 FROM log_rows WHERE stream = 'journal'")
+
+
+@scene
 async def test_a_holder_that_stops_hands_its_copy_over(net):
     await with_history(net, "a", "b", "c")
     async with net.leader() as (store, writer):

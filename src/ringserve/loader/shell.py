@@ -321,6 +321,7 @@ class LoaderNode:
                 await _until_one_ends(store.stand(self._explain), replay.follow())
                 writer = await _until_one_ends(store.start(), self._await_holders())
                 await self._upgrade.convert(writer, self._explain)
+                writer.needs_node = True
                 await replay.advance()
                 await self._lead(writer, replay)
             except (StoreError, FileGoneError) as error:

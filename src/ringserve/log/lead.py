@@ -96,6 +96,11 @@ class Lead:
         return self.holders.reached(lambda name: each.proved if (each := self._whole(name)) else 0)
 
     @property
+    def is_on_a_node(self) -> bool:
+        """Whether what is confirmed would outlive the loader's disk."""
+        return Holders.of(self.outline.at(self.confirmed.index)).named != {LOADER}
+
+    @property
     def free_bytes(self) -> int:
         """On the loader's disk, and on those of most holders."""
         peers = self._peers

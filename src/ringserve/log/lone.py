@@ -113,6 +113,8 @@ class LoneStore(Store):
             found += problems.of_start(self._start)
         if self._lead:
             found += problems.of_lead(self._lead, self._peers, clock.now())
+        if self._writer and self._writer.away == (problems.ANY_NODE,):
+            found.append(problems.NO_HOLDER)
         return found
 
     async def converse(self, link: Link) -> None:
@@ -246,15 +248,18 @@ class LoneStore(Store):
             self._gives_up, reviews = False, True
             if not self._started.done():
                 self._started.set_result(writer)
-        self.reader.confirmed = lead.confirmed.index
         writer.saved(lead.saved)
+        writer.free_bytes = lead.free_bytes
+        if writer.needs_node and not lead.is_on_a_node:
+            writer.away = (problems.ANY_NODE,)
+            return
+        self.reader.confirmed = lead.confirmed.index
         writer.confirmed(lead.confirmed)
         while self._proofs and self._proofs[0][0] <= lead.proved:
             if not (proof := self._proofs.popleft()[1]).done():
                 proof.set_result(None)
         if reviews or writer.away:
             writer.away = lead.away(now)
-        writer.free_bytes = lead.free_bytes
 
     def end(self, error: StoreError) -> None:
         if self._writer:

@@ -9,6 +9,12 @@ from ringserve.log.start import Start
 from ringserve.protocol.operator import Problem
 
 MEND = "start them, or `forget` those whose disks are destroyed"
+ANY_NODE = "any node"
+NO_HOLDER = Problem(
+    "copies_away",
+    "nothing is confirmed until a node has a copy of the log; start an agent or a gateway, with "
+    "room for it in its state folder",
+)
 
 
 def of_start(start: Start) -> Iterator[Problem]:

@@ -57,6 +57,8 @@ class Writer:
         """An operator let this term start without copies that may have had confirmed records."""
         self.away: tuple[str, ...] = ()
         """The absent holders, while they are so many that nothing can be confirmed."""
+        self.needs_node = False
+        """Confirm nothing from the loader's disk alone, since that may be its first image."""
         self.full = ""
         """Why the store refuses keys and usage, if it does."""
         self.free_bytes = 1 << 60

@@ -25,6 +25,7 @@ from msgspec.structs import replace
 
 from ringserve.gateway.shell import FROM_LOADER
 from ringserve.host.health.links import links
+from ringserve.log.holder import Holder
 from ringserve.proof.bench.control.traffic import Traffic
 from ringserve.protocol import control, usage
 from ringserve.protocol.cluster import Cluster
@@ -108,7 +109,10 @@ class LightNode:
     async def run(self) -> None:
         await asyncio.sleep(random.uniform(0, reporter.ROUND_S))
         obeying = asyncio.create_task(stay_with_loader(self._identity, "control", self._obey))
+        state_dir = self._identity.cluster.folder / f"{self._seat.role}-{self._seat.name}"
+        state_dir.mkdir(exist_ok=True)
         await asyncio.gather(
+            Holder(self._identity, state_dir).run(),
             stay_with_loader(self._identity, "usage", self._report, silent_s=reporter.SILENT_S),
             self._keep_telling(obeying),
             self._keep_binding(),
