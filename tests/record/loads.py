@@ -23,7 +23,7 @@ def commands(r):
         kind, status = command.get("kind"), command["status"]
         if command.get("model"):
             r.counts[f"{kind}: exit {status}"] += 1
-            r.require(status != 124 or kind == "try", "a command did not end", command)
+            r.require(status != 124 or kind in ("try", "attempt"), "a command did not end", command)
         r.require("Traceback" not in command["said"], "a command crashed", command)
         r.require(kind != "fail" or status, "a ghost served", command)
         r.require(kind != "unload" or not status, "3: unload failed", command)
@@ -92,14 +92,20 @@ def saved_loads(r):
 
 def problems(r):
     """The models share their hosts, so one's standby may be running the other's stages."""
-    status = [c for c in r.did("last") if c["words"] == ["status"]][-1]["result"]
+    status = r.did("calm")[-1]["result"]
     busy = {stage["host"] for stage in status["stages"]}
     plans = [_plan(r, command) for command in _changes(r) if command["kind"] == "last"]
     lists = [ring["standby"] for plan in plans for ring in plan["rings"] if ring["standby"]]
     kinds = Counter(problem["kind"] for problem in status["problems"])
     expected = Counter(no_standby=sum(map(busy.issuperset, lists)))
-    r.require(kinds <= expected, "a problem stays", status["problems"])
-    left = [each for each in r.last("status")["problems"] if each["kind"] != "nothing_loaded"]
+    # After a recovery, unknown keys are refused for a day.
+    lasting = Counter(["keys_awaited", "requests_refused"] * r.is_given_up(0))
+    r.require(kinds <= expected + lasting, "a problem stays", status["problems"])
+    left = [
+        each
+        for each in r.last("status")["problems"]
+        if each["kind"] not in {"nothing_loaded", *lasting}
+    ]
     r.require(not left, "a problem stays", left)
 
 
@@ -124,9 +130,11 @@ def placement(r):
         generation = str(command["result"].get("generation"))
         made |= {generation} if "weights" in command else set()
         for ring in _plan(r, command)["rings"]:
+            # A host that gave way to a standby becomes one.
+            spares = ring["standby"] and [*ring["standby"], *(s["host"] for s in ring["stages"])]
             for index, stage in enumerate(ring["stages"]):
                 for key in (generation, None):
-                    named[key, ring["name"], str(index)] |= {stage["host"], *ring["standby"]}
+                    named[key, ring["name"], str(index)] |= {stage["host"], *spares}
     replacements = [c for c in r.commands if c.get("kind") == "replace"]
     for event in r.noted("stages"):
         places = [tuple(stage[:4]) for stage in event["stages"]]
