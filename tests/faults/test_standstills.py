@@ -228,16 +228,24 @@ def test_a_host_s_stalled_disk_stops_no_stream(cluster, node):
         assert goes_on()
 
 
-def test_a_stage_that_is_killed_while_its_disk_is_frozen_still_flags_its_record(cluster, node):
-    """Its agent is paused, or it would log the spill and remove the flag."""
-    folder = Path(f"/proc/{node.process.pid}/root{node.state_dir}/usage")
+def test_a_stage_that_is_killed_while_its_disk_is_frozen_returns_and_loses_no_count(cluster, node):
+    """The host has one gap already, for the disk that its own has replaced."""
+    wait_for(lambda: answers(cluster), "the ring to answer")
+    gaps = cluster.json("usage")["gaps"]
     with begun_stream(cluster) as goes_on, frozen_disk(node):
         assert goes_on()
         (stage,) = (each for each in cluster.stages() if each.host == "h2")
         node.process.suspend()
         cluster.signal_stage(stage)
-    wait_for(lambda: list(folder.glob("*.behind")), "the flag")
-    node.process.resume()
+        node.process.resume()
+        assert goes_on()
+    wait_for(lambda: rows_agree(cluster.json("usage")), "the stages' rows to agree")
+    assert cluster.json("usage")["gaps"] == gaps
+
+
+def rows_agree(usage):
+    first, last = (stage["rows"] for stage in usage["stages"])
+    return first == last > 200
 
 
 def test_a_load_goes_round_a_frozen_disk_if_there_is_a_standby(cluster, can_freeze):
