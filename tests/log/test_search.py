@@ -1,9 +1,5 @@
 """No history loses or renumbers a confirmed record, and the search sees each weaker rule fail."""
 
-import inspect
-import sys
-import textwrap
-
 import pytest
 
 from ringserve.log import disk
@@ -12,6 +8,7 @@ from ringserve.log.lead import Lead
 from ringserve.log.records import Outline
 from ringserve.log.start import Start
 from tests.log.search import first_break
+from tests.weakening import weaken
 
 WEAKER = {
     "the longest log wins": (Start, "step", "_outline(peer).rank", "_outline(peer).last"),
@@ -36,15 +33,6 @@ WEAKER = {
 
 RARE = 399, 535, 884, 3388
 """Seeds that show the rarest of those. A change to the cores may only make the search longer."""
-
-
-def weaken(monkeypatch, owner, name, text, instead):
-    function = getattr(owner, name)
-    source = textwrap.dedent(inspect.getsource(function))
-    assert source.count(text) == 1
-    made = {}
-    exec(source.replace(text, instead), vars(sys.modules[function.__module__]), made)
-    monkeypatch.setattr(owner, name, made[name])
 
 
 @pytest.mark.parametrize("first", range(0, 400, 100))

@@ -12,7 +12,7 @@ from ringserve.log.start import Start
 from ringserve.proof.simulator.aims import AIMS, aim_of
 from ringserve.proof.simulator.run import simulate, write_models
 from ringserve.usage.history import History
-from tests.log.test_search import weaken
+from tests.weakening import weaken
 
 pytestmark = pytest.mark.slow
 WEAKER = {
