@@ -173,6 +173,17 @@ def test_recover_gives_up_the_missing_copies_only_for_what_the_operator_was_show
     assert world.placed() == placed
 
 
+def test_a_recovery_ends_the_halt_before_any_node_has_a_copy_and_commands_only_after_that():
+    world, _ = loaded()
+    world.lose_journal()
+    world.holders_away = True
+    link = world.begin(op.Recover(world.ask(op.GetOffer()).version, start_empty=True))
+    assert world.answer(link, 30) is None
+    assert not (world.core.state.halted or world.core.sure)
+    world.holders_away = False
+    assert world.answer(link) == op.Done() and world.core.sure
+
+
 def test_a_recover_that_is_sent_again_gives_up_no_copies_of_the_recovered_log():
     world, _ = loaded()
     restart_with_no_log(world)

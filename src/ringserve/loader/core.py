@@ -97,6 +97,7 @@ _OF_RECOVERY = operator.GetOffer | operator.Prefetch | operator.Recover
 _URGENT = operator.Unload | operator.Replace | operator.Forget
 """Changes that cannot wait for copy holders."""
 _NEEDS_NO_COPY = _READS | _URGENT | operator.GetOffer | operator.Prefetch
+_ANSWERED_LATER = operator.Wait | operator.Recover
 _NO_COPY = Progress("the loader is waiting for most copy holders; see `ringserve status`")
 _NOT_OF_LOADS = (
     "unsigned_news",
@@ -632,7 +633,8 @@ class Loader:
             recovery.check(self._review, message)
             self.out.append(GiveUp())
             return Progress("")  # The command asks again, of the loader that then starts.
-        if self._is_alone and not isinstance(message, _NEEDS_NO_COPY | operator.Wait):
+        # A halted loader gives no node a copy, so a recovery cannot wait for one before it begins.
+        if self._is_alone and not isinstance(message, _NEEDS_NO_COPY | _ANSWERED_LATER):
             return _NO_COPY
         amended = request.amended or self.state.changes.get(change_id, 0)
         if isinstance(message, operator.Amend) and not begun:
