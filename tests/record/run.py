@@ -122,7 +122,7 @@ class Run:
         args, cluster = self.args, self.cluster
         names = hosts(*range(1, 1 + (2 if args.up else args.hosts)))
         self._write_weights("large", 12)
-        self.operators = [self._operator("large", (names * 2)[:2], names[2:4], 12, LIGHT)]
+        self.operators = [self._operator("large", (names * 2)[:2], names[2:], 12, LIGHT)]
         self.restless, mix = [], {"large": args.rate, "keys": 2}
         if (
             self.first not in ("amendments", "upgrade", "takeover", "rotation")

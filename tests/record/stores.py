@@ -96,7 +96,7 @@ ETCD_LOSSES = [
 ]
 CASES = {"lone": LONE, "awkward": AWKWARD, "small": SMALL, "replicated": ETCD}
 CASES |= {"losses": LOSSES, "replicated-losses": ETCD_LOSSES}
-CASES["takeover"] = ["kill:stage0+holder0+holder1,takeover", "power:stage0+holder0,takeover"]
+CASES["takeover"] = [f"{how}:stage0+holder,takeover" for how in ("kill", "power", "cut", "pause")]
 
 
 def is_sound(cluster):
