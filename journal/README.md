@@ -125,8 +125,9 @@ A decision that stands in part has a note that says what replaced the rest. The 
 
 | Entry | Date | Package | Status |
 |---|---|---|---|
+| [The ledger in the log](decisions/ledger-in-the-log.md) | 2027-01-10 | `usage` | Stands |
 | [Bills that are final](decisions/final-bills.md) | 2027-01-07 | `usage` | In part: [One gap](decisions/usage-horizon-and-one-gap.md) replaced what follows a lost store |
-| [A horizon for resends, and one gap for a lost store](decisions/usage-horizon-and-one-gap.md) | 2027-01-08 | `usage` | Stands |
+| [A horizon for resends, and one gap for a lost store](decisions/usage-horizon-and-one-gap.md) | 2027-01-08 | `usage` | In part: [the ledger in the log](decisions/ledger-in-the-log.md) replaced witnesses and late logs' dates |
 | [Usage as a log on every node](decisions/usage-log.md) | 2027-01-06 | `usage` | In part: [final bills](decisions/final-bills.md) replaced its completeness and who counts tokens |
 | [Usage: exact counts without a log of rows](decisions/usage.md) | 2027-01-05 | `usage` | In part: [the usage log](decisions/usage-log.md) replaced its gaps and its token counts |
 | [Problems from what clients get](decisions/symptoms.md) | 2027-01-06 | `loader` | Stands |

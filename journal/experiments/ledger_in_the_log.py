@@ -1,6 +1,6 @@
 """The ledger's CPU time and log bytes at a fleet's rate, with no links.
 
-    python journal/experiments/ledger_in_the_log.py [SECONDS]
+    PYTHONPATH=. python journal/experiments/ledger_in_the_log.py [SECONDS]
 
 83 rings of 12 stages on 6 hosts take 1,900 requests a second, and 64,600 are running. Traffic is
 booked every second and logged every ten. Then a report collects every running request.
