@@ -111,7 +111,7 @@ def _refusals(r, call):
     if _may_fail(r, call):
         allowed |= {503, *[410] * bool(call["key"]), *[404] * _is_unloaded(r, call)}
     is_struck = r.met(call["sent"], call["end"], *[""] if call["key"] else ["h", "gw"])
-    if is_struck or call["code"] == "gateway_full" or r.is_given_up(0):
+    if is_struck or call["code"] == "gateway_full" or r.is_recovered():
         allowed |= {503}
     return allowed
 
@@ -132,5 +132,5 @@ def endings(r):
             r.check(call["done"] or _is_excused(r, call), "4: a lost stream", call)
         elif status:
             r.check(status in _refusals(r, call), "4: a refusal with no cause", call)
-        if call["kind"] == "last" and not r.is_given_up(0):
+        if call["kind"] == "last" and not r.is_recovered():
             r.check(call["done"] or status == 410, "4: a key is lost", call)

@@ -39,7 +39,7 @@ def gaps(r):
     for gap in r.gaps:
         node = re.match(r"(?:host|gateway) (\S+) .*lost power or its disk", gap["cause"])
         is_due = (
-            node[1] in lost if node else gap["cause"].startswith(LOST_STORE) and r.is_given_up(0)
+            node[1] in lost if node else gap["cause"].startswith(LOST_STORE) and r.is_recovered()
         )
         r.require(is_due, "5: a gap with no loss", gap)
     for report in [command["result"] for command in r.ran("usage")]:

@@ -99,12 +99,13 @@ def problems(r):
     kinds = Counter(problem["kind"] for problem in status["problems"])
     expected = Counter(no_standby=sum(map(busy.issuperset, lists)))
     # After a recovery, unknown keys are refused for a day.
-    lasting = Counter(["keys_awaited", "requests_refused"] * r.is_given_up(0))
+    lasting = Counter(["keys_awaited", "requests_refused"] * r.is_recovered())
+    lasting["no_gateway"] = not r.calls
     r.require(kinds <= expected + lasting, "a problem stays", status["problems"])
     left = [
         each
         for each in r.last("status")["problems"]
-        if each["kind"] not in {"nothing_loaded", *lasting}
+        if each["kind"] not in {"nothing_loaded", *+lasting}
     ]
     r.require(not left, "a problem stays", left)
 
@@ -120,7 +121,7 @@ def nodes(r):
     for log in [*r.folder.glob("[eghl]*.txt"), *r.folder.glob("c/[agl]*/node.log")]:
         text = log.read_text()
         r.require("Traceback" not in text, "a traceback", log)
-        r.require("halted" not in text or r.is_given_up(0), "the store halted", log)
+        r.require("halted" not in text or r.is_recovered(), "the store halted", log)
 
 
 def placement(r):

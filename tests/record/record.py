@@ -77,9 +77,12 @@ class Record:
     def last(self, *words):
         return self.ran(*words)[-1]["result"]
 
-    def is_given_up(self, began, end=float("inf")):
-        """Whether an operator recovered from the loss of most copies between these times."""
-        return any(began < event["at"] < end for event in self.noted("gave up"))
+    def is_recovered(self):
+        return bool(self.noted("gave up"))
+
+    def is_given_up(self, moment):
+        """Whether every copy of what was confirmed by then was later destroyed."""
+        return any(moment < e["at"] and not e.get("has_log") for e in self.noted("gave up"))
 
     def met(self, began, end, *prefixes, hows=None):
         """Whether a node whose name starts so was failing then, or coming back."""

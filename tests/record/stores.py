@@ -257,7 +257,7 @@ class Case:
         count = len(cluster.role("agent", "gateway"))
         until(lambda: len(cluster.run("status").get("nodes", [])) >= count, 30)
         time.sleep(5)
-        cluster.note("gave up")
+        cluster.note("gave up", has_log=bool(cluster.role("etcd")))  # Its loaders keep theirs.
         if "error" in (result := cluster.run("recover", "--yes", "--timeout", 90)):
             plan = operator.plan(operator.weights)
             result = operator.run("recover", "--plan", plan, weights=operator.weights, kind="save")
