@@ -85,8 +85,8 @@ class Operator:
             return {}
         return self.run("promote", "--force", "--model", self.model, kind="promote")
 
-    def unload(self):
-        for generation in sorted({each["generation"] for each in self.stages()}):
+    def unload(self, *more):
+        for generation in sorted({*more, *(each["generation"] for each in self.stages())}):
             self.run("unload", generation, kind="unload")
 
     def change(self, kind):

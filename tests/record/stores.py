@@ -54,6 +54,15 @@ AWKWARD = [
     "pause:holder2+spare,start:loader,4,try,export",
     "cut:gw1+h1+h2,8,forget:gw1,attempt,5",
 ]
+UNLOADS = [
+    "kill:holder0+holder1,3,unload,power:all",
+    "full:loader,kill:holder0+holder1,3,unload,power:loader,start:loader,4",
+    "kill:holder0+holder1,wipe:store,4,unload",
+    "copy:store,save,kill:holder0+holder1,old:store,4,unload,power:all",
+    "copy:store,kill:holder0+holder1,3,unload,old:store,4",
+    "power:all,start:loader+store,4,unload",
+    "power:all,empty-disk:store,start:loader+store,4,unload",
+]
 SMALL = [
     FIRST_DISK,
     "copy:store,save,export,old:store",
@@ -94,7 +103,7 @@ ETCD_LOSSES = [
     "save,export,kill:etcd,empty-disk:etcd,heal,recover",
     "copy:etcd,save,export,power:all,old-disk:etcd,heal,recover",
 ]
-CASES = {"lone": LONE, "awkward": AWKWARD, "small": SMALL, "replicated": ETCD}
+CASES = {"lone": LONE, "awkward": AWKWARD, "unloads": UNLOADS, "small": SMALL, "replicated": ETCD}
 CASES |= {"losses": LOSSES, "replicated-losses": ETCD_LOSSES}
 CASES["takeover"] = [f"{how}:stage0+holder,takeover" for how in ("kill", "power", "cut", "pause")]
 
@@ -127,6 +136,7 @@ class Case:
     def __init__(self, cluster, operator, text):
         self.cluster, self.operator, self.text = cluster, operator, text
         self.named, self.faults, self.exports = cast(cluster, operator), [], []
+        self.live = {each["generation"] for each in operator.stages()}
 
     def _nodes(self, names):
         nodes = [node for name in names.split("+") if name for node in self.named[name]]
@@ -182,7 +192,8 @@ class Case:
         self.operator.load("attempt", "--keep-hosts", timeout=25)
 
     def unload_step(self):
-        self.operator.unload()
+        """Also of what was live as the case began, which a loader with no log may not show."""
+        self.operator.unload(*self.live)
 
     def export_step(self):
         period = ["--since", int(time.time()) - 3600, "--until", int(time.time())]
