@@ -238,6 +238,33 @@ async def test_copies_are_unreadable_to_nodes_and_outlast_three_rotations(net):
 
 
 @scene
+async def test_a_key_that_the_loader_has_left_behind_proves_no_later_log(net):
+    """A thief of the old credential writes a log of its own to one node."""
+    net.start("a")
+    async with net.leader() as (store, writer):
+        await held_by(store, writer, "a", LOADER)
+        await writer.append("journal", b"first")
+    put_back = net.snapshot()
+    for _ in range(3):
+        async with net.leader() as (store, writer):
+            await writer.append("journal", b"forged")
+    await net.kill("a")
+    forged = net.snapshot("a")
+    shutil.rmtree(net.folder / "a")
+    put_back()
+    for _ in range(3):
+        credentials.rotate(Cluster(net.folder))
+    net.start("a")
+    async with net.leader() as (store, writer):
+        await writer.append("journal", b"second")
+    await net.kill("a")
+    forged()
+    net.start("a")
+    async with net.leader() as (store, writer):
+        assert await payloads(store) == [b"first", b"second"]
+
+
+@scene
 async def test_a_holder_cannot_leave_out_or_alter_a_record(net):
     await with_history(net, "a", "b", "c")
     async with net.leader() as (store, writer):

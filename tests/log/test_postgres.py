@@ -54,7 +54,8 @@ def test_a_standby_reads_along_and_takes_over_when_the_leader_resigns(tmp_path, 
         await end(standing)
         await first.resign()
         first.drop_links()
-        await (await lead_at_last(second)).append("journal", b"second")
+        record = await (await lead_at_last(second)).append("journal", b"second")
+        assert await first.reader.wait("journal", record.index - 1) == [record]
         assert await payloads(first) == [b"first", b"second"]
 
     with_two_loaders(tmp_path, postgres.database(), test)
@@ -146,6 +147,21 @@ def test_a_database_that_is_emptied_under_its_leader_is_filled_again(tmp_path, p
             await writer.append("journal", b"unconfirmed")
         await first.resign()
         first.drop_links()
+        await lead_at_last(first)
+        assert await payloads(first) == [b"first"]
+
+    with_two_loaders(tmp_path, url := postgres.database(), test)
+
+
+def test_a_damaged_database_says_what_to_drop_and_is_then_filled_again(tmp_path, postgres):
+    async def test(first, writer, second):
+        await first.resign()
+        with closing(Database(url, "test")) as database:
+            run(database, "UPDATE log_rows SET body = 'junk' WHERE stream = 'log'")
+            for text in "damaged at record", "drop the tables":
+                with pytest.raises(StoreError, match=text):
+                    await lead(first)
+            run(database, "DROP TABLE log_extent, log_rows")
         await lead_at_last(first)
         assert await payloads(first) == [b"first"]
 

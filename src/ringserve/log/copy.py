@@ -119,6 +119,7 @@ class Copy:
     def set_aside(self) -> Path:
         """Make this an empty disk. A file is kept under another name, which is returned."""
         self.database.begin_again()
+        self.is_damaged, self._inner_bytes = False, 0
         path = self.database.path
         if not path:
             raise DamagedError(
@@ -128,7 +129,6 @@ class Copy:
         for end in "-wal", "-shm", "":
             with suppress(FileNotFoundError):
                 path.with_suffix(f".sqlite{end}").replace(path.with_suffix(f".damaged{end}"))
-        self.is_damaged, self._inner_bytes = False, 0
         return path.with_suffix(".damaged")
 
     def extent(self) -> Extent:

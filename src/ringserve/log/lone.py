@@ -126,7 +126,7 @@ class LoneStore(Store):
         peers.link(name, machine.boot_id, clock.now())
         peer = peers[name]
         try:
-            self._advance()
+            self._advance(peer)
             while True:
                 said = await link.receive(_FROM_NODE, max_bytes=MAX_MESSAGE_BYTES)
                 if peers.get(name) is not peer:
@@ -219,7 +219,8 @@ class LoneStore(Store):
                 peers.answered(peer, said, now)
                 if self._lead:
                     self._lead.answered(peer, said)
-            if self._start:
+            # A start looks at every node, so the many that have no copy wait for the next tick.
+            if self._start and (not peer or peer.name == LOADER or peer.extent.last):
                 self._start.gives_up = self._gives_up
                 if started := self._start.step(now):
                     self._start, self._lead = None, Lead(peers, started, now)
