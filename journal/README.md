@@ -91,6 +91,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Signed news](decisions/signed-news.md) | 2027-01-05 | `protocol` | In part: Only tombstones are merged: see [marks](decisions/marks.md) |
 | [Rotating credentials](decisions/credentials.md) | 2027-01-05 | `protocol` | Stands |
 | [Running a cluster on one machine](decisions/local-cluster.md) | 2027-01-05 | `cli` | In part: Stages outlive their agent: see [keeper](decisions/keeper.md) |
+| [Converting an old store to the log](decisions/converting-to-the-log.md) | 2027-01-10 | `migrate` | Stands |
 | [A loader for thousands of nodes](decisions/a-loader-for-thousands.md) | 2027-01-08 | `loader` | Stands |
 | [One command for each machine](decisions/one-command-a-machine.md) | 2027-01-08 | `deploy` | Stands |
 
@@ -102,7 +103,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Streaming 30,000 tokens a second from one Python gateway](decisions/gateway-speed.md) | 2027-01-05 | `gateway` | Stands |
 | [A completion id names its load](decisions/ids-and-loads.md) | 2027-01-06 | `gateway` | Stands |
 | [Idempotency keys that outlive the store](decisions/lost-keys.md) | 2027-01-05 | `gateway` | In part: [Births](decisions/births-and-lost-keys.md) replaced the copies |
-| [Births, and keys after a lost store](decisions/births-and-lost-keys.md) | 2027-01-08 | `gateway` | Stands |
+| [Births, and keys after a lost store](decisions/births-and-lost-keys.md) | 2027-01-08 | `gateway` | In part: [the log](decisions/keys-in-the-log.md) replaced the gateways' logs |
+| [Idempotency keys live only in the log](decisions/keys-in-the-log.md) | 2027-01-10 | `idempotency` | Stands |
 | [Answers as events, and thinking by position](decisions/answer-events.md) | 2027-01-08 | `gateway` | Stands |
 | [Thinking is decided by position, again](decisions/thinking-by-position.md) | 2027-01-10 | `gateway` | Stands |
 | [Unknown keys are refused at every depth](decisions/unknown-keys.md) | 2027-01-10 | `gateway` | Stands |

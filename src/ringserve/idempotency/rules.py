@@ -125,6 +125,7 @@ def after_question(
         return replace(held, askers=askers)
     if held and held.askers == () and retired.covers_generation(held.generation):
         held = None
+    # Safeguard: a key's first binding wins
     if held and held.generation:
         if held.askers is None or bind.question in held.askers:
             return held

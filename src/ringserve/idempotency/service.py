@@ -129,6 +129,7 @@ class KeyService:
                 # At its bound, the log takes only a record that is tiny and releases others.
                 release = 0 if batch.keys else max(1, applied.expired_before)
                 self._newest = self._writer.submit("keys", msgspec.msgpack.encode(batch), release)
+                # Safeguard: a key's answer waits for its record
                 await asyncio.shield(self._newest.confirmed)
                 self._last = batch
             return result
