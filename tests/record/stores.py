@@ -158,6 +158,8 @@ class Case:
                 stack.enter_context(self.cluster.failing(how, *nodes, others=others))
         self.heal()
         began = time.time()
+        if "unload" in self.text:  # The next load would hide a generation that had come back.
+            self.whole_step()
         is_back = self.save_step() and self.whole_step()
         print(self.text, f"{time.time() - began:.1f} s" if is_back else "FAILED", flush=True)
         for thread in self.exports:

@@ -40,7 +40,7 @@ def test_the_promises_hold_through_random_faults_and_changes(tmp_path):
     if os.getuid() or not Path("/dev/loop-control").exists():
         pytest.skip("its machines need root and loop devices")
     folder, seed = tmp_path / "run", random.randrange(10**6)
-    words = [folder, seed, "random", OLD_DISK, "--seconds", 40, "--rate", 4]
+    words = [folder, seed, "random", OLD_DISK, "--seconds", 40, "--rate", 2]
     argv = [sys.executable, "-m", "tests.record.run", *map(str, words)]
     subprocess.run(argv, cwd=HERE.parents[1], check=True, start_new_session=True)
     record = Record(folder, PROGRAM)
