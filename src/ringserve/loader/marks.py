@@ -33,6 +33,9 @@ class Marks:
         self._highest_term = 0
         self._earlier_runs = set(journal.state.runs)
         self._is_vouched = not journal.state.term_ends
+        self._has_lost_copies = False
+        self.may_be_old = False
+        """A mark shows a later log, whose holders may yet come. So this one must choose none."""
 
     def check(self, mark: Mark, who: str) -> None:
         """Take a mark that a loader has signed."""
@@ -40,10 +43,12 @@ class Marks:
         # Safeguard: a mark that the log lacks halts the loader
         if lacks(self._journal.state, mark):
             halt(self._journal, f"the log lacks commits that {who} has seen")
+            self.may_be_old = not self._has_lost_copies
 
     def recall(self, memo: Mark | None, *, lost_copies: bool = False) -> None:
         """Take the last mark in this machine's memory, which no old disk can bring back."""
         self._is_vouched |= memo is not None and not lacks(self._journal.state, memo)
+        self._has_lost_copies = lost_copies
         if lost_copies:  # Nodes that ran on may have missed what those copies had.
             self._earlier_runs = set()
 

@@ -180,7 +180,8 @@ class Leadership:
         core, enrolled = self.core, None
         while True:
             heard = (node for node in core.state.nodes() if node in core.fleet.heard)
-            names = [f"{role} {name}" for role, name in heard if not core.state.halted]
+            is_in_doubt = core.state.halted and core.marks.may_be_old
+            names = [f"{role} {name}" for role, name in heard if not is_in_doubt]
             if core.has_log and names != enrolled:
                 self._store.enrol(enrolled := names)
             await asyncio.sleep(POLL_S)

@@ -179,7 +179,8 @@ class Loader(Process):
         if leader := self.core:
             if leader.has_log and self.log.lead:
                 heard = (node for node in leader.state.nodes() if node in leader.fleet.heard)
-                names = (f"{role} {name}" for role, name in heard if not leader.state.halted)
+                is_in_doubt = leader.state.halted and leader.marks.may_be_old
+                names = (f"{role} {name}" for role, name in heard if not is_in_doubt)
                 self.log.peers.enrolled = frozenset(names)
                 leader.fleet.holders = tuple(sorted(self.log.lead.holders.named))
             leader.fleet.awaited_copies = self.log.awaited()
