@@ -140,8 +140,7 @@ def _for_the_checker(cluster: Cluster, load: LoadCommand) -> LoadCommand:
 def _may_be_another_model(cluster: Cluster, load: LoadCommand) -> bool:
     """After an unload, `--replace` may find nothing to replace. The new name is then a new model,
     whose load says nothing of the hosts that had not confirmed the old one's end."""
-    names = {each.generation: each.plan.name for each in cluster.site.saved.values()}
-    history = cluster.world.history
+    names, history = cluster.store.names, cluster.world.history
     rests = [each.at for each in history if isinstance(each, Settled) and each.at <= load.at]
     return any(
         isinstance(each, UnloadCommand)

@@ -50,6 +50,8 @@ class Store:
         """Confirmed records are gone with every copy, and no `recover` has come since."""
         self.key_losses: list[Fault] = []
         """They excuse a second answer only once they are waived, or have gone unnoticed."""
+        self.names: dict[int, str] = {}
+        """The model's name for each generation that was ever confirmed."""
         self.forgets = 0
         """How many `forget` commands are under way."""
         self.synced = 0
@@ -121,7 +123,7 @@ class Store:
 
     def _note_load(self, load: Load) -> None:
         """No operator is told of a load that the loader makes, but the checker must know of it."""
-        self._site.saved[load.load_id] = load
+        self._site.saved[load.load_id], self.names[load.generation] = load, load.plan.name
         if load.by == BY_LOADER:
             self._world.reached["good weights loaded again"] += 1
             now, plan, number = self._world.now, load.plan, load.generation
