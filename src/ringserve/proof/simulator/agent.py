@@ -280,7 +280,10 @@ class Agent(Process):
             self.core.rings[ring].stages[index].recall_cost(*kept.note.cost)
         self.stages[ring, index] = stage
         self._memories[ring, index] = order.stage_id, memory
-        if self.listed or self._site.limits.is_joined(self.name, self.machine):
+        has_twin = any(
+            replace(each, pid=stage.listed.pid) == stage.listed for each in self._site.stages
+        )
+        if self.listed or (self._site.limits.is_joined(self.name, self.machine) and not has_twin):
             self._site.stages[stage.listed] = None
             self._site.list_processes()
         if not self.listed:  # The loader still uses this machine, so the checker must see a move.

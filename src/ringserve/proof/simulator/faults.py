@@ -282,7 +282,7 @@ class Faults:
         agent = self._cluster.agents[host] if host else self._agent()
         if not self._kill(agent, loses_disk=disk != "same"):
             return None
-        if disk != "same":
+        if disk != "same" and not self._cluster.store.looks_new:
             agent.disk.keeper = agent.disk.mark = None
             agent.disk.known = self._old_disks[agent.name] if disk == "old" else None
             self._hurt_copy(f"agent {agent.name}", is_old=disk == "old")
@@ -367,7 +367,8 @@ class Faults:
         name = name or self._random.choice(list(gateways))
         if not self._kill(gateways[name]):
             return None
-        disk = gateways[name].core.rings.known if self._world.chance(keeps) else None
+        is_kept = self._world.chance(keeps) or self._cluster.store.looks_new
+        disk = gateways[name].core.rings.known if is_kept else None
         if not disk:
             self._hurt_copy(f"gateway {name}")
             self._world.history.append(

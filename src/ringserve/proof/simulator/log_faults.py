@@ -161,8 +161,9 @@ class LogFaults(Faults):
         """A database may go back under running loaders."""
         cluster, store = self._cluster, self._store
         old = self._old_log[1][LOADER] if self._world.chance(0.8) else store.first_image
-        names = [each.host for each in self._site.limits.machines if each.gone_at == math.inf]
-        if len(set(names)) < len(names) or store.unsound() or store.forgets:
+        machines = (each for each in self._site.limits.machines if each.gone_at == math.inf)
+        has_former = any(each.address not in store.machines.values() for each in machines)
+        if has_former or store.unsound() or store.forgets:
             return None
         store.hurt(LOADER, old if is_old else EMPTY)
         self._site.limits.loaders_disk_lost(is_blank=not is_old or old is store.first_image)

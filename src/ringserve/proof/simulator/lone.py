@@ -139,7 +139,7 @@ class Lone:
             self.peers.answered(peer, said, now)
             if self.lead:
                 self.lead.answered(peer, said)
-        if self.start:
+        if self.start and (not peer or peer.name == LOADER or peer.extent.last):
             self.start.gives_up = self.gives_up
             if started := self.start.step(now):
                 self.start, self.lead = None, Lead(self.peers, started, now)

@@ -40,7 +40,7 @@ class Recoveries:
             if is_beyond_one and not store.forgets and self._world.chance(0.3):
                 for name in filter(partial(self._runs_nothing_unseen, loader.core), empty):
                     self._cluster.forget(name)
-            elif awaited and store.is_lost:
+            elif waits and store.is_lost:
                 self._answer_alert()
 
     def _runs_nothing_unseen(self, leader: Loader | None, holder: str) -> bool:

@@ -52,6 +52,7 @@ class Store:
         """They excuse a second answer only once they are waived, or have gone unnoticed."""
         self.names: dict[int, str] = {}
         """The model's name for each generation that was ever confirmed."""
+        self._went_to_first = False
         self.forgets = 0
         """How many `forget` commands are under way."""
         self.synced = 0
@@ -137,9 +138,16 @@ class Store:
     def copy_of(self, holder: str) -> Copy:
         return self.disks[self.machines[holder]]
 
+    @property
+    def looks_new(self) -> bool:
+        """The loader is on its first image. With a blank node, that would be a new cluster."""
+        return LOADER in self.unsound() and self._went_to_first
+
     def hurt(self, holder: str, image: Image | None = None) -> None:
         """With no image, the copy is only declared lost."""
         self._hurt[holder] = len(self.log)
+        if holder == LOADER:
+            self._went_to_first = image is self.first_image
         if image:
             self.copy_of(holder).image = image
 
