@@ -214,6 +214,9 @@ def _serve_afresh(cluster: Cluster, rules: Rollbacks) -> None:
     operator.load(plan := operator.plan())
     _settle(cluster, rules)
     load = next(event for event in reversed(world.history) if isinstance(event, LoadCommand))
+    if load.generation and "(its former machine)" in load.error:  # The lease has now run out.
+        world.reached["limit: load waited for a forgotten gateway's lease"] += 1
+        load = replace(load, complete=cluster.store.state.live[load.generation].complete)
     world.require(load.complete, f"a load on a healed cluster failed: {load.error}")
     exchanges: list[Exchange] = []
     Clients(world, cluster.gateways, [], MIX).ask_once(plan.name, exchanges.append)
