@@ -12,6 +12,7 @@ from ringserve.log.errors import StoreError
 from ringserve.log.holders import LOADER, choose
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster
+from ringserve.system import clock
 from tests.log.network import held_by, lead, payloads, scene, until
 
 
@@ -211,6 +212,20 @@ async def test_the_loaders_disk_alone_confirms_nothing(net):
 
 
 @scene
+async def test_a_node_whose_disk_failed_once_is_chosen_if_there_is_no_other(net):
+    net.start("a")
+    async with net.leader() as (store, writer):
+        await held_by(store, writer, "a", LOADER)
+        store.enrol([])
+        net.start("b")
+        (
+            await until(lambda: (peer := store._peers.get("agent b")) and peer.said and peer)
+        ).failed_at = clock.now() + 1000
+        store.enrol(["agent b"])
+        await held_by(store, writer, "a", "b", LOADER)
+
+
+@scene
 async def test_a_holder_that_stops_hands_its_copy_over(net):
     await with_history(net, "a", "b", "c")
     async with net.leader() as (store, writer):
@@ -313,5 +328,6 @@ async def test_a_damaged_copy_is_made_again_on_a_node_and_on_the_loader(net):
 def test_holders_are_on_separate_machines_and_off_the_loaders_where_possible():
     machines = {"agent a": "1", "agent b": "1", "agent c": "2", "agent d": "L", "agent e": "3"}
     assert choose(machines, "L", [{"agent b", "agent d"}]) == ["agent b", "agent c", "agent e"]
+    assert "agent e" not in choose(machines, "L", [{"agent e"}], shunned={"agent e"})
     del machines["agent e"]
     assert choose(machines, "L", [set()]) == ["agent a", "agent c", "agent d"]

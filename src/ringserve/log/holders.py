@@ -60,7 +60,10 @@ def with_loader(nodes: Collection[str]) -> frozenset[str]:
 
 
 def choose(
-    machines: Mapping[str, str], loaders: str, preferred: Sequence[Collection[str]]
+    machines: Mapping[str, str],
+    loaders: str,
+    preferred: Sequence[Collection[str]],
+    shunned: Collection[str] = (),
 ) -> list[str]:
     """Up to three of these nodes, on separate machines and off the loader's where possible.
 
@@ -71,7 +74,8 @@ def choose(
     def cost(node: str) -> tuple[object, ...]:
         is_shared = any(machines[node] == machines[other] for other in chosen)
         is_new = (node not in nodes for nodes in preferred)
-        return is_shared, machines[node] == loaders, *is_new, node.startswith("agent"), node
+        is_near = machines[node] == loaders
+        return node in shunned, is_shared, is_near, *is_new, node.startswith("agent"), node
 
     for _ in range(min(WANTED, len(machines))):
         chosen.append(min(machines.keys() - chosen, key=cost))

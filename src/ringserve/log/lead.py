@@ -24,7 +24,7 @@ HEARTBEAT_S = 0.25
 GRACE_S = 2.0
 """A new leader replaces no holder that may only be slow to dial."""
 SHUNNED_S = 30.0
-"""A node whose disk has failed is not chosen for this long."""
+"""A node whose disk has failed is the last choice for this long."""
 SPARE_BYTES = 32 << 20
 """A node is chosen only with this much room beyond the log."""
 KEPT_ROWS = 256
@@ -207,12 +207,12 @@ class Lead:
             if (peer := peers.get(name))
             and peer.is_prompt(now)
             and not peer.is_leaving
-            and now > peer.failed_at + SHUNNED_S
             and peer.room.free + peer.room.used >= needed
         }
         if now < self._began + GRACE_S and named - peers.keys() - peers.forgotten:
             return self.holders.groups[-1]
-        chosen = choose(able, self._own.machine, [named, self._target])
+        shunned = {name for name in able if now < peers[name].failed_at + SHUNNED_S}
+        chosen = choose(able, self._own.machine, [named, self._target], shunned)
         rest = named - peers.forgotten - set(chosen)
         kept = sorted(rest, key=lambda name: (not self._is_up(name, now), name))
         room = WANTED - len(chosen) - (LOADER in self.holders.named)
