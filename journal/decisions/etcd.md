@@ -66,4 +66,38 @@ promoted. Reading through the old primary would have needed both releases runnin
 
 ## Measured
 
-MEASURED
+All with TLS and etcd 3.4.23 unless stated, on a shared machine whose cores were over 95% busy. No quiet run was made.
+
+Seconds from the fault until `ringserve load` said that the load was saved. Patroni took 22 to 27.
+
+| Fault | On loopback, idle (`bench/store_failover.py`) | In network namespaces, under chat and keyed requests, one run each |
+|---|---|---|
+| The leading loader and etcd's leader die | 2.9, 2.9, 3.0, 2.9, 3.0 | 3.6, also with empty or old disks |
+| They hang | 3.0, 3.0, 3.8, 3.1, 3.2 | 4.3 |
+| They are cut off | | 3.6 |
+| Any of those faults of etcd's leader alone | | 1.0 to 1.4 |
+| All members are killed and restarted, also with one old disk | | 1.1, 1.5 |
+
+**A host that is lost with both misses the aim of 15 s here.** `bench fault --fault lose-control-plane --link 10` gave these. No stream was lost.
+0.8.0 had 36.4 to 38.0 s, on eight quiet cores.
+
+| Run | Cores that the cluster got | The move began, s | It ended, s | p99 of the longest gap, s |
+|---|---|---|---|---|
+| Seed 1, the default window | 3.0 | 5.7 | 8.1 | 20.7 |
+| Seed 1, `--window 30` | 2.6 | 5.8 | 8.2 | 16.7 |
+| Seed 2, `--window 30` | 2.6 | 5.4 | 7.7 | 19.5 |
+| Seed 3, `--window 30` | 2.5 | 6.6 | 9.0 | 17.3 |
+| Control: `lose-host`, seed 2, `--window 30` | 3.1 | 0.9 | 3.3 | 15.0 |
+
+So losing the control plane adds 4.5 to 5.7 s: about 3 for the takeover, and 2 for which a new leader listens for the lost host. The rest is the ring's own
+recovery, which took 9.3 to 12.7 s on quiet cores for 0.8.0. The sum would be 14 to 18 s there, so meeting the aim probably needs a shorter listen too.
+
+| Other checks | Result |
+|---|---|
+| [Random kills, pauses and bad disks](../experiments/etcd_storm.py), 4 minutes each on etcd 3.4.23 and 3.5.16 | 58 old or empty disks, 3,522 commits, none lost. All members were back within 3.7 s |
+| A commit of 300 bytes, synced on etcd and on the loader | 6.5 ms, p99 12.6 |
+| Both standbys stopped, and 20 MiB records appended | Refused after 1,060 MiB, at 11 MiB/s. etcd's files had 1,121 MiB, and a journal record then took 26 ms |
+| A standby returned | It synced that tail in 46 s, and the other copied it from a peer in 12 s. etcd's files then shrank to under 1 MiB |
+| `up --replicated` folders written by 0.8.0 and 0.10.0 | They served after 9 s, with the same history and 10 exports each, byte for byte |
+
+Not tried: etcd 3.6 or later, a member's stalled disk, delay between members, and the installers' upgrade under systemd.
