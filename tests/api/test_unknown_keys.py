@@ -106,6 +106,12 @@ CHATS, RESPONSES, MESSAGES = "/v1/chat/completions", "/v1/responses", "/v1/messa
             {"messages": [said("user", text("a") | {"thinking": "b"})]},
             "messages[0].content[0].thinking",
         ),
+        (CHATS, {"tool_choice": FULL_CHAT["tool_choice"] | NAMED}, "tool_choice.allowed_tools"),
+        (CHATS, {"tool_choice": NAMED | FULL_CHAT["tool_choice"]}, "tool_choice.function"),
+        (CHATS, {"tools": [NAMED], "tool_choice": CHAT["tools"][0]}, "tool_choice"),
+        ("/v1/completions", {"reasoning_effort": "none"}, "reasoning_effort"),
+        ("/v1/completions", {"include_reasoning": False}, "include_reasoning"),
+        ("/v1/completions", {"reasoning_format": "hidden"}, "reasoning_format"),
         (RESPONSES, {"input": [said("assistant") | CALLS]}, "input[0].tool_calls"),
         (RESPONSES, {"input": [said("user") | {"output": "lost"}]}, "input[0].output"),
         (RESPONSES, {"tools": [ONLY_F | {"tools": [ONLY_F]}]}, "tools[0].tools"),
@@ -136,6 +142,15 @@ def test_what_clients_add_to_the_answers_that_they_send_back_changes_nothing(pat
     for holder, _, is_free in list(objects(body.get("messages") or body["input"])):
         holder |= {} if is_free else added
     assert read(path, body) == read(path, REQUESTS[path])
+
+
+@pytest.mark.parametrize("choice", [NAMED | {"type": None}, CHAT["tools"][0]])
+def test_a_choice_may_repeat_its_tool_and_either_may_have_a_null_type(choice):
+    def allowed(**more):
+        return read(CHATS, CHAT | more).extras.constraint
+
+    untyped = CHAT["tools"][0] | {"type": None}
+    assert allowed(tools=[untyped], tool_choice=choice) == allowed(tool_choice=NAMED)
 
 
 def test_a_label_can_be_confined_to_one_kind_of_object():

@@ -9,7 +9,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, ValidationError, convert, field
 
-from ringserve.gateway.api.fields import invalid, unsupported
+from ringserve.gateway.api.fields import Variant, invalid, unsupported
 
 MAX_TOOLS = 128
 NAME = re.compile(r"[\w.:/-]{1,128}")
@@ -42,8 +42,9 @@ class AllowedTools(Struct):
     tools: Annotated[list[Tool], Meta(min_length=1)]
 
 
-class ToolChoice(Struct):
-    type: Literal["function", "allowed_tools"] = "function"
+class ToolChoice(Variant):
+    KEYS = {"": "function", "function": "function", "allowed_tools": "allowed_tools"}  # noqa: RUF012
+    type: Literal["function", "allowed_tools"] | None = None
     function: Definition | None = None
     allowed_tools: AllowedTools | None = None
 
@@ -89,20 +90,22 @@ def read_constraint(
 ) -> Constraint:
     functions = _functions(tools)
     schema = _schema(response_format) if response_format else None
-    names = list(functions)
-    mode = choice
+    names, mode = list(functions), choice
     if isinstance(choice, ToolChoice):
-        if choice.type == "function" and choice.function:
-            mode = "required"
-            names = [choice.function.name]
-            parallel = False
-        elif choice.type == "allowed_tools" and choice.allowed_tools:
+        if choice.type != "allowed_tools" and choice.function:
+            mode, chosen, parallel = "required", [choice.function], False
+        elif choice.allowed_tools:
             mode = choice.allowed_tools.mode
-            names = list(dict.fromkeys(tool.function.name for tool in choice.allowed_tools.tools))
+            chosen = [tool.function for tool in choice.allowed_tools.tools]
         else:
-            raise invalid("tool_choice", f"has no `{choice.type}`")
-    if missing := [name for name in names if name not in functions]:
-        raise invalid("tool_choice", f"names {missing[0][:64]!r}, which is not among the `tools`")
+            raise invalid("tool_choice", f"has no `{choice.type or 'function'}`")
+        names = list(dict.fromkeys(each.name for each in chosen))
+        for each in chosen:
+            if not (tool := functions.get(each.name)):
+                problem = f"names {each.name[:64]!r}, which is not among the `tools`"
+                raise invalid("tool_choice", problem)
+            if each.parameters not in (None, tool.parameters) or (each.strict and not tool.strict):
+                raise invalid("tool_choice", f"defines {each.name!r} otherwise than `tools` does")
     if mode == "required" and not names:
         raise invalid("tool_choice", "requires a call, but there are no `tools`")
     if mode == "none" or not names:
@@ -119,7 +122,7 @@ def read_constraint(
 def read_tools(tools: list[dict[str, Any]]) -> list[Tool]:
     read = []
     for index, tool in enumerate(tools):
-        if tool.get("type", "function") != "function":
+        if tool.get("type") not in (None, "function"):
             raise unsupported(f"tools[{index}].type", 'is not supported, except as "function"')
         try:
             read.append(convert(tool, Tool))
@@ -132,9 +135,7 @@ def without_labels(tool: dict[str, Any]) -> dict[str, Any]:
     """Templates print a whole tool, so the keys that remain keep the request's order."""
     known = Definition.__struct_encode_fields__
     function = {key: value for key, value in tool["function"].items() if key in known}
-    return {key: tool[key] for key in tool if key in Tool.__struct_fields__} | {
-        "function": function
-    }
+    return {key: tool[key] for key in tool if key in ("type", "function")} | {"function": function}
 
 
 def _functions(tools: list[Tool]) -> dict[str, Function]:

@@ -410,11 +410,17 @@ def _prompts(body: ChatBody) -> tuple[str | tuple[int, ...], ...]:
     if is_list and len(given) * (body.n or 1) > MAX_CHOICES:
         raise invalid("prompt", f"and `n` ask for over {MAX_CHOICES} choices")
     prompts = tuple(map(_prompt, given if is_list else [given]))
-    for name in ("messages", "tools", "chat_template_kwargs"):
-        if getattr(body, name):
-            raise unsupported(name, "is for /v1/chat/completions")
-    if _limit(body.thinking_token_budget) is not None:
-        raise unsupported("thinking_token_budget", "is for /v1/chat/completions")
+    of_chats = {
+        "messages": body.messages,
+        "tools": body.tools,
+        "chat_template_kwargs": body.chat_template_kwargs,
+        "reasoning_effort": body.reasoning_effort,
+        "thinking_token_budget": _limit(body.thinking_token_budget) is not None,
+        "include_reasoning": body.include_reasoning is False,
+        "reasoning_format": body.reasoning_format == "hidden",
+    }
+    for name in filter(of_chats.get, of_chats):
+        raise unsupported(name, "is for /v1/chat/completions")
     return prompts
 
 

@@ -147,8 +147,7 @@ def parse(data: bytes | bytearray, labels: Labels = LABELS, *, to_count: bool = 
         fields = check_keys(body, text, labels, _STORED)
         if body.max_tokens is None and not to_count:
             raise invalid("max_tokens", "is missing")
-        if body.context_management:
-            _check_edits(body.context_management)
+        _check_edits(body.context_management or _Edits())
         tools = [_function(tool, index) for index, tool in enumerate(body.tools or ())]
         turns = _turns(body)
         chat = chat_of(body, turns, tools)
