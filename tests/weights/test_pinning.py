@@ -7,6 +7,7 @@ import socket
 import subprocess
 import sys
 import threading
+from base64 import b64encode
 from itertools import count
 
 import pytest
@@ -381,15 +382,57 @@ def test_an_empty_endpoint_beside_a_sound_one_counts_as_unset(tmp_path, web, mon
     assert streamed(f"s3://{ACCESS_KEY}:{SECRET_KEY}@v1", "config.json", 0, 1) == b"{"
 
 
-@pytest.mark.parametrize("other", ["", "machine a.invalid login a password b hunter2 c\n"])
-def test_a_netrc_is_used_whatever_its_mode_or_else_named(tmp_path, web, plan, monkeypatch, other):
-    publish(release(tmp_path / "v1"))
+ENTRY = "machine 127.0.0.1 login me password secret\n"
+NETRCS = {
+    "plain": ENTRY,
+    "an unknown word": f"machine a.invalid login a password b hunter2 c\n{ENTRY}",
+    "comments": f"#my hosts\n\n# the store\n{ENTRY[:-1]} # was: password old",
+    "from Windows": "\ufeff" + ENTRY.replace(" login", "\r\n\tlogin"),
+    "a comment in Latin-1": f"# caf\udce9\n{ENTRY}",
+    "capitals": ENTRY.replace("machine", "MACHINE"),
+    "twice": ENTRY + ENTRY.replace("secret", "old"),
+    "a mistyped neighbour": f"{ENTRY}mashine a.invalid login a password b",
+    "a macro": f"macdef init\nmachine 127.0.0.1 password old\n\n{ENTRY}",
+    "a default": "machine a.invalid login a password b\ndefault login me password secret",
+    "a default too": f"default login a password b\n{ENTRY}",
+}
+
+
+@pytest.mark.parametrize(
+    ("text", "password"),
+    [
+        *(pytest.param(text, "secret", id=name) for name, text in NETRCS.items()),
+        *((ENTRY.replace("secret", word), word) for word in ("a\\b", "#a", "default", "é")),
+        (ENTRY.replace("secret", '"a \\"b\\\\"'), 'a "b\\'),
+    ],
+)
+def test_a_netrc_is_read_as_people_write_it(tmp_path, web, monkeypatch, text, password):
+    write_model(tmp_path / "v1", 3, 1)
     monkeypatch.delenv("NETRC")
     monkeypatch.setenv("HOME", str(tmp_path))
-    (tmp_path / ".netrc").write_text(f"{other}machine 127.0.0.1 login me password secret\n")
+    (tmp_path / ".netrc").write_bytes(text.encode(errors="surrogateescape"))
     (tmp_path / ".netrc").chmod(0o644)
+    basic = f"Basic {b64encode(f'me:{password}'.encode()).decode()}"
+    web.admits = lambda request: request.headers["Authorization"] == basic
+    assert streamed(f"{web.url}/v1", "config.json", 0, 1) == b"{"
+
+
+@pytest.mark.parametrize(
+    ("data", "note"),
+    [
+        (ENTRY.encode(), "the password came from {}"),
+        (ENTRY.encode("utf-16"), "{} has no entry for 127.0.0.1 in UTF-8"),
+        (ENTRY.replace(".1 ", ".1:80 ").encode(), "{} has no entry for 127.0.0.1"),
+        (None, "{} was not used: Is a directory"),
+    ],
+)
+def test_a_refusal_says_what_came_of_the_netrc(tmp_path, web, plan, data, note):
+    publish(release(tmp_path / "v1"))
+    netrc = tmp_path / "netrc"
+    netrc.write_bytes(data) if data else netrc.mkdir()
     read_plan(path := plan(f"{web.url}/v1"))  # A public source needs none.
-    web.admits = lambda request: request.headers["Authorization"] == "Basic bWU6c2VjcmV0"
-    done = command("check", path)
-    assert done.returncode == bool(other) and "hunter2" not in done.stderr
-    assert (".netrc was not used: line 1" in done.stderr) == bool(other)
+    web.admits = lambda request: False
+    with pytest.raises(PlanError) as refusal:
+        read_plan(path)
+    said = str(refusal.value)
+    assert note.format(netrc) in said and "secret" not in said and "needs a manifest" not in said

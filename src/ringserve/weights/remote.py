@@ -6,7 +6,6 @@ journaled or shown, and the library's errors are cleared of them.
 
 import base64
 import logging
-import netrc
 import os
 import re
 import threading
@@ -14,6 +13,7 @@ from collections.abc import AsyncIterator, Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import contextmanager, suppress
 from datetime import timedelta
+from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import SplitResult, unquote
 
@@ -42,6 +42,13 @@ _KEYS = {
         *("GOOGLE_SERVICE_ACCOUNT", "GOOGLE_SERVICE_ACCOUNT_KEY"),
     ),
 }
+_NETRC = re.compile(
+    r"""(machine|login|password|account) \s+ (?: "((?:\\.|[^"\\])*)" | (\S+) )
+      | \#.* | macdef \s (?s:.*?) (?:\n\s*\n|\Z) | (\S+)""",
+    re.IGNORECASE | re.VERBOSE,
+)
+"""A key with its value, a comment, a macro, or a lone word. Python's `netrc` refuses a comment
+after an empty line, and drops a password's backslashes."""
 
 K = TypeVar("K")
 T = TypeVar("T")
@@ -85,11 +92,11 @@ class Source:
         self._patience_s = 0.75 * PROBE_S if probing else patience_s
         self._abandoned = threading.Event()
         self._secrets = [url.query, url.password or url.username or ""]
-        self._netrc_fault = ""
+        self._netrc_note = ""
         with self._naming(""):
             login = unquote(url.username or ""), unquote(url.password or "")
             if url.scheme in ("http", "https") and not url.username:
-                login, self._netrc_fault = _netrc_login(url.hostname or "")
+                login, self._netrc_note = _netrc_login(url.hostname or "")
             self._store = _open(url, self.url, *login, probing)
 
     @contextmanager
@@ -116,7 +123,7 @@ class Source:
         for secret in filter(None, self._secrets):
             cause = cause.replace(secret, "***").replace(unquote(secret), "***")
         if status in (401, 403):
-            cause += self._netrc_fault
+            cause += self._netrc_note
         return (OutageError if may_pass else RefusedError)(f"cannot read {file}: {cause[:400]}")
 
     def _patiently(self, name: str, attempt: Callable[[], Iterable[T]]) -> Iterator[T]:
@@ -209,20 +216,22 @@ def _cause(error: str) -> str:
 
 
 def _netrc_login(host: str) -> tuple[tuple[str, str], str]:
-    """A user and a password, and what to add to a refusal if the file cannot be read."""
-    path = os.environ.get("NETRC") or os.path.expanduser("~/.netrc")
+    """A user and a password, and what to add to a refusal. The first entry counts, as in curl."""
+    path = Path(os.environ.get("NETRC") or os.path.expanduser("~/.netrc"))
     try:
-        # With a path, Python accepts any mode, as curl does.
-        user, _, password = netrc.netrc(path).authenticators(host) or ("", "", "")
-    except FileNotFoundError:
-        return ("", ""), ""
-    except netrc.NetrcParseError as error:  # Its message may quote a password.
-        fault = f"line {error.lineno} has an unknown or misplaced word"
-    except (OSError, UnicodeError) as error:
-        fault = getattr(error, "strerror", "it is not UTF-8")
-    else:
-        return (user, password), ""
-    return ("", ""), f"; {path} was not used: {fault}"
+        text = path.read_text("utf-8-sig", "replace")
+    except OSError as error:
+        return ("", ""), f"; {path} was not used: {error.strerror}"
+    entries: dict[str | None, dict[str, str]] = {}
+    entry: dict[str, str] = {}
+    for key, quoted, bare, word in _NETRC.findall(text):
+        value = bare or re.sub(r"\\(.)", r"\1", quoted)
+        if key.lower() == "machine" or word.lower() == "default":
+            entries.setdefault(value.lower() if key else None, entry := {})
+        entry.setdefault(key.lower(), value)
+    if not (entry := entries.get(host) or entries.get(None, {})):
+        return ("", ""), f"; {path} has no entry for {host} in UTF-8"
+    return (entry.get("login", ""), entry.get("password", "")), f"; the password came from {path}"
 
 
 def _open(url: SplitResult, plain: str, user: str, password: str, probing: bool) -> Any:
