@@ -160,6 +160,21 @@ def test_a_manifest_notices_shards_that_an_old_index_names(tmp_path, web, plan):
         read_plan(plan(web.url))
 
 
+def test_a_file_left_from_an_earlier_release_is_named_with_its_cure(tmp_path, web, plan):
+    publish(folder := tiny_model(tmp_path / "v1"))
+    upload(release(tmp_path / "v0"), folder, INDEX)
+    with pytest.raises(PlanError, match=f"{INDEX} has appeared.*delete it if an earlier release"):
+        read_plan(plan(f"{web.url}/v1"))
+
+
+def test_a_manifest_that_powershell_saved_is_refused_for_its_encoding(tmp_path, web, plan):
+    made = publish(folder := release(tmp_path / "v1"))
+    (folder / MANIFEST).write_text(made.encode(), "utf-16")
+    for model in folder, f"{web.url}/v1":
+        with pytest.raises(PlanError, match=f"{MANIFEST}: not UTF-8.*save the file as UTF-8"):
+            read_plan(plan(model))
+
+
 CHANGES = {
     f"{TEMPLATE} has appeared": lambda path: path.write_text("{{ messages }}"),
     "tokenizer_config.json has gone": lambda path: path.unlink(),

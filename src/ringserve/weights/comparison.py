@@ -30,9 +30,10 @@ T = TypeVar("T")
 
 class StaleError(PlanError):
     def __init__(self, file: object, change: str, manifest: object) -> None:
+        cure = "delete it if an earlier release left it, " if change == "appeared" else ""
         super().__init__(
             f"{file} has {change} since {manifest} was made, so the model may be only partly "
-            "uploaded; let the upload end, or make that again"
+            f"uploaded; {cure}let the upload end, or make that again"
         )
 
 

@@ -18,7 +18,7 @@ from ringserve.backends.inventory import Inventory, WholeFile, check_names
 from ringserve.backends.pieces import HASHING_THREADS, MANIFEST
 from ringserve.protocol.plan.file import naming
 from ringserve.protocol.plan.values import PlanError
-from ringserve.weights.remote import MissingError, RefusedError, Source
+from ringserve.weights.remote import MissingError, Source
 
 UPLOAD_PART_BYTES = 8 << 20
 """The AWS tools upload in such parts, and S3 makes an ETag from the parts' hashes."""
@@ -56,7 +56,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def inventory(self) -> Inventory:
-        assert self.pin.inventory
+        if not self.pin.inventory:
+            raise PlanError("the manifest lists no files for hosts to fetch; make it again")
         return self.pin.inventory
 
     def etags(self, name: str) -> tuple[str, ...]:
@@ -87,14 +88,15 @@ def decode(text: str) -> Manifest:
 def published(source: Source) -> Manifest:
     """The manifest beside a model that is behind a URL."""
     try:
-        text = source.read(MANIFEST).decode("utf-8-sig", "replace")
-    except (MissingError, RefusedError) as error:  # Some servers forbid what they do not have.
+        text = source.read(MANIFEST).decode("utf-8-sig")
+    except UnicodeDecodeError:
+        raise PlanError(f"{source.url}/{MANIFEST}: not UTF-8; save the file as UTF-8") from None
+    except ModelError as error:  # Some servers forbid what they do not have.
+        if not (isinstance(error, MissingError) or "answered 403" in str(error)):
+            raise
         raise ModelError(f"{error}; a URL needs a manifest: {HOW_TO_PUBLISH}") from error
     with naming(f"{source.url}/{MANIFEST}"):
-        found = decode(text)
-        if not found.pin.inventory:
-            raise PlanError("it lists no files, so hosts cannot fetch by it; make it again")
-    return found
+        return decode(text)
 
 
 def hash_files(folder: Path, names: Iterable[str]) -> tuple[WholeFile, ...]:

@@ -136,8 +136,6 @@ def _pin_url(written: Plan, given: Path | None, earlier: Earlier) -> Manifest:
     found = (
         _read_manifest(given) if given else manifest.published(Source(written.model, patience_s))
     )
-    if not found.pin.inventory:
-        raise PlanError(f"{name} lists no files, so hosts cannot fetch by it; make it again")
     found, whole = _for_plan(found, name, written), found.files()
     with _unless_unreadable(given) if given else nullcontext():
         if given:
