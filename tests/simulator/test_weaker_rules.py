@@ -61,10 +61,10 @@ WEAKER = {
         "lost keys",
         "two answers",
     ),
-    "a closed period is not logged": (
-        (History, "draft", "if not self._unlogged():", "if True:"),
-        "holders",
-        "and is now",
+    "the log lacks the ledger's totals": (
+        (History, "draft", "WHERE name NOTNULL", "WHERE name != 'totals'"),
+        "old disks",
+        "usage has",
     ),
 }
 
