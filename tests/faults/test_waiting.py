@@ -1,14 +1,13 @@
 """What a client sees of resets, slow recoveries, floods and restored disks, on real processes."""
 
-import sqlite3
-from contextlib import closing
-
 import httpx
 
+from ringserve.loader import head_memo
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import settle
+from ringserve.protocol.cluster import Cluster
 from ringserve.rows import BLOCK_ROWS
 from tests.faults.scenario import BRISK, EAST, completion
 
@@ -85,6 +84,8 @@ def test_a_tenant_s_limit_in_the_keys_file_holds_across_gateways(cluster):
 
 def test_an_id_gets_no_second_answer_when_every_disk_is_put_back(cluster):
     cluster.up(cluster.plan(ring("a", "h1", 12)))
+    memo = head_memo.path_of(Cluster(cluster.folder).id)
+    remembered = memo.read_bytes()
     copies = [(node, cluster.copy_disk(node)) for node in cluster.nodes]
     path, body = f"{cluster.gateways[0]}/v1/completions", completion(stream=False)
 
@@ -95,8 +96,7 @@ def test_an_id_gets_no_second_answer_when_every_disk_is_put_back(cluster):
     first = ask_after_loading(2, {})
     for node, copy in copies:
         cluster.wipe(node, copy)
-    with closing(sqlite3.connect(cluster.node("loader").state_dir / "journal.sqlite")) as journal:
-        journal.execute("DROP TABLE whereabouts")  # So that nothing shows it to be a copy.
+    memo.write_bytes(remembered)  # Memory goes back too, so that nothing shows the loss.
     (cluster.folder / "highest-generation").write_text("1\n")
     for node in cluster.nodes:
         cluster.restart(node)

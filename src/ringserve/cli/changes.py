@@ -29,8 +29,8 @@ from ringserve.weights.pinning import read_plan
 
 MAX_REASON_CHARACTERS = 500
 NO_COPY = (
-    "this unload has no copy yet, since most copy holders are away: repeat it if the loader's "
-    "disk is lost before they return. Hosts that are out of contact may go unnamed"
+    "this unload has no copy yet, since most copy holders are away: repeat it once they are "
+    "back. Hosts that are out of contact may go unnamed"
 )
 
 

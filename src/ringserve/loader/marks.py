@@ -109,5 +109,6 @@ def halted(state: State) -> Problem:
     return Problem(
         "halted",
         f"the loader is halted, since {state.halted}: what runs serves on, but nothing starts or "
-        "moves until you run `ringserve recover`",
+        "moves; start every node, since one may have a later log, and if the halt stays, run "
+        "`ringserve recover`",
     )

@@ -442,7 +442,7 @@ def _log(record: records.Record) -> None:
         case records.Noted(event) if event.action == "move":
             log.warning("moved %s", event.detail, extra={"generation": event.generation})
         case records.Halted(why):
-            log.error("this loader is halted, since %s; run `ringserve recover`", why)
+            log.error("this loader is halted, since %s; see `ringserve status`", why)
         case records.Recovery():
             log.warning("an operator has recovered the store")
         case records.NodeJoined(role, name, address, away=False):
