@@ -115,7 +115,7 @@ def test_no_answer_leaves_before_its_record_is_confirmed(tmp_path):
         answer = desk.begin(KEY)
         await until(lambda: submitted and submitted[0].saved.done())
         desk.writer.end(DeposedError("another loader has taken over"))
-        await until(lambda: desk.problems() == ["keys_down"])
+        await until(lambda: answer.done() or desk.problems() == ["keys_down"])
         assert not answer.done()
 
     run(tmp_path, scene)
