@@ -82,7 +82,7 @@ class Record:
 
     def is_given_up(self, moment):
         """Whether every copy of what was confirmed by then was later destroyed."""
-        return any(moment < e["at"] and not e.get("has_log") for e in self.noted("gave up"))
+        return any(event["kept"] <= moment < event["at"] for event in self.noted("gave up"))
 
     def met(self, began, end, *prefixes, hows=None):
         """Whether a node whose name starts so was failing then, or coming back."""

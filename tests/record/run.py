@@ -88,6 +88,8 @@ class Run:
         os.environ["SSL_CERT_FILE"] = str(self.cluster.folder / "source.pem")
         self.cluster.deploy(self.args.store, hosts(*range(1, count + 1)), fetching=True)
         source.serve(self.cluster.folder, self.args.seed)
+        argv = [self.cluster.program, "plan", "manifest", self.operators[0].plan(3)]
+        Path("large3/ringserve-manifest.json").write_bytes(subprocess.check_output(argv))
         self.operators[0].fetching = True
 
     def _set_features(self):
@@ -125,7 +127,7 @@ class Run:
         self.operators = [self._operator("large", (names * 2)[:2], names[2:], 12, LIGHT)]
         self.restless, mix = [], {"large": args.rate, "keys": 2}
         if (
-            self.first not in ("amendments", "upgrade", "takeover", "rotation")
+            self.first not in ("amendments", "upgrade", "takeover", "rotation", "total-loss")
             and "losses" not in self.first
         ):
             self._write_weights("second", 12)

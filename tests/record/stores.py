@@ -86,6 +86,8 @@ ETCD = [
     "wipe:loader0+etcd0,save",
     "copy:e1+l1,cut:e2,save,export,power:e1,old-disk:e1+l1,pause:e3,heal:cut,start:e1+l1,8",
     "kill:etcd0+etcd1,3,try,unload,export",
+    "kill:etcd0+etcd1,12,unload,power:all",
+    "power:all,start:loader+spare,15,unload",
     "frozen:etcd0,save",
     "frozen:loader0,save",
     "full:etcd0+loader0,save,unload,export",
@@ -96,7 +98,6 @@ LOSSES = [
     "save,export,kill:holder0+holder1,empty-disk:holder0+holder1,forget:holder0+holder1,save",
     "backup,save,export,kill:loader,empty-disk:store,restore,heal,save",
     "backup,save,export,power:all,empty-disk:store+holder,restore,heal,recover",
-    "kill:loader+holder+store,empty-disk:store+holder,heal,recover",
 ]
 ETCD_LOSSES = [
     "save,export,power:all,empty-disk:e3+l3,start:e1+e2+l1+l2+spare,5,without:e3,save",
@@ -105,6 +106,7 @@ ETCD_LOSSES = [
 ]
 CASES = {"lone": LONE, "awkward": AWKWARD, "unloads": UNLOADS, "small": SMALL, "replicated": ETCD}
 CASES |= {"losses": LOSSES, "replicated-losses": ETCD_LOSSES}
+CASES["total-loss"] = ["kill:loader+holder+store,empty-disk:store+holder,heal,recover"]
 CASES["takeover"] = [f"{how}:stage0+holder,takeover" for how in ("kill", "power", "cut", "pause")]
 
 
@@ -136,6 +138,7 @@ class Case:
     def __init__(self, cluster, operator, text):
         self.cluster, self.operator, self.text = cluster, operator, text
         self.named, self.faults, self.exports = cast(cluster, operator), [], []
+        self.backup_at = 0
         self.live = {each["generation"] for each in operator.stages()}
 
     def _nodes(self, names):
@@ -257,6 +260,7 @@ class Case:
 
     def backup_step(self):
         shutil.rmtree("backup", ignore_errors=True)
+        self.backup_at = time.time()
         self._expect("a backup is made", "error" not in self.cluster.run("backup", "backup"))
 
     def restore_step(self):
@@ -270,7 +274,8 @@ class Case:
         count = len(cluster.role("agent", "gateway"))
         until(lambda: len(cluster.run("status").get("nodes", [])) >= count, 30)
         time.sleep(5)
-        cluster.note("gave up", has_log=bool(cluster.role("etcd")))  # Its loaders keep theirs.
+        # A backup has all that came before it, and the loaders on etcd have everything.
+        cluster.note("gave up", kept=time.time() + 1 if cluster.role("etcd") else self.backup_at)
         if "error" in (result := cluster.run("recover", "--yes", "--timeout", 90)):
             plan = operator.plan(operator.weights)
             result = operator.run("recover", "--plan", plan, weights=operator.weights, kind="save")
