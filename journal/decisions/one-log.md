@@ -56,13 +56,23 @@ node also reports the last confirmed position, which stops the start by itself.
   would have started beside it. It keeps the last confirmed position instead.
 - That terms alone could rank two logs. After `forget` or `recover`, a node that returns may have a higher term in a
   history that was given up. Records have an era, which ranks first.
+- That a node whose disk has failed should be left out for 30 s. With no other node, a recovery waited that long. It is now
+  only the last choice.
 
 ## Speed
 
 `bench/log_commits.py`, with the loader and three holders on four cores and one disk, over TLS on loopback. Each request
 appends two records, and does no batching of its own.
 
-BENCH
+| Clients | Requests a second | p50 of an append | p99 |
+|---|---|---|---|
+| 1 | 51 to 90 | 5 to 11 ms | 13 to 20 ms |
+| 16 | 730 to 1,260 | 6 to 12 ms | 16 to 28 ms |
+| 256 | 4,860 to 5,600 | 17 to 23 ms | 65 to 91 ms |
+
+Those are four runs on a machine with a load average of 60 to 85, so a quiet one should do better. With 500 MiB in the log
+and everything in one process, filling a new holder took 6.7 s, in which the slowest commit took 0.17 s. An emptied loader
+caught up in 6.4 s.
 
 A record is synced on the loader's disk before it is sent, so a commit costs two syncs in a row. Sending both at once would
 save one, but the loader's disk would no longer hold every record that a node has of the running term.
