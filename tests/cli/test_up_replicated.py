@@ -1,6 +1,7 @@
 """`up --replicated`, and what the shipped store lets in."""
 
 import http.client
+import json
 import shutil
 import signal
 import ssl
@@ -83,6 +84,36 @@ def test_unload_succeeds_with_two_of_the_three_machines_gone_and_outlasts_its_lo
         "another loader to journal the unload",
     )
     assert not cluster.stages()
+
+
+@pytest.mark.parametrize("carrier", ["agent", "gateway"])
+def test_an_unload_after_a_blackout_reaches_the_next_leader_through_rebooted_nodes(
+    cluster, carrier
+):
+    need_replicated_store()
+    cluster.up(cluster.plan(EAST), "--replicated")
+    for node in cluster.nodes:
+        cluster.kill(node, whole_host=True)
+    for node in cluster.role("gateway"):  # A reboot leaves no memo.
+        cluster.wipe(node, cluster.copy_disk(node))
+    first = cluster.role("loader")[0]
+    early = [first, *cluster.role(carrier)]
+    for node in early:
+        cluster.restart(node)
+
+    def have_joined():
+        status = json.loads(cluster.run("status", "--json", check=False).stdout or "{}")
+        return sum(node["connected"] for node in status.get("nodes", ())) == len(early) - 1
+
+    wait_for(have_joined, "a loader to answer with no quorum")
+    assert cluster.json("unload", 1)["has_copy"] is False
+    cluster.kill(first)
+    for node in cluster.nodes:
+        if node not in early:
+            cluster.restart(node)
+    wait_for(lambda: "nothing_loaded" in cluster.problems() or cluster.stages(), "another leader")
+    assert not cluster.stages()
+    assert [row["state"] for row in cluster.json("history")["loads"]] == ["retired"]
 
 
 def test_recover_fills_a_lost_etcd_from_the_loaders(cluster):

@@ -161,4 +161,7 @@ def test_a_retired_head_tells_its_gateways():
 def test_a_retirement_from_a_halted_loader_starts_no_stage_of_a_restarted_agent():
     core = AgentCore("h2", 1, assignment("h1 h2 h3", RING))
     core.held(SIGNER.notices(((99, 99),)), 0)
-    assert not core.rings and not core.out
+    stored, _ = core.out
+    assert not core.rings and not stored.is_in_force
+    assert [type(order).__name__ for order in core.out] == ["Store", "Rejoin"]
+    assert stored.known.tombstones.covers_generation(99)

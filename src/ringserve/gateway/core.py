@@ -256,9 +256,12 @@ class Gateway:
         if isinstance(message, Assignment):
             self._assign(now, message)
         elif isinstance(message, Hold):
-            held = self.rings.assignment
+            held = self.rings.assignment or self.rings.known
             if held and (retired := signing.with_notices(held, message.notices)):
-                self._assign(now, retired)
+                if self.rings.assignment:
+                    self._assign(now, retired)
+                else:  # It serves nothing, but must carry them to the next leader.
+                    self.rings.known = retired
                 self.out.append(ToLoader(Join(self._address, self.rings.known)))
         elif isinstance(message, Bound):
             self.answers.bound(now, message)

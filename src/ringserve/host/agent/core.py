@@ -141,8 +141,12 @@ class AgentCore:
 
     def held(self, notices: tuple[Notice, ...], now: float) -> None:
         """Take retirements from a loader that sends no assignment."""
-        if self._admitted and self.known and (known := signing.with_notices(self.known, notices)):
-            self._adopt(known, now)
+        if self.known and (known := signing.with_notices(self.known, notices)):
+            if self._admitted:
+                self._adopt(known, now)
+            else:  # It runs nothing, but must carry them to the next leader.
+                self.known = known
+                self.out.append(do.Store(known, is_in_force=False))
             self.out.append(do.Rejoin())
 
     def name_taken(self, now: float) -> None:

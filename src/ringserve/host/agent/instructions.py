@@ -23,6 +23,8 @@ class Store(Struct):
     """Put this on disk, and then call `stored`, whether or not that worked."""
 
     known: Assignment
+    is_in_force: bool = True
+    """If not, it is only the disk's word, from which no later process may go on."""
 
 
 class ToLoader(Struct):

@@ -353,7 +353,7 @@ class Shell:
                 if self._loader:
                     self._loader.send(Join(self._address, self._core.known))
             case do.Store():
-                self._memos.note(order.known)
+                self._memos.note(order.known if order.is_in_force else None)
                 self._state.keep(order.known)
                 self.stages.assigned(order.known)
                 self._mirrors.images.follow(order.known.staging)

@@ -395,7 +395,7 @@ class Agent(Process):
             case MirrorTo() | CopyBlocks():
                 self._mirrors.carry_out(order)
             case do.Store():
-                self._memos.note(order.known)
+                self._memos.note(order.known if order.is_in_force else None)
                 self._mirrors.images.follow(order.known.staging)
                 self._unstored.append(order.known)
                 self._assigned(order.known)
