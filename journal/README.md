@@ -81,6 +81,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [One intent and one reconciler](decisions/intent.md) | 2027-01-08 | `loader` | Stands |
 | [Marks: how the loader learns that its store has lost commits](decisions/marks.md) | 2027-01-08 | `loader` | Stands |
 | [The replicated store: commands within 30 s of any one fault](decisions/replicated-store.md) | 2027-01-08 | `loader` | Replaced by [etcd](decisions/etcd.md) |
+| [One log, confirmed by three copy holders](decisions/one-log.md) | 2027-01-10 | `log` | Stands |
 | [The replicated store on etcd](decisions/etcd.md) | 2027-01-10 | `log` | Stands |
 | [Importing an old journal](decisions/importing-old-journals.md) | 2027-01-08 | `loader` | Stands |
 | [A load proves itself](decisions/proving-a-load.md) | 2027-01-06 | `loader` | Stands |

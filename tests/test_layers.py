@@ -1,4 +1,7 @@
-"""Packages import in one direction, cores do no I/O, and agents and stages hold no HTTP or SQL."""
+"""Packages import in one direction, cores do no I/O, and agents and stages hold no HTTP or SQL.
+
+Only an agent that is chosen as a copy holder loads SQLite, once it has been chosen.
+"""
 
 import ast
 import subprocess

@@ -52,9 +52,9 @@ node also reports the last confirmed position, which stops the start by itself.
 - That a loader whose log names no node could confirm alone, since nothing can be at stake yet. A test on real processes
   put back the image from just after `init`, while the nodes were off. The loader confirmed loads, and a final report of
   zero. The search had excluded that disk by design. Now nothing is confirmed until a node holds a copy.
-- That a former holder could simply delete its copy. A small cluster's start counts an empty node as heard, so an old disk
+- On paper, that a former holder could simply delete its copy. A small cluster's start counts an empty node as heard, so an old disk
   would have started beside it. It keeps the last confirmed position instead.
-- That terms alone could rank two logs. After `forget` or `recover`, a node that returns may have a higher term in a
+- On paper, that terms alone could rank two logs. After `forget` or `recover`, a node that returns may have a higher term in a
   history that was given up. Records have an era, which ranks first.
 - That a node whose disk has failed should be left out for 30 s. With no other node, a recovery waited that long. It is now
   only the last choice.
