@@ -97,8 +97,8 @@ def test_after_recover_the_keys_come_back_from_the_old_logs(only_copy, cluster, 
     folders.start(cluster)
     cause = "a backup of 2001-09-09" if loss == "backup" else "the key store lacks commits"
     assert cause in halt_of(cluster)
-    cluster.recover()  # A halted loader picks no copy holder, so it confirms no key before this.
     folders.wait_for_logs(cluster, "gateway gw1", "gateway gw2")
+    cluster.recover()
     folders.wait_until_sound(cluster)
     assert "keys_awaited" in cluster.problems()
     cluster.run("recover", "--accept-keys")
