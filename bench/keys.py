@@ -70,7 +70,9 @@ class Asker:
         """A key is bound to a load whose id is its number, which shows later that it was kept."""
         key = hashlib.md5(number.to_bytes(8)).digest()
         self.due[number] = due
-        self.link.send(control.Bind(number, key, key, 1, number if load_id is None else load_id, looks))
+        self.link.send(
+            control.Bind(number, key, key, 1, number if load_id is None else load_id, looks)
+        )
 
     async def until_fewer_than(self, count):
         while len(self.due) >= count:
