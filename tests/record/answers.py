@@ -11,7 +11,7 @@ def answers(r):
     for call in r.answered:
         want, name, body = call["reference"], [call["id"], call["generation"]], call["body"]
         r.check(all(each == name for each in call["names"]), "1: mixed", call)
-        r.check(r.loads[name[1]]["name"] == body["model"], "1: other model", call)
+        r.check(r.loads.get(name[1], {}).get("name") == body["model"], "1: other model", call)
         for field in ("texts", "scores", "finishes"):
             same = all(want[field].get(i, ())[: len(v)] == v for i, v in call[field].items())
             r.check(same, f"1: wrong {field}", call)
@@ -44,8 +44,8 @@ def generations(r):
     first_sent, id_of = {}, {}
     hidden = {c["result"]["generation"] for c in r.did("hidden")}
     complete, ended = r.did(*COMPLETING), r.did("abort", "unload")
-    # A host that was out of reach may serve on, and `unload` names it.
-    ended = [c for c in ended if not c["result"].get("unconfirmed_hosts")]
+    if not r.noted("run")[0]["lossless"]:  # A host out of reach may serve on, if it is named.
+        ended = [c for c in ended if not c["result"].get("unconfirmed_hosts")]
     for call in r.calls:
         began = first_sent.setdefault(call["key"] or call["id"], call["sent"])
         if not (generation := call["generation"]):

@@ -119,7 +119,7 @@ LIES = {
     "1: not the named generation": lambda v: call(v).update(pin=999),
     "1: a hidden canary": lambda v: send_after(v, "hidden", 0),
     "1: older generation": lambda v: send_after(v, "load", 1),
-    "1: an ended generation": lambda v: send_after(v, "abort", 0),
+    "1: an ended generation": lambda v: send_after(v, "unload", 0),
     "1: no name": lambda v: call(v)["legs"][0].update(names=[], gateway="gw1"),
     "2: a stale stage lives": keep_stale,
     "3: a saved load is lost": forget_load,
