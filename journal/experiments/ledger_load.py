@@ -19,12 +19,12 @@ import numpy as np
 import uvloop
 from ringserve.plan.schema import Plan
 from ringserve.sql import Database
-from ringserve.usage.service import LedgerService
 
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import AssignedLoad, Load, RingState
 from ringserve.protocol.usage import RANGE, Outcome, Outcomes, Part, Report
 from ringserve.rows import tenant_id
+from ringserve.usage.service import LedgerService
 from ringserve.usage.tables import turn
 
 PERIOD_S = 2

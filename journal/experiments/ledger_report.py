@@ -18,7 +18,6 @@ from types import SimpleNamespace
 import numpy as np
 import uvloop
 from ringserve.sql import Database
-from ringserve.usage.service import LedgerService
 
 from ringserve import clock
 from ringserve.loader.state import State
@@ -27,6 +26,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import RANGE, Collect, Delivery, Entry, Part, Query, Report, Run
 from ringserve.rows import tenant_id
 from ringserve.usage.log import pack
+from ringserve.usage.service import LedgerService
 from ringserve.usage.tables import transaction
 
 RINGS, SESSIONS, GONE, KEPT = map(int, [*sys.argv[1:5], 0, 0][:4])

@@ -124,7 +124,9 @@ def test_recover_fetches_its_plans_model_before_it_stops_anything(cluster, tmp_p
         cluster.up(cluster.plan(*RINGS, stand_in=BRISK))
         stages = cluster.stages()
         cluster.lose_log()
-        wait_for(lambda: "awaiting_copies" in cluster.problems() and cluster.all_joined(), "the wait")
+        wait_for(
+            lambda: "awaiting_copies" in cluster.problems() and cluster.all_joined(), "the wait"
+        )
         bad = published(cluster, web, 2)
         rot_unnoticed(web, bad.model / "model.safetensors")
         error = cluster.run("recover", "--plan", bad, check=False).stderr

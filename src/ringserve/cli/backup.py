@@ -13,8 +13,6 @@ import msgspec
 from ringserve.cli import options
 from ringserve.cli.client import PATIENCE_S, Client
 from ringserve.cli.terminal import show_result
-from ringserve.protocol.cluster import Cluster
-from ringserve.protocol.handshake import Identity
 from ringserve.loader.stored import BACKUP
 from ringserve.protocol.operator import Backup, BackupPiece, Done, Failure, Progress
 from ringserve.system import clock

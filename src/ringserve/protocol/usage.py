@@ -257,10 +257,6 @@ class Accept(Struct, frozen=True, tag=True):
     gap: Name
 
 
-
-
-
-
 class Lines(Struct, frozen=True, tag=True):
     """Any number of these come before the `Answer`. One with no lines says that work goes on."""
 
