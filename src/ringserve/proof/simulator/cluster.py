@@ -97,12 +97,13 @@ class Cluster:
         copies = [known.tombstones for known in memories if known]
         copies.append(self.store.state.tombstones)
         self.site.limits.keep_fences(self._copies_in_reach())
+        kept = {event.generation for events in self.store.pending.values() for event in events}
         self.lost_unloads.update(
             event
             for event in self.world.history
             if isinstance(event, UnloadCommand)
             and self.site.limits.may_lose_unload(event.generation)
-            and not event.error
+            and not (event.error or event.generation in kept)
             and not any(copy.covers_generation(event.generation) for copy in copies)
         )
 
