@@ -1,0 +1,54 @@
+# The log in the simulator
+
+**Problem.** The simulated store was one perfect disk, which was now and then swapped for an old one. The checkers excused what that cost.
+The log promises that one bad disk costs nothing, and a search of its own cores cannot show that the loader, the keys and the ledger keep that promise on top of it.
+
+**Chosen.** The real `Start`, `Lead`, `Peers` and `disk.answer` run over the simulated network, on disks in memory. One list holds every record that any
+leader has confirmed, and each leader must continue it. Generators stand for the shell's tasks, since the real `Writer` needs an event loop.
+A lease's day is cut to 60 s, or to 10 s in the runs that aim at it.
+
+**Cost.** The package grew from 5,127 lines to 5,694, though it was meant not to. The log's share of a run is about 7% of its time.
+
+## What it found
+
+| Seed (commit) | Finding | Outcome |
+|---|---|---|
+| 879, 893, 366532189968 (c2490665 and before) | A load now has a commit to itself. A move that ended before its rings were added put them on a host that the plan does not name | Fixed. A first fix only added a note, which hid the misplacement from one checker and not from the other |
+| 551979026566 (d67407b1), 366532188727 (c2490665) | Two reviews were skipped that had work to do | Fixed |
+| By reading | A `recover` that was sent again gave up the copies of a sound log | Fixed |
+| An aimed run | A loader on its first image confirmed records alone. The mix had left that image out | Fixed in the log, and the image is in the mix |
+| An aimed run | After that fix, such a loader still dropped an unload when it caught up | Fixed |
+| 898 | That fix made `recover` from an empty log wait for ever | Fixed |
+| 45362043902 (83388f89) | A loader on an empty disk cannot name the hosts that an unload missed | A stated limit, which the command now says |
+| 45362045193 (83388f89) | An unload beside the log never reaches another loader, if no node that heard it returns | A stated limit. The checker does not excuse it |
+| 493831706850 (712f2345) | The first image and a node with no memory look like a new cluster | A stated limit: that is two bad disks |
+
+## Fresh seeds
+
+| Commit | First seed | Runs | Failed |
+|---|---|---|---|
+| d67407b1 | 551979026000 | about 900 | 2 |
+| c2490665 | 366532187000 | about 3,900 | 11 |
+| 83388f89 | 45362042000 | about 3,650 | 5 |
+| 712f2345 | 493831706000 | 10,000 | 23 |
+LAST
+Of the 10,000, 627 had an old disk of the loader and 584 an empty one, 752 and 722 those of a holder, 1,430 a blackout, 483 a move with most holders away,
+and 1,457 an unload with no copy. Their 23 failures were these:
+
+| Runs | Cause | Outcome |
+|---|---|---|
+| 8 | The simulated operator did not see a halt that no node had confirmed | Mended. Seven then passed. In the eighth, a halted loader also chose no holder, which has changed since |
+| 6 | The simulator's own records: twin machines, a name, and unloads that were taken for lost | Mended |
+| 2 | The faults broke the rule of one bad disk, and a confirmed record was lost | The mix now keeps to the rule |
+| 2 | A fresh load waited for the lease of a forgotten gateway, as it should | The check now requires that it completes by itself |
+| 3 | The unload that another loader never hears of | Open |
+| 2 | [A host that recovers after a load](../bugs/loads/freed-host-joins-a-ring-unplanned.md) | Open, as before |
+
+## The checkers
+
+- Gone: the excuses for rows under a recovery's gap, for a number given out twice, and for any key, row or load lost with the loader's disk.
+- Looser than in 0.10.0, by design: after every copy goes back, a loader may command before most nodes have joined. A key may then get a second answer
+  though its gateway kept its disk, since gateways keep no keys. No usage report is judged between that loss and `recover`.
+- A pinned seed plays another run after any change to the simulator. So the two seeds of the host that lost power pass, but show nothing.
+  With that fix taken out, 60 aimed runs did not fail. Its scenes in `tests/usage` are the evidence.
+- Nine weaker rules are caught, each within 30 seeds. A tenth, which logs no usage at all, was caught in only 1 of 16 runs, since the nodes' logs rebuild the same bills.
