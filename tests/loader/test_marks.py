@@ -148,7 +148,9 @@ def test_numbers_skip_ahead_if_every_disk_may_have_gone_back(world, memo, nodes_
     later = replace(world.memo, index=world.memo.index + 1)
     world.memo = {"kept": world.memo, "gone": None, "later": later}[memo]
     world.restart()
-    assert (world.load(plan("b")).generation > 2) == (nodes_restart and memo != "kept")
+    assert (world.load(plan("b")).generation > 2) == (
+        memo == "later" or (nodes_restart and memo == "gone")
+    )
 
 
 @pytest.mark.parametrize("nodes_restart", [False, True])

@@ -231,7 +231,7 @@ def test_a_load_on_a_copy_that_went_unnoticed_is_not_stopped_unasked():
     assert world.load(plan("b", {"east": "h1"})).generation == 2
     for name, disk in disks.items():
         world[name].known, world[name].mark = disk
-    world["g2"].up = False
+    world["g2"].up, world.memo = False, None
     world.put_back(copy)
     assert world.load(plan("c", {"east": "h2"})).generation == 2
     world["g2"].up = True

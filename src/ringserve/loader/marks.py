@@ -47,9 +47,10 @@ class Marks:
 
     def recall(self, memo: Mark | None, *, lost_copies: bool = False) -> None:
         """Take the last mark in this machine's memory, which no old disk can bring back."""
-        self._is_vouched |= memo is not None and not lacks(self._journal.state, memo)
+        is_behind = memo is not None and lacks(self._journal.state, memo)
+        self._is_vouched |= memo is not None and not is_behind
         self._has_lost_copies = lost_copies
-        if lost_copies:  # Nodes that ran on may have missed what those copies had.
+        if lost_copies or is_behind:  # Nodes that ran on may have missed what was lost.
             self._earlier_runs = set()
 
     def is_vouched(self, fleet: Fleet) -> bool:
