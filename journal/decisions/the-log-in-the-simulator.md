@@ -31,7 +31,8 @@ A lease's day is cut to 60 s, or to 10 s in the runs that aim at it.
 | c2490665 | 366532187000 | about 3,900 | 11 |
 | 83388f89 | 45362042000 | about 3,650 | 5 |
 | 712f2345 | 493831706000 | 10,000 | 23 |
-LAST
+| d780ebaf | 213763405000 | about 1,750 | 6 |
+
 Of the 10,000, 627 had an old disk of the loader and 584 an empty one, 752 and 722 those of a holder, 1,430 a blackout, 483 a move with most holders away,
 and 1,457 an unload with no copy. Their 23 failures were these:
 
@@ -43,6 +44,11 @@ and 1,457 an unload with no copy. Their 23 failures were these:
 | 2 | A fresh load waited for the lease of a forgotten gateway, as it should | The check now requires that it completes by itself |
 | 3 | The unload that another loader never hears of | Open |
 | 2 | [A host that recovers after a load](../bugs/loads/freed-host-joins-a-ring-unplanned.md) | Open, as before |
+
+The last six came after the excuse for numbers had gone. Three gave a number out twice, and the two that were traced had lost every copy. One of those is fixed:
+running nodes vouched for a log that the loader's own memory contradicted. The other (213763406305, after several such losses in a row) is open.
+One was the unload that another loader never hears of. In one (213763405873) the simulator took an unload for lost that a snapshot still had.
+213763406603 and 213763406738 were not traced. Since then, rebooted nodes also keep the unloads that they hear of.
 
 ## The checkers
 
