@@ -167,6 +167,49 @@ def test_a_tensor_that_would_not_be_used_is_refused_by_name(tmp_path, name):
         Reference(with_tensor(tiny_model(tmp_path), name))
 
 
+@pytest.mark.parametrize(
+    ("file", "name"),
+    [
+        ("value_head.safetensors", "v_head.summary.weight"),
+        ("adapter_model.safetensors", "base_model.model.lm_head.lora_A.weight"),
+        ("model-00002-of-00002.safetensors", "score.weight"),
+        ("tuned_head.safetensors", OUTPUT),
+    ],
+)
+def test_a_tensor_in_a_file_that_would_not_be_read_is_refused_by_name(tmp_path, file, name):
+    safetensors.numpy.save_file({name: np.ones((1, 96), np.float32)}, tiny_model(tmp_path) / file)
+    with pytest.raises(ModelError, match=f"{file} holds {name}, which would not be used"):
+        Reference(tmp_path)
+
+
+@pytest.mark.parametrize("file", ["value_head.bin", "model_head.pt", "adapter_model.bin"])
+def test_a_pickle_that_is_not_named_as_a_whole_model_is_refused(tmp_path, file):
+    (tiny_model(tmp_path) / file).write_bytes(b"PK")
+    with pytest.raises(ModelError, match=f"{file} holds weights"):
+        Reference(tmp_path)
+
+
+def test_a_folder_may_hold_the_same_model_again_and_a_trainers_state(tmp_path):
+    plain = Reference(tiny_model(tmp_path)).pin
+    for file in "model.fp16.safetensors", "tiny-llama.safetensors":
+        shutil.copy(tmp_path / "model.safetensors", tmp_path / file)
+    renamed = {"layers.0.attention.wq.weight": np.ones(8, np.float32)}
+    for file in (
+        *("consolidated.safetensors", "consolidated-00001-of-00002.safetensors"),
+        *("original/model.safetensors", "optimizer.safetensors"),
+    ):
+        (tmp_path / file).parent.mkdir(exist_ok=True)
+        safetensors.numpy.save_file(renamed, tmp_path / file)
+    for file in (
+        *("pytorch_model-00001-of-00002.bin", "pytorch_model_fsdp.bin", "consolidated.00.pt"),
+        *("original/consolidated.00.pth", "onnx/model_q4.onnx", "tiny-q8_0.gguf", "._x.bin"),
+        *("training_args.bin", "optimizer.pt", "scheduler.pt", "rng_state_0.pth"),
+    ):
+        (tmp_path / file).parent.mkdir(exist_ok=True)
+        (tmp_path / file).write_bytes(b"PK")
+    assert Reference(tmp_path).pin == plain
+
+
 @pytest.mark.parametrize("module", ["model", "model.layers.1.self_attn"])
 def test_rotary_tables_are_ignored_as_in_transformers(tmp_path, module):
     plain = Reference(tiny_model(tmp_path)).pin

@@ -119,6 +119,15 @@ def with_unused_weights(folder):
         (folder / name).write_text("unused")
 
 
+@pytest.mark.parametrize("file", ["value_head.safetensors", "value_head.bin"])
+def test_a_commit_with_a_head_in_a_file_of_its_own_is_refused(hub, tmp_path, file):
+    hub.folder = tiny_model(tmp_path / "repository")
+    tensors = safetensors.numpy.load_file(hub.folder / WEIGHTS)
+    safetensors.numpy.save_file({"v_head.weight": tensors["model.norm.weight"]}, hub.folder / file)
+    with pytest.raises(ModelError, match=f"{file} holds v_head"):
+        pin(fetched(tmp_path))
+
+
 LAYOUTS = {
     "shards of any name": [with_shards_named("tuned[{}].safetensors"), without_single_file],
     "shards in a folder": [with_shards_named("weights/{}.safetensors"), without_single_file],

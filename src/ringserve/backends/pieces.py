@@ -3,7 +3,7 @@
 import hashlib
 import os
 import re
-from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -11,6 +11,7 @@ from pathlib import Path
 from ringserve.backends.folder import (
     INDEX,
     USUAL_FILES,
+    WEIGHT_SUFFIXES,
     ChangedError,
     is_present,
     read_header,
@@ -33,6 +34,11 @@ TRAINER_STATE = re.compile(
     r"[^/]*\.(pt|pth|bin|pkl|safetensors)$"
 )
 """The files that trainers save beside a checkpoint. They are no part of the model."""
+USUAL_SPARE = re.compile(
+    r"((pytorch_)?model|consolidated)(_fsdp|[-._](\d+|of|[bf]p?\d+))*\.\w+"
+    r"|(openvino_|ggml-|tokenizer|sampler|dl_state|recipe_state).*|.*\.(gguf|onnx)"
+)
+"""The names of a whole model in another format, and of other files that hold no part of one."""
 
 _Run = tuple[int, int, Sequence[int], str]
 """A start and an end within a file, the layers that need those bytes, and the tensor's name."""
@@ -90,6 +96,12 @@ def names_read(folder: Path) -> set[str]:
     with suppress(ModelError):  # The back end says what is wrong with an index.
         return {*USUAL_FILES, *map(os.path.normpath, read_index(folder).values())}
     return set(USUAL_FILES)
+
+
+def weight_files(names: Iterable[str]) -> list[str]:
+    """Those at the top of a folder. A subfolder is another model, or another format of this one."""
+    found = (name for name in names if name.endswith(WEIGHT_SUFFIXES) and name.isprintable())
+    return sorted(n for n in found if "/" not in n and n[0] != "." and not TRAINER_STATE.search(n))
 
 
 def stamps_in(folder: Path) -> dict[str, object]:

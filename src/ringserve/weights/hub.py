@@ -15,7 +15,7 @@ import re
 from collections.abc import Collection
 from concurrent.futures import ThreadPoolExecutor
 from fnmatch import fnmatchcase
-from itertools import compress
+from itertools import compress, filterfalse
 from pathlib import Path
 from urllib.parse import quote
 
@@ -31,7 +31,7 @@ from ringserve.backends.folder import (
     read_index,
 )
 from ringserve.backends.interface import ModelError
-from ringserve.backends.pieces import HASHING_THREADS, names_read, walk
+from ringserve.backends.pieces import HASHING_THREADS, USUAL_SPARE, names_read, walk, weight_files
 from ringserve.backends.registry import NEEDS_EXTRA, is_built_in
 from ringserve.weights.remote import PROBE_S
 
@@ -156,7 +156,8 @@ def _snapshot(name: str, revision: str, config_only: bool) -> Path:
     for stray in sorted({*(names_read(folder) if is_known else walk(folder))} - listed):
         if is_present(folder / stray):
             raise ModelError(f"{folder / stray} is not a file of that commit; move it away")
-    ensure(listed & {WEIGHTS, *read_index(folder).values()})
+    odd = filterfalse(USUAL_SPARE.fullmatch, weight_files(listed))  # The back end judges these.
+    ensure(listed & {WEIGHTS, *read_index(folder).values(), *(odd if is_known else ())})
     if not offline:
         _record(name, revision, commit)
     return folder

@@ -20,13 +20,7 @@ from ringserve.backends.folder import CONFIG, USUAL_FILES, WEIGHT_SUFFIXES, is_p
 from ringserve.backends.footprint import Footprint
 from ringserve.backends.interface import ModelError, Pin
 from ringserve.backends.inventory import Inventory, is_within_folder
-from ringserve.backends.pieces import (
-    MANIFEST,
-    TRAINER_STATE,
-    names_read,
-    take_inventory,
-    unchanging,
-)
+from ringserve.backends.pieces import MANIFEST, names_read, take_inventory, unchanging, weight_files
 from ringserve.backends.registry import backend_for, backend_named, footprint, is_built_in, renewed
 from ringserve.protocol.plan.file import naming, read_file
 from ringserve.protocol.plan.fit import check_fit
@@ -88,9 +82,8 @@ def _pin_folder(written: Plan, base: Path, *, publishes: bool = False) -> Manife
 
 
 def _spare_weights(folder: Path) -> Iterator[str]:
-    for path in folder.glob("[!.]*.safetensors"):
-        if path.name.isprintable() and not TRAINER_STATE.search(path.name):
-            yield from [path.name] if os.access(path, os.R_OK) else ()
+    names = weight_files(path.name for path in folder.glob("*.safetensors"))
+    return (name for name in names if os.access(folder / name, os.R_OK))
 
 
 def _check_own_manifest(folder: Path, now: Inventory) -> None:
