@@ -7,7 +7,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from ringserve.loader.records import MoveBegan, Record, RingsMoved
+from ringserve.loader.records import MoveBegan, Record, RingsAdded, RingsMoved
 from ringserve.log.holders import LOADER
 from ringserve.proof.history import Fault, ReplaceCommand
 from ringserve.proof.simulator.agent import Agent, Disk
@@ -533,7 +533,13 @@ class Faults:
             for name in () if self.stopped else self._site.loaders:
                 self._strike("kill of a loader", partial(self._kill_loader, name))
 
-        self._world.after(self._random.uniform(0.02, 0.1), kill)
+        additions = itertools.count()
+
+        def written(record: Record) -> None:
+            if isinstance(record, RingsAdded) and not next(additions):
+                self._world.after(self._random.uniform(0, 0.05), kill)
+
+        self._cluster.store.on_write.append(written)
         return self._load()
 
     def _lose_host(self) -> Injected:
