@@ -211,3 +211,4 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The tests that were changed for 0.10.0](reviews/tests-changed-for-0.10.0.md) | 2027-01-09 |  |
 | [The limits, reviewed](reviews/limits-reviewed.md) | 2027-01-09 |  |
 | [What became of each bug](reviews/what-became-of-each-bug.md) | 2027-01-09 |  |
+| [A record of the one log under faults](reviews/record-of-the-one-log.md) | 2027-01-10 |  |
