@@ -30,7 +30,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Warming a new generation's cache](decisions/reload-warming.md) | 2027-01-06 | `gateway` | Stands |
 | [One owner for device memory, and reloads that borrow](decisions/device-memory.md) | 2027-01-08 | `host` | Stands |
 | [Moving conversations when there is room](decisions/moving-conversations.md) | 2027-01-08 | `gateway` | Stands |
-| [Weights travel by digest](decisions/weights-by-digest.md) | 2027-01-08 | `weights` | Stands |
+| [Weights travel by digest](decisions/weights-by-digest.md) | 2027-01-08 | `weights` | In part: [The next entry](decisions/the-manifest-is-the-release.md) replaced how a source is pinned, and reading a folder in place |
 | [The manifest is the release, and nodes keep their own copies](decisions/the-manifest-is-the-release.md) | 2027-01-10 | `weights` | Stands |
 | [Staging before a reload](decisions/staging-before-a-reload.md) | 2027-01-08 | `host` | Stands |
 | [Refusing early, and sharing a ring among tenants](decisions/overload.md) | 2027-01-06 | `head` | In part: [admission](decisions/admission.md) replaced its shedding and resting |
@@ -69,7 +69,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [A lost host's cache: a partial mirror, or split replay](decisions/mirror.md) | 2027-01-07 | `host` | Stands |
 | [A host that is sick but not dead](decisions/sick-hosts.md) | 2027-01-07 | `host` | Stands |
 | [Several hosts at once](decisions/several-hosts.md) | 2027-01-08 | `loader` | Stands |
-| [A restart on the same boot is a pause](decisions/restarts-with-no-loader.md) | 2027-01-08 | `host` | Partly overturned |
+| [A restart on the same boot is a pause](decisions/restarts-with-no-loader.md) | 2027-01-08 | `host` | In part: [The lease](decisions/the-gateway-s-lease.md) replaced a gateway's 60 s |
 | [One lease for a gateway](decisions/the-gateway-s-lease.md) | 2027-01-10 | `gateway` | Stands |
 | [Two recoveries that miss their aims](decisions/slow-recoveries.md) | 2027-01-08 | `head` | Stands |
 
@@ -79,16 +79,17 @@ A decision that stands in part has a note that says what replaced the rest. The 
 |---|---|---|---|
 | [The loader: one review, one commit](decisions/loader.md) | 2027-01-05 | `loader` | In part: [The intent](decisions/intent.md) replaced its rollouts, and [marks](decisions/marks.md) its merging |
 | [One intent and one reconciler](decisions/intent.md) | 2027-01-08 | `loader` | Stands |
-| [Marks: how the loader learns that its store has lost commits](decisions/marks.md) | 2027-01-08 | `loader` | Stands |
+| [Marks: how the loader learns that its store has lost commits](decisions/marks.md) | 2027-01-08 | `loader` | Replaced by [one log](decisions/one-log.md) and [the loader on the log](decisions/the-loader-on-the-log.md) |
 | [The replicated store: commands within 30 s of any one fault](decisions/replicated-store.md) | 2027-01-08 | `loader` | Replaced by [etcd](decisions/etcd.md) |
 | [One log, confirmed by three copy holders](decisions/one-log.md) | 2027-01-10 | `log` | Stands |
+| [The loader on the log](decisions/the-loader-on-the-log.md) | 2027-01-10 | `loader` | Stands |
 | [The replicated store on etcd](decisions/etcd.md) | 2027-01-10 | `log` | Stands |
-| [Importing an old journal](decisions/importing-old-journals.md) | 2027-01-08 | `loader` | Stands |
+| [Importing an old journal](decisions/importing-old-journals.md) | 2027-01-08 | `migrate` | In part: It now runs once, in [the conversion](decisions/converting-to-the-log.md) |
 | [A load proves itself](decisions/proving-a-load.md) | 2027-01-06 | `loader` | Stands |
 | [Moving stages within a generation](decisions/moves.md) | 2027-01-06 | `loader` | In part: [sick hosts](decisions/sick-hosts.md) replaced when a host is given up |
 | [Replacing a live host without a pause](decisions/live-moves.md) | 2027-01-06 | `loader` | Stands |
 | [Swaps, drains and rollbacks](decisions/swaps-and-drains.md) | 2027-01-07 | `loader` | In part: [The intent](decisions/intent.md) replaced its rollbacks and restorations |
-| [The store: taking over from a paused leader](decisions/store.md) | 2027-01-05 | `loader` | In part: [Marks](decisions/marks.md) replaced how a restore is noticed |
+| [The store: taking over from a paused leader](decisions/store.md) | 2027-01-05 | `log` | In part: [One log](decisions/one-log.md) replaced its tables, and how a restore is noticed |
 | [Signed news](decisions/signed-news.md) | 2027-01-05 | `protocol` | In part: Only tombstones are merged: see [marks](decisions/marks.md) |
 | [Rotating credentials](decisions/credentials.md) | 2027-01-05 | `protocol` | Stands |
 | [Running a cluster on one machine](decisions/local-cluster.md) | 2027-01-05 | `cli` | In part: Stages outlive their agent: see [keeper](decisions/keeper.md) |
@@ -103,10 +104,10 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Resends, failover and routing in the gateway](decisions/gateway-requests.md) | 2027-01-05 | `gateway` | In part: [ids](decisions/ids-and-loads.md), [routing](decisions/routing-across-gateways.md) and [waiting](decisions/waiting-for-progress.md) replaced those parts |
 | [Streaming 30,000 tokens a second from one Python gateway](decisions/gateway-speed.md) | 2027-01-05 | `gateway` | Stands |
 | [A completion id names its load](decisions/ids-and-loads.md) | 2027-01-06 | `gateway` | Stands |
-| [Idempotency keys that outlive the store](decisions/lost-keys.md) | 2027-01-05 | `gateway` | In part: [Births](decisions/births-and-lost-keys.md) replaced the copies |
+| [Idempotency keys that outlive the store](decisions/lost-keys.md) | 2027-01-05 | `gateway` | Replaced by [keys in the log](decisions/keys-in-the-log.md) |
 | [Births, and keys after a lost store](decisions/births-and-lost-keys.md) | 2027-01-08 | `gateway` | In part: [the log](decisions/keys-in-the-log.md) replaced the gateways' logs |
 | [Idempotency keys live only in the log](decisions/keys-in-the-log.md) | 2027-01-10 | `idempotency` | Stands |
-| [Answers as events, and thinking by position](decisions/answer-events.md) | 2027-01-08 | `gateway` | Stands |
+| [Answers as events, and thinking by position](decisions/answer-events.md) | 2027-01-08 | `gateway` | In part: [The next entry](decisions/thinking-by-position.md) has today's rule for thinking |
 | [Thinking is decided by position, again](decisions/thinking-by-position.md) | 2027-01-10 | `gateway` | Stands |
 | [Unknown keys are refused at every depth](decisions/unknown-keys.md) | 2027-01-10 | `gateway` | Stands |
 | [Which side of a canary a request takes](decisions/canary-sides.md) | 2027-01-08 | `gateway` | Stands |
@@ -129,7 +130,8 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | Entry | Date | Package | Status |
 |---|---|---|---|
 | [The ledger in the log](decisions/ledger-in-the-log.md) | 2027-01-10 | `usage` | Stands |
-| [Bills that are final](decisions/final-bills.md) | 2027-01-07 | `usage` | In part: [One gap](decisions/usage-horizon-and-one-gap.md) replaced what follows a lost store |
+| [A stage's usage record is shared memory](decisions/records-in-memory.md) | 2027-01-10 | `usage` | Stands |
+| [Bills that are final](decisions/final-bills.md) | 2027-01-07 | `usage` | In part: [One gap](decisions/usage-horizon-and-one-gap.md) replaced what follows a lost store, and [the log](decisions/ledger-in-the-log.md) how a period becomes final |
 | [A horizon for resends, and one gap for a lost store](decisions/usage-horizon-and-one-gap.md) | 2027-01-08 | `usage` | In part: [the ledger in the log](decisions/ledger-in-the-log.md) replaced witnesses and late logs' dates |
 | [Usage as a log on every node](decisions/usage-log.md) | 2027-01-06 | `usage` | In part: [final bills](decisions/final-bills.md) replaced its completeness and who counts tokens |
 | [Usage: exact counts without a log of rows](decisions/usage.md) | 2027-01-05 | `usage` | In part: [the usage log](decisions/usage-log.md) replaced its gaps and its token counts |
@@ -160,9 +162,9 @@ A decision that stands in part has a note that says what replaced the rest. The 
 
 | Entry | Date | Package | Status |
 |---|---|---|---|
-| [The simulator: what it found, what it missed, and what it excuses](decisions/simulator.md) | 2027-01-05 | `proof` | Stands |
+| [The simulator: what it found, what it missed, and what it excuses](decisions/simulator.md) | 2027-01-05 | `proof` | In part: [The next entry](decisions/the-log-in-the-simulator.md) replaced its store and the excuses for it |
 | [The log in the simulator](decisions/the-log-in-the-simulator.md) | 2027-01-10 | `proof` | Stands |
-| [Taking out each safeguard](decisions/safeguards.md) | 2027-01-05 | all | Stands |
+| [Taking out each safeguard](decisions/safeguards.md) | 2027-01-05 | all | In part: Only those of the fence, the lease, the log and usage are kept |
 | [Which known issues are limits](decisions/true-limits.md) | 2027-01-08 | all | Stands |
 
 ## Measurements
@@ -212,3 +214,4 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The limits, reviewed](reviews/limits-reviewed.md) | 2027-01-09 |  |
 | [What became of each bug](reviews/what-became-of-each-bug.md) | 2027-01-09 |  |
 | [A record of the one log under faults](reviews/record-of-the-one-log.md) | 2027-01-10 |  |
+| [Weights and requests of 0.11.0, in use](reviews/weights-and-requests-in-use.md) | 2027-01-10 |  |
