@@ -13,7 +13,7 @@ EAST = {"east": "h1 h2"}
 
 
 def save(world, model, device_gb=73, rows=1_500_000, name="m", **reload):
-    """Each stage has the brief's 23 GB of weights and 49 GB of cache."""
+    """Each stage has the example's 23 GB of weights and 49 GB of cache."""
     sizes = Sizes(device_gb * 10**9, (3_866_000_000,) * 12, (87_381,) * 12)
     pin = replace(PIN, digests={"weights": model}, sizes=sizes)
     written = replace(plan(model, EAST, **reload), name=name, limits=Limits(cache_rows=rows))

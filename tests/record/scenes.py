@@ -1,4 +1,4 @@
-"""Directed scenes beside the store's: the brief's failures, amendments, rotations and upgrades."""
+"""Directed scenes beside the store's: the main failures, amendments, rotations and upgrades."""
 
 import shutil
 import time

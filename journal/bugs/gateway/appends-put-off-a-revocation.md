@@ -1,6 +1,6 @@
 # A key removed in place worked while lines were appended
 
-Found by the helper, a model, who wrote [the fix that caused it](slowly-saved-keys-file.md).
+Found by the model that wrote [the fix that caused it](slowly-saved-keys-file.md).
 
 **How it showed.** A file of 40 keys was cut to one in place, and a script went on appending tenants. The 39 stayed
 valid.
