@@ -1,5 +1,6 @@
 """`recover` and old disks of the loader, on real processes."""
 
+import json
 import shutil
 
 import pytest
@@ -142,6 +143,33 @@ def test_a_snapshot_undoes_no_unload_that_the_hosts_have_missed(cluster, rotatio
             cluster.restart(node)
     settle(cluster)
     assert "halted" not in cluster.problems() and cluster.stages() == []
+    assert [load["state"] for load in cluster.json("history")["loads"]] == ["retired"]
+
+
+@pytest.mark.parametrize("rotations", [0, 1, 2])
+def test_an_unload_with_no_copy_outlasts_a_snapshot_unless_its_key_was_rotated(cluster, rotations):
+    """Only the gateway has heard of it. A loader believes no key that a rotation has dropped."""
+    cluster.up(cluster.plan(ring("east", "h1 h2", 12)))
+    snapshot = cluster.copy_disk("loader")
+    for name in "loader", "h1", "h2":
+        cluster.kill(name, whole_host=True)
+    cluster.restart("loader")
+    assert not cluster.json("unload", 1)["has_copy"]
+    memory = cluster.node("gw1").state_dir / "assignment.json"
+    wait_for(lambda: json.loads(memory.read_text())["known"]["notices"], "the gateway to store it")
+    for name in "loader", "gw1":
+        cluster.kill(name)
+    for _ in range(3 * rotations):
+        credentials.rotate(Cluster(cluster.folder))
+    cluster.wipe("loader", snapshot)
+    for name in "gw1", "loader", "h1", "h2":
+        cluster.restart(name)
+    if rotations:
+        wait_for(lambda: "unsigned_news" in cluster.problems(), "the gateway to be named")
+        assert "repeat any `unload`" in cluster.run("status", check=False).stdout
+        cluster.run("unload", 1)
+    wait_for(lambda: cluster.problems() == ["nothing_loaded"], "every node to join")
+    assert cluster.stages() == []
     assert [load["state"] for load in cluster.json("history")["loads"]] == ["retired"]
 
 

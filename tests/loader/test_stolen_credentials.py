@@ -14,7 +14,7 @@ from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import Tombstones
-from ringserve.protocol.operator import Save
+from ringserve.protocol.operator import Save, Unload
 from ringserve.protocol.signing import is_granted
 from tests.cli.clients import answered_by
 from tests.loader.world import PIN, World, plan
@@ -66,6 +66,24 @@ def test_after_one_rotation_a_leaked_loader_s_key_misleads_no_recovery(folder):
     world.restore_latest()
     world.recover()
     assert world.states() == {1: "serving"}
+
+
+@pytest.mark.parametrize("steps", [0, 1, 2, 3, 6])
+def test_a_mark_shows_that_every_copy_went_back_until_a_rotation_drops_its_key(folder, steps):
+    world = World("h1 h2", signer=credentials.signer(folder))
+    world.load(plan("a", {"east": "h1 h2"}))
+    copy = world.backup()
+    world.set_up(False, "h1", "h2")
+    world.ask(Unload(1))
+    world.signer = rotated(folder, steps)
+    world.put_back(copy)
+    world.run(6)
+    world.set_up(True, "h1", "h2")
+    world.run(6)
+    if steps < 3:
+        assert "halted" in world.problems() and not world.placed()
+    else:
+        assert "gateway g1" in world.problems()["unsigned_news"]
 
 
 @pytest.mark.parametrize("steps", [3, 4])
