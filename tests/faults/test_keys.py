@@ -94,6 +94,22 @@ def test_a_key_outlives_the_loader_s_disk_and_its_gateway(cluster, start, how, g
     run.judge(may_fail=["store_unavailable"])
 
 
+def test_an_old_disk_of_the_loader_costs_no_keyed_request(cluster, start):
+    run = start(cluster.plan(EAST, stand_in=BRISK), "--gateways", 2)
+    old_disk = cluster.copy_disk("loader")
+    first = run.ask(completion(), key="k")
+    assert first.generation == 1
+    cluster.load(cluster.plan(EAST, model=cluster.model(2), stand_in=BRISK))
+    cluster.kill("gw1")
+    cluster.wipe("loader", old_disk)
+    for node in "gw1", "loader":
+        cluster.restart(node)
+    settle(cluster)
+    assert run.ask(first.body, key="k", gateway=1).status == 410
+    assert run.ask(first.body, key="new", gateway=1).generation == 2
+    run.judge()
+
+
 def send(cluster, key="k", may_refuse=True):
     url, headers = f"{cluster.gateways[0]}/v1/completions", {"Idempotency-Key": key} if key else {}
     body = {"model": "m", "prompt": "Hi", "max_tokens": 2}

@@ -1,9 +1,12 @@
 """`recover` on the core alone: what it offers, what it takes, and the numbers afterwards."""
 
+import re
+
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
+from ringserve.host.keeper.holdings import ORPHAN_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.signing import Signer
 from tests.loader.losses import LOSSES, ON_H1, loaded
@@ -727,3 +730,43 @@ def test_a_ring_that_a_lost_amendment_added_is_not_stopped_unasked():
     world.restore(copy)
     assert "nodes hold generation 1" in why(world.recover())
     assert world.placed() == {(1, "west", "h2")}
+
+
+@pytest.mark.parametrize("share", [0, None])
+def test_a_load_that_has_taken_over_since_the_backup_serves_on(share):
+    """A promotion is the operator's to repeat, and `status` says so."""
+    world, _ = loaded(ON_H1)
+    world.save(second := plan("b", {"east": "h2"}), share=share)
+    copy = world.backup()
+    world.load(second, share=share)
+    world.ask(op.Promote(2))
+    world.run(5)
+    world.restore(copy)
+    assert world.recover() == op.Done()
+    for seconds in 1, 90:
+        world.run(seconds)
+        assert world.placed() == {(2, "east", "h2")} and world.routes() == {(2, "east")}
+    if share is not None:
+        assert "promote it" in world.problems()["no_ring"]
+        world.ask(op.Promote(2))
+    assert world.ask(op.Wait(2)) == op.Settled(2) and world.problems() == {}
+
+
+def test_a_ring_that_was_removed_since_the_backup_starts_again_only_under_a_new_name():
+    world, copy = loaded(plan("a", {"east": "h1", "west": "h2"}))
+    world.ask(op.Amend(ON_H1, PIN))
+    world.run(10)
+    world.restore(copy)
+    assert world.recover() == op.Done()
+    world.run(10)
+    assert world.placed() == {(1, "east", "h1"), (1, "west~2", "h2")}
+    world.ask(op.Amend(ON_H1, PIN))
+    world.run(10)
+    assert world.placed() == {(1, "east", "h1")}
+
+
+def test_the_advice_on_unsigned_news_outlasts_a_keeper_s_memo():
+    world = after_unheard_rotations()
+    world.run(3)
+    [seconds] = re.findall(r"start it (\d+) s later", world.problems()["unsigned_news"])
+    assert int(seconds) > ORPHAN_S

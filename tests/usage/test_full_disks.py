@@ -5,17 +5,19 @@ import signal
 
 import pytest
 
+from ringserve.log import holder
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from tests.hosts import conftest
 from tests.hosts.conftest import machines  # noqa: F401
-from tests.usage.bills import KEY, ask, assert_billed, serves
+from tests.usage.bills import KEY, ask, assert_billed, recover, serves
 
 TWICE_ON_A_SMALL_DISK = 'mount -t tmpfs -o size=64m tmpfs "$0" && "$@"; exec "$@"'
 
 
 @pytest.mark.parametrize("how", [signal.SIGTERM, signal.SIGKILL], ids=["stopped", "killed"])
-def test_a_restored_backup_has_what_was_served_on_full_disks(machines, monkeypatch, how):  # noqa: F811
+@pytest.mark.parametrize("copies", ["kept", "lost"])
+def test_a_restored_backup_has_what_was_served_on_full_disks(machines, monkeypatch, how, copies):  # noqa: F811
     monkeypatch.setattr(conftest, "SMALL_DISK", TWICE_ON_A_SMALL_DISK)
     machines.small_disks = {"h1", "gw1"}
     keys = machines.write_api_keys({"acme": KEY})
@@ -39,8 +41,14 @@ def test_a_restored_backup_has_what_was_served_on_full_disks(machines, monkeypat
             first.wait(60)
         machines.wipe("l1")
         shutil.copytree(backup, machines.node("l1").state_dir, dirs_exist_ok=True)
+        if copies == "lost":
+            for node in machines.role("agent") + machines.role("gateway"):
+                folder = f"/proc/{node.process.pid}/root{node.state_dir}"
+                shutil.rmtree(f"{folder}/{holder.NAME}", ignore_errors=True)
         with machines.network.on("l1"):
             machines.restart("l1")
+        if copies == "lost":
+            recover(machines)
         wait_for(lambda: serves(machines), "the ring")
         assert got["completed"] == 240
         assert_billed(machines, got)

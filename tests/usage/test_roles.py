@@ -50,8 +50,11 @@ def test_a_renamed_host_s_earlier_log_is_booked():
     assert books.rows() == 10
 
 
-def test_a_host_that_was_renamed_with_no_loader_has_its_rows_booked(cluster):
-    cluster.up(cluster.plan(ring("east", "h1", 12)))
+@pytest.mark.parametrize("nodes", [2, 3])
+def test_a_host_that_was_renamed_with_no_loader_has_its_rows_booked(cluster, nodes):
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--gateways", nodes - 1)
+    if nodes == 3:
+        wait_for(lambda: "loader" not in str(cluster.json("status")["holders"]), "three holders")
     cluster.kill("loader")
     tokens = ask(cluster).raise_for_status().json()["usage"]["total_tokens"]
     cluster.kill("h1", whole_host=True)
@@ -59,8 +62,9 @@ def test_a_host_that_was_renamed_with_no_loader_has_its_rows_booked(cluster):
     cluster.node("h1").argv = argv
     for name in "loader", "h1":
         cluster.restart(name)
-    wait_for(lambda: "awaiting_copies" in cluster.problems(), "the loader to miss h1's copy")
-    cluster.run("forget", "agent", "h1")
+    if nodes == 2:  # The loader then waits for every node.
+        wait_for(lambda: "awaiting_copies" in cluster.problems(), "the loader to miss h1's copy")
+        cluster.run("forget", "agent", "h1")
 
     def rows():
         report = json.loads(cluster.run("usage", "--json", check=False).stdout or "{}")

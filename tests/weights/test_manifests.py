@@ -273,6 +273,39 @@ async def test_a_fault_that_no_validator_shows_gives_no_mixed_model(tmp_path, we
         assert not lacks(await hosts.whole("a"), pin, range(3))
 
 
+@pytest.mark.parametrize("name", [CONFIG, INDEX, MANIFEST])
+def test_a_small_file_that_arrived_damaged_fails_only_that_command(tmp_path, web, plan, name):
+    made = publish(folder := release(tmp_path / "v1"))
+    web.folder, sound = folder, (folder / name).read_bytes()
+    web.etag = lambda path: "1-2"
+    (folder / name).write_bytes(b"?" + sound[1:])
+    with pytest.raises(PlanError, match=name):
+        read_plan(plan(web.url))
+    (folder / name).write_bytes(sound)
+    assert read_plan(plan(web.url))[1].bare == made.pin.bare
+
+
+def test_a_server_that_ignores_ranges_is_refused_for_that(tmp_path, web, plan):
+    def drop_range(request):
+        del request.headers["Range"]
+        return True
+
+    web.folder, web.admits = release(tmp_path / "v1"), drop_range
+    publish(web.folder)
+    with pytest.raises(PlanError, match="Range request not supported"):
+        read_plan(plan(web.url))
+
+
+def test_an_index_names_no_file_outside_its_folder(tmp_path, plan):
+    folder = release(tmp_path / "v1")
+    (folder / SHARD).rename(tmp_path / "escaped.safetensors")
+    index = (folder / INDEX).read_text()
+    (folder / INDEX).write_text(index.replace(SHARD, "../escaped.safetensors"))
+    for read in read_plan, make_manifest:
+        with pytest.raises(PlanError, match="not within the model's folder"):
+            read(plan(folder))
+
+
 def test_load_remembers_validators_and_says_when_nothing_changes(cluster, tmp_path, web):
     east = ring("east", "h1", 3)
     for seed in 1, 2:
