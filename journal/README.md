@@ -211,6 +211,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The testers' finds for 0.9.0](reviews/finds-of-0.9.0/README.md) | 2027-01-09 | With their scripts |
 | [The testers' finds for 0.10.0](reviews/finds-of-0.10.0/README.md) | 2027-01-09 | With their scripts |
 | [The tests that were changed for 0.10.0](reviews/tests-changed-for-0.10.0.md) | 2027-01-09 |  |
+| [The tests that were changed for 0.11.0](reviews/tests-changed-for-0.11.0.md) | 2027-01-10 |  |
 | [The limits, reviewed](reviews/limits-reviewed.md) | 2027-01-09 |  |
 | [What became of each bug](reviews/what-became-of-each-bug.md) | 2027-01-09 |  |
 | [A record of the one log under faults](reviews/record-of-the-one-log.md) | 2027-01-10 |  |
