@@ -75,7 +75,8 @@ def test_a_store_of_each_format_opens_whole(old, monkeypatch, since, rest):
     monkeypatch.setattr(keys, "BATCH_KEYS", 2)
     change(old, *FORMAT_1)
     requests = [n.to_bytes(16) for n in range(5)]
-    old.execute_many("INSERT INTO keys VALUES (?, ?, 3, ?)", [(r, b"in", AT) for r in requests])
+    for request in requests:
+        old.execute("INSERT INTO keys VALUES (?, ?, 3, ?)", (request, b"in", AT))
     change(old, *since)
     found = [key for batch in batches(old) for key in batch.keys]
     assert found == [Key(request, b"in", 3, AT, *rest) for request in requests]
@@ -110,7 +111,8 @@ def test_a_store_of_a_later_format_is_refused(old):
 def test_the_logs_that_the_old_store_awaited_are_still_awaited(old, returned, dropped, lacking):
     awaiting = f"UPDATE keys_clock SET recovered_at = {AT - 60}, recovered_until = {AT + 600}"
     change(old, *FORMAT_1, *FORMAT_4, awaiting)
-    old.execute_many("INSERT INTO keys_returned VALUES (?)", [(n,) for n in returned.split(",")])
+    for name in returned.split(","):
+        old.execute("INSERT INTO keys_returned VALUES (?)", (name,))
     history = History([Term(7, 1)], [Recovery(AT - 60, ("g1", "g2"), ("h1", "h2", "h3"), dropped)])
     awaited = keys.awaited(old, history)
     assert (awaited.named - awaited.returned, awaited.doubt_s) == (lacking, 600 * bool(lacking))

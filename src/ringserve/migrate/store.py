@@ -31,7 +31,6 @@ from ringserve.protocol.link import Link
 from ringserve.system.errors import RingserveError
 from ringserve.system.worker import Worker
 
-LAST_FORMAT = 6
 FENCE = 100
 """This is added to the old journal's format, so that every earlier release refuses it."""
 BEAT_S = 0.2

@@ -5,7 +5,7 @@ Both ran the same SQL. Write `?` for parameters. Every call blocks.
 
 import fcntl
 import sqlite3
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from itertools import count
 from pathlib import Path
@@ -39,10 +39,6 @@ class Tables:
         with self._naming_damage():
             cursor = self._connection.execute(self._spelled(sql), parameters)
             return cursor.fetchall() if cursor.description else []
-
-    def execute_many(self, sql: str, rows: Iterable[Sequence[Any]]) -> None:
-        with self._naming_damage():
-            self._connection.cursor().executemany(self._spelled(sql), rows)
 
     def rows(self, sql: str, parameters: Sequence[Any] = ()) -> Iterator[tuple[Any, ...]]:
         """Like `execute`, for more rows than fit in memory."""
