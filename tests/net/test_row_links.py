@@ -26,7 +26,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.handshake import ROWS, split_address
 from ringserve.protocol.health import FULL_SIZE_BYTES
 from ringserve.protocol.ring import Lane
-from tests.net.hop import RING, ROW_BYTES, WAIT_S, Hop, Host, Proxy, new_cluster
+from tests.net.hop import ROW_BYTES, WAIT_S, Hop, Host, Proxy, new_cluster
 
 pytestmark = pytest.mark.native
 BOTH_WIRES = pytest.mark.parametrize("change", [None, bytes], ids=["local", "remote"])
@@ -144,7 +144,7 @@ def test_a_sender_that_is_blocked_sees_its_link_end_and_gives_its_buffers_back(c
         hop.send(256, lane=Lane.DECODE)
     hop.proxy.sockets[0].shutdown(socket.SHUT_RDWR)
     assert hop.near.changes.get(timeout=tcp.DEAD_PEER_S / 2) is False
-    assert not hop.near.links.holds(RING)
+    assert not hop.near.links.buffers()
     flowing.set()
 
 

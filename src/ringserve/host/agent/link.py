@@ -98,9 +98,6 @@ class Links:
             for buffer in dropped:
                 self._release(buffer)
 
-    def holds(self, ring: RingId) -> bool:
-        return any(buffer.batch.ring == ring for buffer in self.buffers())
-
     def buffers(self) -> list[Buffer]:
         return [each for lane in self._lanes() for each in (*lane.window.values(), *lane.queue)]
 
