@@ -50,10 +50,8 @@ class Totals:
 
     refused: int = 0
     finished: int = 0
-    late: int = 0
     preempted: int = 0
     """In caches that have since been lost."""
-    decode_tokens: int = 0
     rows_done: int = 0
     trip_s: float = 0
     """How long a decode step has lately taken to go round."""
@@ -389,7 +387,6 @@ class Service:
         if flight.spans:
             rows = rows_of(flight.spans)
             self.totals.rows_done += rows
-            self.totals.decode_tokens += made
             self.totals.tokens.add(made, now)
             self.totals.prompt_rows.add(rows - made, now)
         return outgrown
@@ -405,10 +402,7 @@ class Service:
         work = self.work
         if finish != Finish.FAILED:
             work.room.forecast.learn(session, cut_short=finish == Finish.LENGTH)
-            allowed_s = (session.made - 1) * self.limits.token_gap_ms / 1000
-            slow = now - session.first_token_at > allowed_s
             self.totals.finished += 1
-            self.totals.late += session.first_token_late or slow
             self._note_conversation(session)
         work.close(session)
 

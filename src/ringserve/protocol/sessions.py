@@ -267,15 +267,12 @@ class RingReport(Struct, frozen=True, tag=True):
     """The key and cached rows of each conversation whose turn has begun or ended since the last
     report. A gateway's first report on a link has all the recent ones."""
     refused: int = 0
-    """Sessions refused as overloaded, since this head started. The next three count likewise."""
+    """Sessions refused as overloaded, since this head started. The next two count likewise."""
     finished: int = 0
-    late: int = 0
-    """Finished answers that missed the target for the first token or for the mean gap."""
     preempted: int = 0
     """Times that a full cache made a running answer pause."""
     gateways: int = 0
     """How many are linked to the head. Only its periodic reports to them say so."""
-    decode_tokens: int = 0
     rows_done: int = 0
     """All sessions' rows that have returned."""
     recovering: bool = False
