@@ -5,6 +5,7 @@ import json
 import os
 import random
 import resource
+import shutil
 import signal
 import subprocess
 import sys
@@ -98,7 +99,7 @@ class Run:
         if args.real:
             layers = json.loads((args.real / "config.json").read_text())["num_hidden_layers"]
             for n in (1, 2, 3):
-                Path(f"experts{n}").symlink_to(args.real)
+                shutil.copytree(args.real, f"experts{n}", copy_function=os.symlink)
         else:
             assert not module("experts", args.seed).wait()
         large = self._operator("large", hosts(1, 2, 3), hosts(4, 5), 36, TIGHT)
@@ -241,7 +242,11 @@ if __name__ == "__main__":
     parser.add_argument("--rate", type=float, default=1, help="conversations a second")
     parser.add_argument("--two-rings", action="store_true")
     parser.add_argument("--agents", type=int, default=20, help="clients with long contexts")
-    parser.add_argument("--real", type=Path, help="a model's folder, in place of the experts")
+    parser.add_argument(
+        "--real",
+        type=lambda text: Path(text).resolve(),
+        help="a model's folder, in place of the experts",
+    )
     parser.add_argument("--sessions", type=int, default=800)
     parser.add_argument("--program", default=installed)
     parser.add_argument("--old", help="the program that `upgrade` begins with")
