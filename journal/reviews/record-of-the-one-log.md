@@ -51,8 +51,9 @@ The last column is the verdict on the code of the time, which changed between ru
 | | Unloads with no quorum, before and after the fix | 9 | 1,288 | 433 | Find 5, then sound |
 | etcd 3.5 | `disks` | 11 | 1,020 | 382 | Sound |
 | Default | `serial`, `rotation`, `amendments`, `upgrade` from c4cf386d, and `paused`, `crash` and `stale` with 60 sessions | | 1,768 | 1,129 | Sound |
+| | `slow` and `overload` with 30 sessions, and `gateways` with SmolLM2 | | 730 | 709 | Sound |
 
-The judge caught 50 of the 52 lies that `doctor.py` plants. The records had no place for the other two.
+The judge caught each of the 53 lies that `doctor.py` plants.
 
 ## Where the judge or a case was wrong
 
@@ -62,6 +63,9 @@ The judge caught 50 of the 52 lies that `doctor.py` plants. The records had no p
   too, for that model alone and only after 20 s.
 - A stage began on a host that its plan names for another stage. That host had given way and become a standby.
 - `keys_awaited` stays for a day after a recovery, as the manual says.
+- A review found that the judge excused a request's rows whenever any two nodes had a gap. It now takes two hosts of that
+  generation. That convicted ten requests whose gateway and head had lost power together, but their rows were all in the
+  ledger, under hashes in place of their ids. Such rows are now checked in their stages' totals.
 - A halt is allowed in the case of the first disk, until the store is back. That is find 4.
 
 ## One recorder and one judge
@@ -77,4 +81,4 @@ and `losses` takes their place. The run on separate machines went too, since a d
 - A log of real size. No run reached a bound, or trimmed much, or filled a holder for longer than a moment.
 - Wrong clocks, and a PostgreSQL replica that is promoted.
 - A loader on its first disk that hears only a brand-new node. By the code, it would take that for a new cluster.
-- Since the merge: `--ordinary-user`, and the scenes `calm`, `gateways` and `storm`.
+- Since the merge: `--ordinary-user`, and the scenes `calm` and `storm`, and the brief's scenes with 800 sessions.

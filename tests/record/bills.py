@@ -54,7 +54,8 @@ def _bill(r, line, own):
     choices, lost = len(call["reference"]["texts"]), gaps_over(r, own)
     # Only a gateway knows what it sent. Rows are known to each host that they passed.
     may_lack_tokens = any(not each.startswith("host") for each in lost)
-    may_lack_rows = len(lost) > 1 or "the store" in lost or (lost and len(r.hosts) == 1)
+    hosts = r.hosts[call["generation"]]
+    may_lack_rows = "the store" in lost or (lost and len(lost & hosts) >= min(2, len(hosts)))
     got = max(sum(text.count(" ") for text in each["texts"].values()) for each in own)
     got *= body["model"] != "experts" and not body.get("echo") and not may_lack_tokens
     fits = got <= line["completion_tokens"] <= count and line["prompt_tokens"] <= prompt
@@ -77,8 +78,13 @@ def _bill(r, line, own):
     if may_lack_rows:
         return 0
     cached = [each["usage"][-1][2] for each in done]
+    is_resent = len(own) > 1 or call["key"] or len(call["legs"]) > 1 or line["attempts"] > choices
+    r.check(None not in cached or is_resent, "5: no cached count", call)
+    cached = [line["cached_tokens"] if count is None else count for count in cached]
     rows = prompt - min(cached) + count - unread
-    r.check(line["rows"] >= rows, "5: too few rows", call, line, rows)
+    # With its gateway's log, a request may lose its name. Its rows are still owed at each stage.
+    is_nameless = may_lack_tokens and "id" not in line
+    r.check(line["rows"] >= rows or is_nameless, "5: too few rows", call, line, rows)
     if line["attempts"] == choices and not body["stop"] and not may_lack_tokens:
         r.counts["rows that were checked exactly"] += 1
         exact = (line["rows"], line["cached_tokens"]) == (rows, cached[0])
@@ -107,7 +113,9 @@ def _stages(r, report, least, first):
 def requests(r):
     lines, sends, least, first = _lines(r), defaultdict(list), Counter(), Counter()
     stages = r.last("usage", "--by", "stage")
-    r.hosts = {stage["host"] for stage in stages["stages"]}
+    r.hosts = defaultdict(set)
+    for stage in stages["stages"]:
+        r.hosts[stage["generation"]].add(f"host {stage['host']}")
     for call in r.answered:
         sends[call["generation"], call["id"]].append(call)
     owed = {name: _bill(r, lines.get(name, defaultdict(int)), own) for name, own in sends.items()}

@@ -76,7 +76,7 @@ def take(leg, item):
             text = part.get("content") if part else choice.get("text")
             add(str(choice["index"]), text, choice.get("finish_reason"), scores)
         if used:
-            cached = used["prompt_tokens_details"]["cached_tokens"]
+            cached = (used.get("prompt_tokens_details") or {}).get("cached_tokens")
             leg["usage"].append([used["prompt_tokens"], used["completion_tokens"], cached])
     elif kind == "response.output_text.delta":
         add("0", item["delta"])
@@ -86,13 +86,13 @@ def take(leg, item):
         leg["summary"] = "".join(p["text"] for each in whole["output"] for p in each["content"])
         finish = "stop" if whole["status"] == "completed" else "length"
         add("0", leg["summary"] * (kind == "response"), finish)
-        cached = used["input_tokens_details"]["cached_tokens"]
+        cached = (used.get("input_tokens_details") or {}).get("cached_tokens")
         leg["usage"].append([used["input_tokens"], used["output_tokens"], cached])
     elif kind in ("message", "message_delta"):
         finish = "length" if item.get("delta", item)["stop_reason"] == "max_tokens" else "stop"
         add("0", "".join(part["text"] for part in item.get("content", [])), finish)
-        cached = used["cache_read_input_tokens"]
-        leg["usage"].append([used["input_tokens"] + cached, used["output_tokens"], cached])
+        cached = used.get("cache_read_input_tokens")
+        leg["usage"].append([used["input_tokens"] + (cached or 0), used["output_tokens"], cached])
 
 
 def headers_of(call):

@@ -97,6 +97,10 @@ def add_gap(v):
     v.last("usage", "--by", "request")["gap_details"].append(gap)
 
 
+def omit_count(v):
+    call(v, kind="steady")["usage"][-1][2] = None
+
+
 def calm_call(v):
     """One that met no fault, and no change that may end it."""
     v.faults.clear()
@@ -150,6 +154,7 @@ LIES = {
     "5: a gap with no loss": add_gap,
     "5: a total differs": lambda v: add(bill(v), "cached_tokens", 1),
     "5: a closed period changed": export_again,
+    "5: no cached count": omit_count,
     "5: bill": lambda v: add(bill(v), "completion_tokens", 1),
     "5: a wrong bill": lambda v: add(bill(v), "prompt_tokens", 1),
     "5: another's bill": lambda v: bill(v).update(tenant="other"),
