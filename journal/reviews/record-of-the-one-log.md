@@ -66,6 +66,8 @@ The judge caught each of the 53 lies that `doctor.py` plants.
 - A review found that the judge excused a request's rows whenever any two nodes had a gap. It now takes two hosts of that
   generation. That convicted ten requests whose gateway and head had lost power together, but their rows were all in the
   ledger, under hashes in place of their ids. Such rows are now checked in their stages' totals.
+- One of two raced sendings of a key got a 409 `stream_resumed`, because the other resumed its stream. The manual lists
+  that status, and no judge had. It is allowed only while another sending of that key is being answered.
 - A halt is allowed in the case of the first disk, until the store is back. That is find 4.
 
 ## One recorder and one judge

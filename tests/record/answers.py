@@ -102,12 +102,20 @@ def _is_excused(r, call):
     return "unload" in kinds or (kinds and resent) or (call["status"] == 410 and has_left)
 
 
+def _is_raced(r, call):
+    """Whether another sending of its key was under way with it, and got the answer."""
+    twins = [each for each in r.answered if call["key"] and each["key"] == call["key"]]
+    return any(each["sent"] < call["end"] and call["sent"] < each["end"] for each in twins)
+
+
 def _refusals(r, call):
     allowed = {429, *[404, 410, 503] * bool(call["pin"])}
     if call["kind"] in ("stolen", "changed"):
         allowed |= {410, 422}
     if call["kind"] in ("resend", "last"):
         allowed |= {410}
+    if call["code"] == "stream_resumed" and _is_raced(r, call):
+        allowed |= {409}
     if _may_fail(r, call):
         allowed |= {503, *[410] * bool(call["key"]), *[404] * _is_unloaded(r, call)}
     is_struck = r.met(call["sent"], call["end"], *[""] if call["key"] else ["h", "gw"])
