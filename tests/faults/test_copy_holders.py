@@ -6,6 +6,7 @@ from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import usage
+from tests.faults.holders import holders
 from tests.faults.scenario import BRISK, KEYLESS, completion
 
 WITH_SPARE = ring("east", "h1 h1 h2 h3", 12, "h7")
@@ -14,16 +15,6 @@ WITH_SPARE = ring("east", "h1 h1 h2 h3", 12, "h7")
 def reload(cluster, seed):
     plan = cluster.plan(WITH_SPARE, model=cluster.model(seed), stand_in=BRISK)
     return cluster.load(plan).generation
-
-
-def holders(cluster):
-    """Their names, once three nodes are."""
-
-    def settled():
-        named = cluster.json("status")["holders"]
-        return len(named) == 3 and "the loader" not in named and named
-
-    return [holder.split()[1] for holder in wait_for(settled, "three holders")]
 
 
 @pytest.mark.parametrize("disk", ["old", "empty"])

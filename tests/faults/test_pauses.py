@@ -12,6 +12,7 @@ from ringserve.proof.plans import ring
 from ringserve.proof.sickness import hang, noted
 from ringserve.protocol.tcp import DEAD_PEER_S
 from ringserve.usage.record import Mapping
+from tests.faults.holders import keep_most_copies_off
 from tests.faults.scenario import (
     BRISK,
     COUNTABLE,
@@ -224,6 +225,7 @@ def test_a_stage_that_stalls_in_mid_batch_for_longer_than_a_lease_just_carries_o
 def test_a_stale_gateway_and_a_stale_head_that_agree_answer_nothing(cluster, start):
     tables = {"stand_in": BRISK, "reload": {"drain_s": 1}}
     run = start(cluster.plan(EAST, **tables), "--gateways", 2, "--spare-hosts", "h9")
+    keep_most_copies_off(cluster, "gw2", "h1", "h2")
     for node in ("gw2", "h1", "h2"):
         cluster.pause(node)
     time.sleep(5)  # The loader gives their links up, so no news waits in them.
@@ -246,6 +248,7 @@ def test_a_forgotten_gateway_that_wakes_beside_its_old_ring_admits_no_request(cl
     shorten_leases(cluster, 10)
     health = f"{cluster.gateways[1]}/health"
     wait_for(lambda: http_status(health) == 200, "a lease")
+    keep_most_copies_off(cluster, "gw2", "h1")
     with cluster.paused("gw2"), cluster.paused("h1"):
         wait_for(lambda: "gateway_silent" in cluster.problems(), "the silence")
         cluster.run("forget", "gateway", "gw2")
@@ -265,6 +268,7 @@ def test_a_load_is_not_complete_while_a_ring_and_a_gateway_have_both_missed_it(c
         cluster.plan(ring("east", "h1", 12), **tables), "--gateways", 2, "--spare-hosts", "h9"
     )
     new = cluster.plan(ring("east", "h9", 12), model=cluster.model(2), **tables)
+    keep_most_copies_off(cluster, "gw2", "h1")
     with cluster.paused("gw2"), cluster.paused("h1"):
         time.sleep(5)
         error = cluster.load(new, check=False).error

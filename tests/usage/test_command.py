@@ -9,6 +9,7 @@ import httpx
 import pytest
 
 from ringserve.proof.plans import ring
+from tests.faults.holders import keep_most_copies_off
 
 TENANTS = {"acme": "key-of-acme-0123456789", "=1+cmd|x": "key-of-formula-0123456789"}
 ACME, FORMULA = TENANTS
@@ -94,8 +95,9 @@ def test_a_mistake_is_named(cluster, words, complaint):
 
 
 def test_a_lost_last_host_is_counted_from_the_rows_that_came_back(cluster):
-    # The spare makes those that are left a majority, without which no report is complete.
+    # The spare can hold a copy of the log, without most of which no loader starts.
     cluster.up(cluster.plan(ring("east", "h1 h2 h3", 12)), "--spare-hosts", "h9")
+    keep_most_copies_off(cluster, "h2", "h3")
     cluster.kill("loader")
     _, rows = ask(cluster, "nobody hears of this yet")
     cluster.wipe("h2")

@@ -30,6 +30,7 @@ from ringserve.weights.depot import Depot, Place
 from ringserve.weights.messages import Setup
 from ringserve.weights.pinning import make_manifest
 from tests.backends.models import tiny_model
+from tests.faults.holders import keep_most_copies_off
 from tests.faults.scenario import BRISK, in_background
 from tests.weights import couriers
 from tests.weights.couriers import LAYER, in_a_loop, pinned, some_hosts
@@ -194,6 +195,7 @@ def test_a_load_waits_for_the_host_with_the_folder_which_may_also_come_late(clus
     plan = cluster.plan(EAST, model=tmp_path / "v2", stand_in=BRISK)
     (manifest := tmp_path / "v2.json").write_text(make_manifest(plan.path).encode())
     archived = shutil.copytree(plan.model, tmp_path / "archived")
+    keep_most_copies_off(cluster, "h1", "h2")
     cluster.kill("h1")
     cluster.kill("h2")  # So that the folder is gone before anything is fetched.
     loading = in_background(cluster.load, replace(plan, model=archived), "--manifest", manifest)
