@@ -65,3 +65,31 @@ def test_load_and_status_name_a_node_that_cannot_keep_a_copy(cluster):
     depot.unlink()
     wait_for(lambda: not cluster.problems(), "h2 to make its copy")
     assert list(depot.rglob(WEIGHTS))
+
+
+@pytest.mark.parametrize("restarted", [(), ("h2", "loader")], ids=["running", "restarted"])
+def test_weights_that_were_replaced_before_a_node_had_room_are_copied_later(cluster, restarted):
+    def warnings():
+        problems = cluster.json("status")["problems"]
+        return " ".join(each["text"] for each in problems if each["kind"] == "fetch_failing")
+
+    def load(seed):
+        cluster.load(cluster.plan(EAST, model=cluster.model(seed), stand_in=BRISK))
+
+    cluster.up(cluster.plan(EAST, stand_in=BRISK))
+    for host in "h2", "h3":  # So that no peer has a copy either.
+        shutil.rmtree(depot := cluster.node(host).state_dir / "weights", ignore_errors=True)
+        depot.write_text("not a folder")
+    load(2)
+    load(3)
+    wait_for(lambda: {stage.generation for stage in cluster.stages()} == {3}, "the drain")
+    for name in restarted:
+        cluster.restart(name)
+    for number in 3, 2:
+        warning = f"host h2 has no copy of its own of generation {number}"
+        wait_for(lambda text=warning: text in warnings(), warning)
+    for host in "h2", "h3":
+        (cluster.node(host).state_dir / "weights").unlink()
+    wait_for(lambda: not cluster.problems(), "the copies")
+    shutil.rmtree(cluster.model(2))
+    assert cluster.json("rollback")["generation"] == 4

@@ -1,20 +1,22 @@
 """Who fetches what from whom, and which weights nodes must keep.
 
 - A host needs its stages' layers and those that it stages, and a standby all. A gateway needs none.
+- The weights for a rollback stay shared out as they were last placed, so a late copy is still made.
 - The hosts that need the same pieces form a chain, in which each passes them to the next.
 - Hosts that carry no rows come first. So with a standby, a ring's own hosts send no weights.
 - A halted loader shares out only the model that `recover --plan` is about to load.
 """
 
 from bisect import bisect_left
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 
-from msgspec import UNSET
+from msgspec import UNSET, msgpack
 from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory
 from ringserve.loader import fetching, loads, staging
 from ringserve.loader.fleet import Node
+from ringserve.loader.generations import MAX_PLANS_BYTES
 from ringserve.loader.intent import Target
 from ringserve.loader.live import LiveLoad, LiveRing
 from ringserve.loader.recovery import NOT_HALTED
@@ -33,9 +35,12 @@ HOLDERS = 16
 """How many hosts with the model's folder a node is told of, unless those have failed it."""
 
 
-def layers_by_host(live: LiveLoad, busy: Collection[str] = ()) -> dict[str, set[int]]:
+def layers_by_host(
+    live: LiveLoad, busy: Collection[str] = (), *, is_way_back: bool = False
+) -> dict[str, set[int]]:
     needs: dict[str, set[int]] = {}
     rings = live.within(RingState.WAITING, RingState.DRAINING)
+    rings += live.planned() if is_way_back else ()
     for ring in rings:
         for placed in ring.ring, ring.incoming, ring.outgoing.ring if ring.outgoing else None:
             for stage in placed.stages if placed else ():
@@ -45,11 +50,23 @@ def layers_by_host(live: LiveLoad, busy: Collection[str] = ()) -> dict[str, set[
     return needs
 
 
-def _needs(state: State) -> dict[int, dict[str, set[int]]]:
+def _shared(state: State, backs: dict[int, LiveLoad]) -> list[LiveLoad]:
+    """The live models' other weights that fit in a message, and last the live loads, which win."""
+    shared = list(state.live.values())
+    room = MAX_PLANS_BYTES - len(msgpack.encode([each.load.pin for each in shared]))
+    for back in backs.values():
+        pins = [each.load.pin for each in shared if each.lineage == back.lineage]
+        if pins and back.load.pin not in pins:
+            room -= len(msgpack.encode(back.load.pin))
+            shared[:0] = [back] if room >= 0 else []
+    return shared
+
+
+def _needs(state: State, backs: dict[int, LiveLoad]) -> dict[int, dict[str, set[int]]]:
     """By generation and host."""
     needs = {
-        number: layers_by_host(live, state.hosts_of_others(live.lineage))
-        for number, live in state.live.items()
+        n: layers_by_host(live, state.hosts_of_others(live.lineage), is_way_back=n in backs)
+        for n, live in (backs | state.live).items()
     }
     for host, stagings in staging.by_host(state).items():
         for each in stagings:
@@ -142,11 +159,11 @@ def holders(review: Review, generation: int) -> list[str]:
     return sorted(host for host, report in reports if report and report.has_folder)
 
 
-def _ways_back(state: State) -> Iterator[LiveLoad | None]:
+def _ways_back(state: State) -> dict[int, LiveLoad]:
     """What `rollback` would load now, and once a load under way has failed or been aborted."""
-    for lineage, intent in state.intents.items():
-        yield loads.way_back(state, lineage)
-        yield state.load(intent.previous)
+    found = [loads.way_back(state, lineage) for lineage in state.intents]
+    found += (state.load(intent.previous) for intent in state.intents.values())
+    return {each.generation: each for each in found if each}
 
 
 def _unfinished(state: State) -> frozenset[str]:
@@ -175,16 +192,17 @@ class Sharing:
         if basis == self._basis:
             return []
         self._basis = basis
-        kept = [live.load for live in (*state.live.values(), *filter(None, _ways_back(state)))]
+        backs = _ways_back(state)
+        kept = [live.load for live in (backs | state.live).values()]
         keep = frozenset(e.pin.inventory.digest() for e in kept if e.pin.inventory is not UNSET)
         before, self._addresses = self._addresses, dict(state.agents)
         has_moved = not before.items() <= self._addresses.items()
         for model in review.private_urls.keys() - {load.plan.model for load in kept}:
             del review.private_urls[model]
-        needs = _needs(state)
+        needs = _needs(state, backs)
         chains = [
             _Chains(review, live, parts, needs[live.generation], self.signer)
-            for live in state.live.values()
+            for live in _shared(state, backs)
             if (parts := live.load.pin.inventory) is not UNSET
         ]
         return self._news(review, chains, keep, has_moved=has_moved)
