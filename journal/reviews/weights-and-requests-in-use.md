@@ -36,13 +36,12 @@ streamed, Hugging Face's client read them whole, and all sent them back as histo
 4. The manual's `aws s3 sync` left an old index beside a new single file, and the refusal said to wait for the upload.
    The manual now has `--delete`, and the refusal says to delete the file.
 5. A 401 advised publishing a manifest, and a UTF-16 manifest behind a URL was called malformed JSON. Fixed.
-6. **Open.** Nodes copy only live weights. If a node had no room for them until they were replaced, it never copies them,
-   and `status` stops warning. A rollback then fails by name once the folder has gone. The manual now says so. A fix
-   needs the loader to assign shares of the rollback's weights, which would also cover the upgrade.
+6. Nodes copied only live weights. If a node had no room for them until they were replaced, it never copied them,
+   and `status` stopped warning. Fixed: the loader now assigns shares of the rollback's weights too.
 7. **Open.** A plan whose folder has gone can be amended only with `--manifest`. The manual now says so.
 
-A reward model that keeps its head in `value_head.safetensors`, under a causal `architectures`, still loads. Nothing in
-such a folder tells it from a chat model that was trained with a value head.
+A reward model that keeps its head in `value_head.safetensors`, under a causal `architectures`, loaded. Nothing in
+such a folder tells it from a chat model that was trained with a value head, so both are now refused.
 
 Of the 13 earlier scripts on weights and requests, 12 pass with their controls. The one for `~/.netrc` names a URL with
 no manifest. With a manifest added, it and its control pass, and 0.10.0 fails it.
