@@ -10,6 +10,7 @@ from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
 from tests.faults.endless import ENDLESS, event_ids
+from tests.faults.holders import keep_most_copies_off
 from tests.known.marks import known
 
 KEY = {"Idempotency-Key": "k"}
@@ -129,6 +130,7 @@ def test_a_swap_round_a_lost_head_waits_only_stall_s_for_a_silent_gateway(cluste
     old = cluster.plan(ring("east", "h1 h2", 2), **tables)
     tables |= {"model": cluster.model(2, 2), "reload": {"strategy": "swap"}}
     cluster.up(old, "--gateways", 2, "--spare-hosts", "h3")
+    keep_most_copies_off(cluster, "h1", "gw2")
     with cluster.paused("h1"), cluster.paused("gw2"):
         cluster.load(cluster.plan(ring("east", "h3 h2", 2), **tables), "--no-wait")
         assert HANG_S < UNHEARD_S
