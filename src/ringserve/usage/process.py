@@ -254,7 +254,7 @@ class _Ledger:
         cache = Cache(self._state_dir, reader)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(links)
-            tasks.create_task(cache.is_lost.wait()).add_done_callback(lambda _: loader.abort())
+            tasks.create_task(_end_once_lost(cache))
             with suppress(LinkError):
                 while True:
                     said = await loader.receive(_FROM_LOADER)
@@ -294,6 +294,13 @@ class _Ledger:
     async def _converse(self, link: Link) -> None:
         if self._spell:
             await self._spell.converse(link)
+
+
+async def _end_once_lost(cache: Cache) -> NoReturn:
+    """The loader kills a ledger whose link has closed, so the cause is logged before that."""
+    await cache.is_lost.wait()
+    logging.shutdown()
+    os._exit(0)
 
 
 def _main(parent: int, ledger: _Ledger, channel: socket.socket, door: _Door) -> NoReturn:
