@@ -47,7 +47,11 @@ def test_load_rollback_history_and_unload(cluster):
     assert "new weights\\x1b[2J" in text
     assert "rollback to generation 1" in text
     for _ in range(2):
-        assert cluster.json("unload", 4) == {"generation": 4, "unconfirmed_hosts": []}
+        assert cluster.json("unload", 4) == {
+            "generation": 4,
+            "unconfirmed_hosts": [],
+            "has_copy": True,
+        }
     assert "no recent load had the number 44" in cluster.run("unload", 44).stderr
     assert placed(cluster) == []
     assert not ask(cluster).is_success

@@ -70,16 +70,16 @@ def test_a_saved_load_survives_the_loss_of_the_database_server(cluster, request)
     assert not verdict.violations, str(verdict)
 
 
-def test_a_loader_stops_while_its_ledger_waits_for_a_frozen_server(cluster, request):
+def test_a_loader_stops_while_its_log_waits_for_a_frozen_server(cluster, request):
     server = request.getfixturevalue("postgres")
     url = server.database()
     cluster.up(cluster.plan(EAST), "--store", url)
     loader = cluster.node("loader").process
     with psycopg.connect(url) as holder:
-        holder.execute("LOCK TABLE usage_ledger")
+        holder.execute("LOCK TABLE log_rows")
         cluster.spawn(cluster.argv("usage"))
         waiting = "SELECT 1 FROM pg_locks WHERE NOT granted"
-        wait_for(lambda: server.execute(waiting), "the ledger to be stuck in a call")
+        wait_for(lambda: server.execute(waiting), "the loader to be stuck in a call")
         with server.frozen():
             loader.terminate()
             wait_for(lambda: not alive(loader), "the loader to stop", 30)

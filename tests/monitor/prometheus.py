@@ -75,7 +75,7 @@ def replaced(text, changes):
 
 
 class Prometheus(Server):
-    def __init__(self, cluster, loader, *, hurried=True):
+    def __init__(self, cluster, loader, node=None, *, hurried=True):
         folder = cluster.root / "prometheus"
         folder.mkdir()
         gateways = [cluster.gateways[0].removeprefix("http://")]
@@ -86,7 +86,7 @@ class Prometheus(Server):
         for name, text in {
             "prometheus.yml": replaced(settings, here),
             "alerts.yml": replaced(RULES, {r"for: \w+": "for: 1s", r"\[5m\]": "[5s]"}),
-            "ringserve-monitor.token": tokens.read(cluster.node("loader").state_dir)[0],
+            "ringserve-monitor.token": tokens.read((node or cluster.node("loader")).state_dir)[0],
             "ringserve-api.key": "any",
         }.items():
             (folder / name).write_text(text)

@@ -27,12 +27,14 @@ from tests.loader.small_disks import ON_A_SMALL_DISK, kept_full
 from tests.monitor.conftest import CHROMIUM
 from tests.monitor.prometheus import PROMETHEUS, RULES, SYMPTOMS, Prometheus
 from tests.monitor.statuses import fleet
+from tests.postgres import need_replicated_store
 from tests.weights.sources import copies
 
 RINGS = ring("east", "h1 h1 h2", 12), ring("west", "h3 h4", 12)
 DELAY = {"batch_ms": 2}
 OF_GATEWAYS = {"ApiKeysStale", "DiskFull", "GatewayFull", "LeaseEnding"}
 OF_THE_LOG = {"AwaitingCopies", "Halted"}
+OF_ETCD = {"StoreDown"}
 OF_STANDBYS = {"HostSick", "NoStandby", "Problem"}
 
 
@@ -110,7 +112,7 @@ def test_every_alert_fires_for_its_fault_and_none_for_maintenance(cluster, prome
     prometheus.fires("LoadStuck", "Generation 4")
     cluster.kill("loader")
     prometheus.fires("NoLoader")
-    elsewhere = {*SYMPTOMS.values(), *OF_STANDBYS, *OF_THE_LOG, *OF_GATEWAYS}
+    elsewhere = {*SYMPTOMS.values(), *OF_STANDBYS, *OF_THE_LOG, *OF_GATEWAYS, *OF_ETCD}
     assert prometheus.fired | elsewhere == set(re.findall(r"alert: Ringserve(\w+)", RULES))
 
 
@@ -134,6 +136,23 @@ def test_a_loader_that_waits_for_copies_or_is_halted_raises_an_alert(cluster, pr
     halt(cluster)
     prometheus.fires("Halted", "ringserve recover")
     assert prometheus.fired == OF_THE_LOG
+
+
+def test_a_replicated_store_with_no_quorum_raises_an_alert(cluster):
+    need_replicated_store()
+    if not PROMETHEUS:
+        pytest.skip("Prometheus is not on the PATH")
+    cluster.up(cluster.plan(ring("east", "h1", 12)), "--replicated")
+    watched, *others = cluster.role("loader")
+    for node in *others, *cluster.role("etcd")[:2]:
+        cluster.kill(node)
+    log = (watched.state_dir / "node.log").read_text()
+    server = Prometheus(cluster, re.search(r'/metrics are on ([^"]+)', log)[1], watched)
+    try:
+        server.fires("StoreDown")
+    finally:
+        server.process.kill()
+        server.process.wait()
 
 
 @pytest.mark.parametrize("rings", [[ring("east", "h1", 12)]])

@@ -10,9 +10,8 @@ import pytest
 import uvloop
 from msgspec import msgpack
 
-from ringserve.loader import waiting_room
 from ringserve.proof.local import HANG_S
-from ringserve.protocol import credentials, link, redial
+from ringserve.protocol import credentials, link, redial, waiting_room
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import SILENT_S
 from ringserve.protocol.handshake import Identity, LinkError

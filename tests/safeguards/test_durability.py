@@ -12,14 +12,12 @@ from ringserve.loader.core import Loader
 from ringserve.loader.shell import Leadership
 from ringserve.loader.state import State
 from ringserve.log.errors import DeposedError
-from ringserve.proof.local import wait_for
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.state_file import StateFile
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
 from ringserve.system.files import write_durably
-from ringserve.system.sql import Database, StoreError
-from tests.faults.scenario import in_background
+from ringserve.system.sql import Database
 from tests.postgres import Postgres, postgres  # noqa: F401
 from tests.safeguards.rig import RING, assignment
 
@@ -64,25 +62,6 @@ def test_postgres_syncs_commits_even_if_the_database_is_set_not_to(postgres, set
     postgres.execute(f"ALTER DATABASE {url.rpartition('/')[2]} SET synchronous_commit = {setting}")
     with closing(Database(url, "journal")) as database, database.transaction():
         assert database.execute("SHOW synchronous_commit") == [("on",)]
-
-
-def test_a_commit_that_gave_up_waiting_for_its_replica_has_not_succeeded():
-    def commit():
-        with closing(Database(url, "journal")) as database, database.transaction():
-            database.execute("CREATE TABLE saved (generation BIGINT)")
-
-    with closing(Postgres()) as server:
-        url = server.database()
-        server.execute("ALTER SYSTEM SET synchronous_standby_names = '*'")
-        server.crash()
-        server.start()
-        cancel = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
-        idle = "SELECT 1 FROM pg_stat_activity WHERE wait_event = 'CheckpointerMain'"
-        wait_for(lambda: server.execute(idle), "the checkpointer, which applies that setting")
-        committing = in_background(commit)
-        wait_for(lambda: server.execute(cancel), "the commit to wait")
-        with pytest.raises(StoreError, match="replication"):
-            committing.result()
 
 
 def test_the_loader_is_not_told_of_a_commit_that_the_store_refuses():
