@@ -1,13 +1,17 @@
 """The default store on real processes, when the loader's disk or the holders' are lost."""
 
+from concurrent import futures
+
 import pytest
 
+from ringserve.log import store
 from ringserve.proof.check.usage import rows_by_layer
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import usage
+from ringserve.protocol.cluster import Cluster
 from tests.faults.holders import holders
-from tests.faults.scenario import BRISK, KEYLESS, completion
+from tests.faults.scenario import BRISK, KEYLESS, completion, in_background
 
 WITH_SPARE = ring("east", "h1 h1 h2 h3", 12, "h7")
 
@@ -42,6 +46,28 @@ def test_a_loader_catches_up_beside_a_dead_holder_and_loses_no_load_key_or_bill(
     assert reload(cluster, 3) == 3
     assert rows_by_layer(usage(cluster), 1) == billed
     run.judge(may_fail=["ring_unavailable"])
+
+
+def test_a_loader_on_its_first_disk_awaits_late_holders_and_so_does_a_load(cluster, start):
+    run = start(cluster.plan(WITH_SPARE, stand_in=BRISK))
+    assert reload(cluster, 2) == 2
+    late = holders(cluster)
+    for name in "loader", *late:
+        cluster.kill(name)
+    cluster.wipe("loader")
+    store.create(cluster.node("loader").state_dir, Cluster(cluster.folder).id)
+    for _ in range(2):
+        cluster.restart("loader")
+        found = wait_for(lambda: {"awaiting_copies", "halted"} & {*cluster.problems()}, "a mark")
+        assert found == {"awaiting_copies"}
+    loading = in_background(reload, cluster, 3)
+    assert not futures.wait([loading], timeout=5).done
+    for name in late:
+        cluster.restart(name)
+    assert loading.result() == 3
+    assert run.ask(completion()).generation == 3
+    assert "halt" not in [event["action"] for event in cluster.json("history")["events"]]
+    run.judge()
 
 
 def test_with_most_holders_destroyed_unload_works_and_forget_lets_the_loader_start(cluster, start):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from ringserve.log.holders import LOADER
 from ringserve.protocol import operator as op
 from tests.loader.losses import ON_H1, loaded
 from tests.loader.scenes import EAST, always, lose, never_starts
@@ -182,6 +183,23 @@ def test_a_recovery_ends_the_halt_before_any_node_has_a_copy_and_commands_only_a
     assert not (world.core.state.halted or world.core.sure)
     world.holders_away = False
     assert world.answer(link) == op.Done() and world.core.sure
+
+
+@pytest.mark.parametrize("holders", ["late", "destroyed"])
+def test_a_log_that_is_on_no_node_awaits_the_holders_of_a_later_one(holders):
+    world, _ = loaded()
+    latest = world.backup()
+    world.put_back([])
+    world.holders_away, world.core.fleet.holders = True, (LOADER,)
+    saving = world.begin(op.Save(99, plan("b"), PIN))
+    assert world.answer(saving, 30) is None and "copy holders" in world.progress[-1]
+    assert list(world.problems()) == ["awaiting_copies"]
+    world.holders_away = False
+    if holders == "late":
+        world.put_back(latest)
+    else:
+        world.recover_anyhow()
+    assert (world.answer(saving).generation == 2) == (holders == "late")
 
 
 def test_a_recover_that_is_sent_again_gives_up_no_copies_of_the_recovered_log():

@@ -356,6 +356,11 @@ class Loader:
         is_begun = self._has_listened and self._confirmed_term == self.term
         return is_begun and not (self.state.halted or self.held)
 
+    @property
+    def awaits_copies(self) -> bool:
+        """Changes then wait, and nobody is told of a halt, since a later log may yet be found."""
+        return not self.has_log or self.marks.awaits_holders(self.fleet)
+
     def key_facts(self, now: float) -> Facts:
         state = self.state
         recovery = state.recovered_at, state.keys_waived
@@ -371,8 +376,11 @@ class Loader:
         problems, of_parts = status.problems, [*self.usage_problems, *self.key_problems]
         if self.state.halted:
             kept = (problem for problem in problems if problem.kind in _NOT_OF_LOADS)
-            halted = [marks.halted(self.state)] if self.has_log else []
-            problems = *halted, *self.fleet.store_problems, *recovery.outage(self._review), *kept
+            of_log = self.fleet.store_problems
+            if self.marks.awaits_holders(self.fleet) and self.has_log:
+                of_log = marks.LATE_HOLDERS, *(p for p in of_log if p.kind != "copies_away")
+            halted = [] if self.awaits_copies else [marks.halted(self.state)]
+            problems = *halted, *of_log, *recovery.outage(self._review), *kept
             status = replace(status, loads=recovery.known_loads(self._review, status.loads))
             # A halted loader refuses to accept a gap or lost keys, so it does not ask for that.
             of_parts = [each for each in of_parts if each.kind not in ("usage_gap", "keys_awaited")]
@@ -653,7 +661,7 @@ class Loader:
             return recovery.unload(self._review, request)
         if isinstance(request, operator.Forget):
             return recovery.forget(self._review, request)
-        if self.state.halted and self.has_log:
+        if self.state.halted and not self.awaits_copies:
             return Failure(marks.halted(self.state).text)
         return Progress(self.held.text) if self.held else _NO_COPY
 

@@ -12,11 +12,19 @@ from ringserve.loader import records
 from ringserve.loader.fleet import Fleet, Node
 from ringserve.loader.journal import Journal
 from ringserve.loader.state import State
+from ringserve.log.holders import LOADER
 from ringserve.protocol.control import Assignment, RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.marks import TERM_STEP, Mark, next_term
 from ringserve.protocol.operator import Event, Problem
 from ringserve.protocol.plan.schema import Ring
+
+LACKS = "the log lacks commits that"
+LATE_HOLDERS = Problem(
+    "awaiting_copies",
+    "the loader's disk is from before any node had a copy of the log, and no node has shown a copy "
+    "of the later one; start the other nodes, or recover only if every copy is destroyed",
+)
 
 
 def lacks(state: State, mark: Mark) -> bool:
@@ -42,7 +50,7 @@ class Marks:
         self._highest_term = max(self._highest_term, mark.term)
         # Safeguard: a mark that the log lacks halts the loader
         if lacks(self._journal.state, mark):
-            halt(self._journal, f"the log lacks commits that {who} has seen")
+            halt(self._journal, f"{LACKS} {who} has seen")
             self.may_be_old = not self._has_lost_copies
 
     def recall(self, memo: Mark | None, *, lost_copies: bool = False) -> None:
@@ -52,6 +60,11 @@ class Marks:
         self._has_lost_copies = lost_copies
         if lost_copies or is_behind:  # Nodes that ran on may have missed what was lost.
             self._earlier_runs = set()
+
+    def awaits_holders(self, fleet: Fleet) -> bool:
+        """A log that is on no node started without asking the holders, who may only be late."""
+        is_behind = self._journal.state.halted.startswith(LACKS) and not self._has_lost_copies
+        return is_behind and fleet.holders == (LOADER,)
 
     def is_vouched(self, fleet: Fleet) -> bool:
         """False if every disk may have gone back together, which no mark could show."""

@@ -172,7 +172,7 @@ class Leadership:
                 head_memo.write(self._store.identity.cluster.id, core.mark)
             self._obey()
             self._wake_for_news()
-            for entry in commit.entries if core.has_log else ():
+            for entry in () if core.awaits_copies else commit.entries:
                 _log(entry.record)
 
     async def _brief_store(self) -> NoReturn:
