@@ -183,6 +183,18 @@ def test_a_repeated_recovery_does_not_undo_an_unload_against_its_condition(clust
     assert refusal.returncode == 1 and "halted" in refusal.stderr
 
 
+def test_a_load_awaits_the_former_machine_of_a_gateway_that_the_operator_names(cluster):
+    cluster.up(cluster.plan(EAST))
+    for node in cluster.nodes:
+        cluster.wipe(node)
+    for node in cluster.nodes:
+        cluster.restart(node)
+    wait_for(cluster.all_joined, "the nodes")
+    cluster.recover("--yes", "--gateways", "gw1")
+    plan = cluster.plan(EAST, reload={"place_s": 5})
+    assert "gw1 (its former machine)" in cluster.run("load", plan, check=False).stderr
+
+
 def test_a_recovery_with_other_options_is_not_taken_for_a_repeat(cluster):
     cluster.up(cluster.plan(EAST))
     halt(cluster)

@@ -105,6 +105,48 @@ def test_a_new_machine_cannot_confirm_a_recovery_for_the_gateway_before_it(when)
     assert isinstance(world.load(new), Settled)
 
 
+@pytest.mark.parametrize("backup", ["none", "before the gateway", "before the load"])
+@pytest.mark.parametrize(
+    "event", ["joins in the halt", "joins and is away", "joins once forgotten"]
+)
+def test_a_new_machine_cannot_confirm_for_a_gateway_whose_rings_the_log_has_lost(backup, event):
+    world = World("h1 h2", "g1")
+    copies = {"none": []}
+    world.run(1)
+    copies["before the gateway"] = world.backup()
+    world.nodes["g2"] = stale = Node("gateway", "g2")
+    world.run(1)
+    copies["before the load"] = world.backup()
+    world.load(plan("a", {"east": "h2"}))
+    cut_off(world, "g2 h2")
+    world.restore(copies[backup])
+    new_machine = Node("gateway", "g2", incarnation=2, port=2)
+    if event == "joins once forgotten":
+        world.ask(Forget("gateway", "g2"))
+    else:
+        world.nodes["g2"] = new_machine
+        world.run(5)
+        new_machine.up = event == "joins in the halt"
+    world.run(5)
+    world.recover_anyhow()
+    world.nodes["g2"], new_machine.up = new_machine, True
+    answer = world.load(new := plan("d", {"east": "h1"}))
+    assert stale.lease_until > world.now and "g2 (its former machine)" in why(answer)
+    pass_hours(world, 25)
+    assert isinstance(world.load(new), Settled)
+
+
+@pytest.mark.parametrize("named", [(), ("g1",)])
+def test_if_no_gateway_remembers_a_name_only_the_operator_can_say_that_it_is_old(named):
+    world = World("h1 h2")
+    world.load(plan("a", {"east": "h2"}))
+    cut_off(world, "h2")
+    world.nodes["g1"] = Node("gateway", "g1", incarnation=2, port=2)
+    world.lose_journal()
+    assert world.recover(start_empty=True, gateways=("g1",), old_gateways=named) == Done()
+    assert isinstance(world.load(plan("d", {"east": "h1"})), Settled) == (not named)
+
+
 def test_a_halted_loader_renews_no_lease_and_says_so():
     world = World("h1")
     world.load(plan("a", {"east": "h1"}))

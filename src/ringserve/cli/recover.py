@@ -92,8 +92,8 @@ def run(args: argparse.Namespace) -> None:
         _confirm()
     signed = changes.signature(args)
     plan = given[0] if given else None
-    request = Recover(offer.version, offer.gateways, offer.agents, bool(given), plan, **signed)
-    client.call(request, Done)
+    nodes, old_gateways = (offer.gateways, offer.agents), named[0] or ()
+    client.call(Recover(offer.version, *nodes, bool(given), plan, old_gateways, **signed), Done)
     return _finish(client, args, given, [load.generation for load in offer.loads])
 
 

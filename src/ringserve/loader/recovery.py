@@ -229,6 +229,7 @@ def recover(review: Review, request: operator.Recover, loader: str, term: int) -
     gateways = {*_roster(review, "gateway"), *_forgotten_in_halt(state, "gateway")}
     dropped = tuple(sorted(gateways.difference(offered.gateways)))
     names = offered.gateways, offered.agents, dropped
+    taken_over = _taken_over(review, request)
     recovery = records.Recovery(journal.unix_time, *names)
     journal.write(recovery, after=now * SEQUENCES_PER_S)
     first_free = max(state.highest_generation, now) + 1
@@ -244,10 +245,27 @@ def recover(review: Review, request: operator.Recover, loader: str, term: int) -
             moves.fail(review, ring, ring.move, "the log was recovered")
     for host in list(state.given_up):  # The operator may since have switched these off.
         standbys.dismiss(review, host)
+    for joined in taken_over:
+        journal.write(joined)
     _enrol(review, "gateway", offered.gateways)
     _enrol(review, "agent", offered.agents)
     what = f"kept {listed('generation', list(map(str, kept)))}" if kept else KEPT_NOTHING
     generations.note(review, request, "recover", None, what + condition(request.if_generation))
+
+
+def _taken_over(review: Review, request: operator.Recover) -> list[records.NodeJoined]:
+    """A gateway that is new to this journal may have the name of one that lost commits enrolled.
+
+    Its join is then noted again, as that of a stranger, so that the former machine is awaited.
+    """
+    state = review.state
+    held = (node.known.gateways for node in review.fleet.gateways.values() if node.known)
+    old = _forgotten_in_halt(state, "gateway").union(request.old_gateways, *held)
+    return [
+        records.NodeJoined("gateway", name, address, True, state.sources["gateway", name])
+        for name, address in sorted(state.gateways.items())
+        if name in state.gateways_new & old
+    ]
 
 
 def _drop_ways_back(review: Review, *, start_empty: bool) -> None:

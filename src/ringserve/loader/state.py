@@ -58,6 +58,8 @@ class State(Struct):
     """See `records.NodeJoined.away`."""
     gateways_unfenced: frozenset[str] = frozenset()
     """Those that may still use a ring of which the last recovery knew nothing."""
+    gateways_new: frozenset[str] = frozenset()
+    """Those that joined with no memory during this halt, under a name that the journal lacked."""
     recovery_waits: int = 0
     """The `Waited` records since that recovery."""
     sources: dict[tuple[NodeRole, str], str] = {}
@@ -167,7 +169,7 @@ class State(Struct):
             case records.Recovery():
                 self.halted = ""
                 self.recoveries += (record,)
-                self.recovery_waits = 0
+                self.recovery_waits, self.gateways_new = 0, frozenset()
                 former = (each for ring in self.rings() for each in ring.former_gateways)
                 self.gateways_unfenced |= {*record.gateways, *record.dropped_gateways, *former}
                 self.keys_waived = False
@@ -371,8 +373,11 @@ class State(Struct):
         has_moved = record.stranger or (before and before != record.address)
         if has_moved and record.role == "agent":
             self._note_new_machine(record.name)
-        if record.stranger and before is not None:
+        is_awaited = record.role == "gateway" and record.name in self.gateways_unfenced
+        if record.stranger and (before is not None or is_awaited):
             self._note_stray(record.role, record.name)
+        elif record.stranger and record.role == "gateway" and self.halted:
+            self.gateways_new |= {record.name}
         if record.role == "gateway":
             self._note_return(record)
             self.gateways_away -= {record.name}
@@ -412,7 +417,7 @@ class State(Struct):
                 ring.newcomers += (host,)
 
     def _note_stray(self, role: NodeRole, name: str) -> None:
-        if role == "gateway" and name in self.gateways_unfenced:
+        if role == "gateway" and (self.halted or name in self.gateways_unfenced):
             self.gateways_unfenced |= {name + FORMER}
         for ring in (*self.rings(), *self.unsilenced.values()):
             if ring.state != RingState.WAITING and (role == "gateway" or name in ring.all_hosts):

@@ -305,6 +305,8 @@ class Recover(Change, frozen=True):
     """Retire every generation instead, since the operator has a plan to load."""
     plan: Plan | None = None
     """That plan. Nothing is retired for one that could not serve."""
+    old_gateways: tuple[str, ...] = ()
+    """Names that the operator gave. Another machine may have had them before the halt."""
 
 
 class Backup(Struct, frozen=True, tag=True):
