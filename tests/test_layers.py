@@ -34,7 +34,7 @@ SHELLS = {
     "log": "copy holder lone messages postgres reader reserve store writer",
     "log/etcd": "client folders follower member peers requests store wal",
     "idempotency": "follower service table",
-    "loader": "backup commits head_memo ledger_view replay shell stored",
+    "loader": "backup commits handover head_memo ledger_view replay shell stored",
     "protocol": "cluster credentials handshake link lobby memo_file node redial state_file tcp "
     "tls_thread trust waiting_room",
     "weights": "arrival courier comparison depot download fetch hub manifest messages peers "

@@ -10,6 +10,7 @@ from contextlib import closing
 import psutil
 import pytest
 
+from ringserve.loader import stored
 from ringserve.log.etcd import folders, member
 from ringserve.proof.bench.control_plane import leaders
 from ringserve.proof.local import RINGSERVE, wait_for
@@ -114,6 +115,30 @@ def test_an_unload_after_a_blackout_reaches_the_next_leader_through_rebooted_nod
     wait_for(lambda: "nothing_loaded" in cluster.problems() or cluster.stages(), "another leader")
     assert not cluster.stages()
     assert [row["state"] for row in cluster.json("history")["loads"]] == ["retired"]
+
+
+def test_a_standby_hands_the_leader_an_unload_that_no_surviving_node_has_heard(cluster):
+    need_replicated_store()
+    cluster.up(cluster.plan(EAST), "--replicated")
+    for node in cluster.nodes:
+        cluster.kill(node, whole_host=True)
+    first, witness = cluster.role("loader")[0], cluster.role("gateway")[0]
+    for node in first, witness:
+        cluster.restart(node)
+    wait_for(cluster.problems, "a loader to answer with no quorum")
+    assert cluster.json("unload", 1, "--reason", "bad weights")["has_copy"] is False
+    cluster.kill(first)
+    cluster.wipe(witness)
+    for node in cluster.nodes:
+        if node is not first:
+            cluster.restart(node)
+    wait_for(cluster.stages, "another leader, which knows of no unload")
+    cluster.restart(first)
+    wait_for(lambda: not cluster.stages(), "the standby to hand its unload over")
+    wait_for(lambda: not stored.read_pending(first.state_dir), "the standby to let it go")
+    assert first not in leaders(cluster)
+    events = cluster.json("history")["events"]
+    assert [each["reason"] for each in events if each["action"] == "unload"] == ["bad weights"]
 
 
 def test_recover_fills_a_lost_etcd_from_the_loaders(cluster):

@@ -20,6 +20,7 @@ from ringserve.loader.backup import Backups
 from ringserve.loader.commits import BesideLog, ToLog
 from ringserve.loader.core import TICK_S, Loader
 from ringserve.loader.election import Isolation
+from ringserve.loader.handover import hand_over
 from ringserve.loader.instructions import Close, Commit, Destroyed, GiveUp, Send
 from ringserve.loader.ledger_view import Answers
 from ringserve.loader.replay import Replay
@@ -320,7 +321,8 @@ class LoaderNode:
                 # Before the turn: a leader that is still reading could be deposed.
                 with suppress(StoreError):
                     await replay.advance()
-                await _until_one_ends(store.stand(self._explain), replay.follow())
+                unloads = hand_over(self._identity, self._state_dir, self._files)
+                await _until_one_ends(store.stand(self._explain), replay.follow(), unloads)
                 writer = await _until_one_ends(store.start(), self._await_holders())
                 await self._upgrade.convert(writer, self._explain)
                 writer.needs_node = True

@@ -43,7 +43,7 @@ OPENINGS = {**dict.fromkeys(FOR_WEIGHTS, WEIGHTS), "usage": USAGE + MESSAGES}
 DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "control": ("agent", "gateway"),
     "upgrade": ("agent", "gateway"),
-    "operator": ("operator",),
+    "operator": ("operator", "loader"),
     "usage": ("agent", "gateway", "operator"),
     "sessions": ("gateway",),
     "ring": ("agent",),
