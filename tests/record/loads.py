@@ -1,12 +1,8 @@
 """The rules for what operators were told, and for what ran: promises 2 and 3."""
 
-import json
 import tomllib
 from collections import Counter, defaultdict
-from datetime import datetime
 from pathlib import Path
-
-from tests.record.stores import FIRST_DISK
 
 STALE_S = 10
 OVER = ("retired", "failed")
@@ -114,15 +110,6 @@ def problems(r):
     r.require(not left, "a problem stays", left)
 
 
-def _may_halt(r, line):
-    """A loader on the disk that `init` left knows no holder, so a mark halts it until one joins."""
-    at = datetime.fromisoformat(json.loads(line)["time"]).timestamp()
-    back = [e["at"] for e in r.noted("expect") if e["that"] == "the store came back"]
-    starts = [began["at"] for began in r.noted("case") if began["case"] == FIRST_DISK]
-    is_early = any(began < at < min(end for end in back if end > began) for began in starts)
-    return is_early or r.is_recovered()
-
-
 def nodes(r):
     for fault in r.faults:
         roles = "+".join(sorted({name.rstrip("0123456789") for name in fault["nodes"]}))
@@ -135,7 +122,7 @@ def nodes(r):
         text = log.read_text()
         r.require("Traceback" not in text, "a traceback", log)
         for line in [line for line in text.splitlines() if "halted" in line]:
-            r.require(_may_halt(r, line), "the store halted", log, line)
+            r.require(r.is_recovered(), "the store halted", log, line)
 
 
 def placement(r):
