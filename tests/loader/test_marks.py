@@ -153,6 +153,21 @@ def test_numbers_skip_ahead_if_every_disk_may_have_gone_back(world, memo, nodes_
     )
 
 
+def test_no_number_is_reused_though_another_loader_led_before_every_disk_went_back(world):
+    world.is_shared = True
+    copy, first_memo = world.backup(), world.memo
+    disks = [(node, node.known, node.mark) for node in world.nodes.values()]
+    world.memo = None
+    world.restart()
+    assert world.load(plan("b")) == op.Settled(2)
+    for node, *disk in disks:
+        replace_memory(node, *disk)
+        node.incarnation += 100
+    world.memo = first_memo
+    world.put_back(copy)
+    assert world.load(plan("c")).generation > 2
+
+
 @pytest.mark.parametrize("nodes_restart", [False, True])
 def test_a_second_restart_of_a_loader_in_doubt_changes_no_number(world, nodes_restart):
     for node in world.nodes.values():

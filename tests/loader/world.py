@@ -158,6 +158,7 @@ class World:
         """Commits then reach only the loader's disk, and a loader that restarts has no log."""
         self.confirmed = 0
         """How many entries the copy holders have."""
+        self.is_shared = False
         self.memo, self.pending, self.destroyed = None, [], set()
         self.observers = []
         self.progress = []
@@ -180,7 +181,7 @@ class World:
         self.core = self.loader_class(
             "l", self.signer, self.replayed(), inherited, *times, chance=self._chance
         )
-        self.core.marks.recall(self.memo)
+        self.core.marks.recall(self.memo, shared=self.is_shared)
         self.core.repeat(self.pending)
         self._commit = None
         for node in self.nodes.values():

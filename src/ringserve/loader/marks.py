@@ -53,10 +53,13 @@ class Marks:
             halt(self._journal, f"{LACKS} {who} has seen")
             self.may_be_old = not self._has_lost_copies
 
-    def recall(self, memo: Mark | None, *, lost_copies: bool = False) -> None:
-        """Take the last mark in this machine's memory, which no old disk can bring back."""
+    def recall(self, memo: Mark | None, *, lost_copies: bool = False, shared: bool = False) -> None:
+        """Take the last mark in this machine's memory, which no old disk can bring back.
+
+        On a `shared` store, another loader may have led since. The mark then vouches for nothing.
+        """
         is_behind = memo is not None and lacks(self._journal.state, memo)
-        self._is_vouched |= memo is not None and not is_behind
+        self._is_vouched |= memo is not None and not (is_behind or shared)
         self._has_lost_copies = lost_copies
         if lost_copies or is_behind:  # Nodes that ran on may have missed what was lost.
             self._earlier_runs = set()

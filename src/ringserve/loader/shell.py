@@ -363,7 +363,8 @@ class LoaderNode:
         is_backup = await self._files.call((folder / stored.BACKUP).exists)
         is_empty = not replay.state.sequence
         core = self._new_core(replay, writer.inherited)
-        core.marks.recall(head_memo.read(self._identity.cluster.id), lost_copies=writer.lost)
+        memo = head_memo.read(self._identity.cluster.id)
+        core.marks.recall(memo, lost_copies=writer.lost, shared=isinstance(self._location, str))
         is_sole_backup = is_backup and self._store.holders() == (LOADER,)
         if is_sole_backup or (writer.lost and (self._has_given_up or is_backup or is_empty)):
             core.halt(f"most copies of its log were lost{', and it has a backup' * is_backup}")

@@ -108,7 +108,9 @@ class Loader(Process):
         is_lost, is_empty = log.lead.is_lost, not self.read("journal")
         self.world.reached["start without most holders"] += is_lost
         leader = self._new_core(log.lead.first - 1)
-        leader.marks.recall(store.memos.get(self.machine), lost_copies=is_lost)
+        leader.marks.recall(
+            store.memos.get(self.machine), lost_copies=is_lost, shared=self._is_shared
+        )
         is_sole_backup = store.is_backup and log.lead.holders.named == {LOADER}
         if is_sole_backup or (is_lost and (self._has_given_up or store.is_backup or is_empty)):
             leader.halt("most copies of its log were lost")
