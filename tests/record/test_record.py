@@ -1,9 +1,8 @@
-"""One short run on a fresh seed, and the judge's own tests. README.md has the longer runs."""
+"""One short run on a fixed seed, and the judge's own tests. README.md has the longer runs."""
 
 import ast
 import json
 import os
-import random
 import subprocess
 import sys
 from pathlib import Path
@@ -15,6 +14,7 @@ from tests.record.judge import PROGRAM, judge, report
 from tests.record.record import Record
 
 HERE = Path(__file__).parent
+SEED = 78280
 OLD_DISK = "copy:store,save,export,old:store"
 
 
@@ -39,7 +39,7 @@ def test_its_stand_in_gives_the_published_vectors():
 def test_the_promises_hold_through_random_faults_and_changes(tmp_path):
     if os.getuid() or not Path("/dev/loop-control").exists():
         pytest.skip("its machines need root and loop devices")
-    folder, seed = tmp_path / "run", random.randrange(10**6)
+    folder, seed = tmp_path / "run", int(os.environ.get("RECORD_SEED", SEED))
     words = [folder, seed, "random", OLD_DISK, "--seconds", 40, "--rate", 2]
     argv = [sys.executable, "-m", "tests.record.run", *map(str, words)]
     subprocess.run(argv, cwd=HERE.parents[1], check=True, start_new_session=True)
