@@ -113,6 +113,15 @@ def test_a_loss_that_goes_on_is_accepted_only_so_far(books):
     assert books.gaps() and not books.gaps(until=closed[1].until)
 
 
+def test_a_restart_is_called_no_loss_before_the_new_run_has_reported(books):
+    books.checkpoint(10)
+    books.now += 5
+    books.begin("h2")
+    books.silent.add("h2")
+    books.checkpoint(10)
+    assert "h2 did not report" in books.gaps() and "lost" not in books.gaps()
+
+
 @pytest.mark.parametrize("node", ["h2", "g"])
 @pytest.mark.parametrize("closing", [None, False, "old copy"])
 def test_a_run_that_is_not_whole_is_a_gap_until_it_is_written_off(books, node, closing):

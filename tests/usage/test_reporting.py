@@ -83,7 +83,8 @@ def test_a_run_is_not_closed_while_one_of_its_stages_lives(story):
                 dying.add(batch((1, 0, 0, 5)))
                 assert await world.usage() == (5, "")
             async with world.agent():
-                assert (await world.usage())[1]
+                gaps = (await world.usage())[1]
+                assert "h6 did not report" in gaps and "lost" not in gaps
                 dying.add(batch((1, 0, 5, 6)))
                 del dying
                 assert await world.usage() == (6, "")

@@ -177,6 +177,8 @@ class Entry(Struct, frozen=True, omit_defaults=True):
     """The name of the model of each generation in `rings`."""
     gateways: tuple[tuple[Number, Name, Time], ...] = ()
     """The run, name and start of each `Unjournaled` gateway, before it has a session here."""
+    is_closing: bool = False
+    """At this checkpoint, its disk may have an earlier run that it has yet to close."""
 
 
 class Offer(Struct, frozen=True, tag=True):

@@ -207,6 +207,8 @@ class Booking:
         if entry.through <= now + SKEW_S:  # Another clock's says nothing of the present.
             through = min(entry.through, now)
             account.through = through if entry.rewinds else max(account.through, through)
+        if entry.through:
+            account.is_closing = entry.is_closing
         account.horizon = entry.horizon or account.horizon
         account.whole = False  # A second process on its folder may have taken it for dead.
         if entry.at > account.ended_at:

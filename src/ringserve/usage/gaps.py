@@ -26,7 +26,7 @@ DAYS = 10**6
 def behind(db: Database, now: float) -> list[tuple[Account, Gap]]:
     accounts = awaited(db)
     newest = {each.node: each for each in sorted(accounts, key=lambda each: each.run.since)}
-    found = ((each, each.gap(now, is_replaced=newest[each.node] is not each)) for each in accounts)
+    found = ((a, a.gap(now, is_replaced=newest[a.node].replaces(a))) for a in accounts)
     return [(account, gap) for account, gap in found if gap]
 
 

@@ -40,6 +40,8 @@ class Account(msgspec.Struct, array_like=True):
     """A recovered journal may be wrong that it had no ring before this time."""
     first_at: float = 0
     """If the journal lacks it, the time of the first work that its log shows."""
+    is_closing: bool = False
+    """At its last checkpoint, it had yet to close an earlier run on its disk."""
 
     def note_work(self, at: float = 0) -> None:
         """After a loss of the journal, a run's log is older than the journal's word of it."""
@@ -83,6 +85,10 @@ class Account(msgspec.Struct, array_like=True):
     def is_dead(self) -> bool:
         """A run that has reported since it was taken for dead was not."""
         return self.booked_through <= self.ended_at < NEVER
+
+    def replaces(self, other: "Account") -> bool:
+        """Whether this later run of the node has shown that it will bring no more of the other."""
+        return self is not other and self.through > 0 and not self.is_closing
 
     @property
     def node(self) -> str:

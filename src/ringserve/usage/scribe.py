@@ -226,6 +226,8 @@ class Scribe:
             self._append(Entry(now, some, left_by=left_by, follows_a_loss=lost))
 
     def _append(self, entry: Entry) -> None:
+        if entry.through and (self._closing or not self._has_inherited):
+            entry = replace(entry, is_closing=True)
         if not self._has_stopped:
             self.log.append(entry)
 
