@@ -25,6 +25,8 @@ the disk refused the flag and `/dev/shm` was emptied, nothing knew of the spill.
   stage, which `test_nothing_is_left_not_even_of_a_stopped_host` forbids. A record is now opened with `O_TMPFILE`, and
   its writer links it before the first client's row.
 - `os.link` calls `link`, which does not follow `/proc/self/fd`, unless it is given a folder's descriptor.
+- A link cannot cross mounts, and systemd gives a service new ones at each start. So an adopted stage could not name a
+  record that the new agent had opened, and the next crash left a gap. The agent now names that record at once.
 - An agent on a copy of a live agent's folder would have taken its records. The roster's lock prevents that.
 - The stage still makes one native call for each batch of a step, since the simulator follows batches. That call takes
   no lock, and waits for nothing.

@@ -1,6 +1,7 @@
 """Tokens and results on real processes, against what the clients got, whatever is stopped."""
 
 import json
+import os
 import shutil
 import signal
 import time
@@ -55,6 +56,21 @@ def test_every_process_may_be_killed_while_the_loader_is_away(cluster):
         cluster.restart(node)
     wait_for(lambda: serves(cluster), "the ring")
     assert_billed(cluster, got + ask(cluster, 30))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
+def test_a_stage_that_was_adopted_from_another_sandbox_loses_nothing_in_a_crash(cluster):
+    cluster.up(cluster.plan(RING))
+    cluster.node("h1").argv[:0] = "unshare", "--mount"  # As systemd does at each start.
+    cluster.restart("h1")
+    wait_for(lambda: "it was adopted" in cluster.logs(10**6) and serves(cluster), "the adoption")
+    stop(cluster, "loader")
+    got = ask(cluster, 60)
+    cluster.kill("h1", whole_host=True)
+    for node in "h1", "loader":
+        cluster.restart(node)
+    wait_for(lambda: serves(cluster), "the ring")
+    assert_billed(cluster, got)
 
 
 def test_the_heads_disk_may_be_lost_with_all_that_it_had_not_reported(cluster):

@@ -3,6 +3,7 @@
 The agent makes each record before its stage starts, and holds it open. A record has no name until
 its first client's row, so an idle stage leaves nothing behind. The writer then links it into the
 memory folder, where it outlives every process, and sets its byte in the run's *roster* file.
+The agent names an adopted stage's record itself, at once.
 
 While the agent lives, deleting a name loses nothing. If the agent dies, the next one reports a gap
 when the roster is missing, or lists a record that is missing. So a record that cannot be named,

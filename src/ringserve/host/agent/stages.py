@@ -27,6 +27,7 @@ from ringserve.protocol.handshake import Identity
 from ringserve.system import clock
 from ringserve.usage.record_reader import RecordReader
 from ringserve.usage.reporter import Reporter
+from ringserve.usage.roster import enlist
 from ringserve.weights.courier import Courier
 
 _HOW = {
@@ -162,6 +163,9 @@ class Stages:
         try:
             if self._is_current(started) and not started.process.is_over:
                 record = self._reporter.new_record(stage.ring, order.ring, stage.index)
+                if started.source is Source.ORPHAN:
+                    # It may see an earlier sandbox's mounts, and no link can cross to those.
+                    enlist(record.path, record.mapping.fileno())
                 self._employ(order, started, record.mapping.fileno())
                 started.record = record.path
                 return
