@@ -112,10 +112,10 @@ def _refusals(r, call):
     allowed = {429, *[404, 410, 503] * bool(call["pin"])}
     if call["kind"] in ("stolen", "changed"):
         allowed |= {410, 422}
+    elif call["code"] == "stream_resumed" and _is_raced(r, call):
+        allowed |= {409}
     if call["kind"] in ("resend", "last"):
         allowed |= {410}
-    if call["code"] == "stream_resumed" and _is_raced(r, call):
-        allowed |= {409}
     if _may_fail(r, call):
         allowed |= {503, *[410] * bool(call["key"]), *[404] * _is_unloaded(r, call)}
     is_struck = r.met(call["sent"], call["end"], *[""] if call["key"] else ["h", "gw"])

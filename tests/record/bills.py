@@ -80,10 +80,11 @@ def _bill(r, line, own):
     cached = [each["usage"][-1][2] for each in done]
     is_resent = len(own) > 1 or call["key"] or len(call["legs"]) > 1 or line["attempts"] > choices
     r.check(None not in cached or is_resent, "5: no cached count", call)
-    cached = [line["cached_tokens"] if count is None else count for count in cached]
-    rows = prompt - min(cached) + count - unread
     # With its gateway's log, a request may lose its name. Its rows are still owed at each stage.
     is_nameless = may_lack_tokens and "id" not in line
+    untold = prompt if is_nameless else line["cached_tokens"]
+    cached = [untold if count is None else count for count in cached]
+    rows = prompt - min(cached) + count - unread
     r.check(line["rows"] >= rows or is_nameless, "5: too few rows", call, line, rows)
     if line["attempts"] == choices and not body["stop"] and not may_lack_tokens:
         r.counts["rows that were checked exactly"] += 1
@@ -119,8 +120,9 @@ def requests(r):
     for call in r.answered:
         sends[call["generation"], call["id"]].append(call)
     owed = {name: _bill(r, lines.get(name, defaultdict(int)), own) for name, own in sends.items()}
+    for name, rows in owed.items():
+        least[name[0]] += rows
     for name, line in lines.items():
-        least[name[0]] += owed.get(name, 0)
         first[name[0]] += line["rows"]
     _stages(r, stages, least, first)
     for sample in r.did("sample"):
