@@ -91,6 +91,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [Swaps, drains and rollbacks](decisions/swaps-and-drains.md) | 2027-01-07 | `loader` | In part: [The intent](decisions/intent.md) replaced its rollbacks and restorations |
 | [The store: taking over from a paused leader](decisions/store.md) | 2027-01-05 | `log` | In part: [One log](decisions/one-log.md) replaced its tables, and how a restore is noticed |
 | [Signed news](decisions/signed-news.md) | 2027-01-05 | `protocol` | In part: Only tombstones are merged: see [marks](decisions/marks.md) |
+| [What a loader's earlier keys may say](decisions/earlier-keys.md) | 2027-01-10 | `loader` | Stands |
 | [Rotating credentials](decisions/credentials.md) | 2027-01-05 | `protocol` | Stands |
 | [Running a cluster on one machine](decisions/local-cluster.md) | 2027-01-05 | `cli` | In part: Stages outlive their agent: see [keeper](decisions/keeper.md) |
 | [Converting an old store to the log](decisions/converting-to-the-log.md) | 2027-01-10 | `migrate` | Stands |

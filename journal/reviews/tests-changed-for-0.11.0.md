@@ -8,8 +8,8 @@ It did not read `tests/migrate`, `tests/api` or the table of safeguards. Nobody 
 
 | Old test | Verdict |
 |---|---|
-| `test_a_witness_that_missed_two_rotations_keeps_a_snapshot_from_undoing_an_unload` | Its replacement adds three hosts, and waits for a confirmed unload. The old scene is **worse than in 0.10.0**: after one rotation and an old disk, an unload that only the gateway heard is undone, and its stages start. That is the price of ending a leaked key with one rotation. It is now a stated limit, `status` says to repeat the unload, and the scene is back. |
-| Four tests of marks after a rotation, in `test_stolen_credentials.py` | The same cause: if every copy goes back, a mark from before a rotation halts nothing. Stated, with a test for each step. |
+| `test_a_witness_that_missed_two_rotations_keeps_a_snapshot_from_undoing_an_unload` | Its replacement adds three hosts, and waits for a confirmed unload. The old scene is **worse than in 0.10.0**: after one rotation and an old disk, an unload that only the gateway heard is undone, and its stages start. [Fixed since](../decisions/earlier-keys.md), and the scene is back. |
+| Four tests of marks after a rotation, in `test_stolen_credentials.py` | The same cause: if every copy goes back, a mark from before a rotation halts nothing. Fixed likewise, with a test for each step. |
 | `test_an_absent_node_whose_gap_is_accepted_is_listed_until_it_returns` and its twin | The design removes that listing. The changelog now says so. |
 | `test_a_load_that_has_taken_over_since_the_backup_serves_on`, `test_a_ring_that_was_added_stays...` | After `recover`, a promoted canary serves only its old share, even 0%, and a removed ring starts again. The manual says so now, and both scenes are back. |
 

@@ -147,8 +147,8 @@ def test_a_snapshot_undoes_no_unload_that_the_hosts_have_missed(cluster, rotatio
 
 
 @pytest.mark.parametrize("rotations", [0, 1, 2])
-def test_an_unload_with_no_copy_outlasts_a_snapshot_unless_its_key_was_rotated(cluster, rotations):
-    """Only the gateway has heard of it. A loader believes no key that a rotation has dropped."""
+def test_an_unload_with_no_copy_outlasts_a_snapshot_and_any_rotations(cluster, rotations):
+    """Only the gateway has heard of it."""
     cluster.up(cluster.plan(ring("east", "h1 h2", 12)))
     snapshot = cluster.copy_disk("loader")
     for name in "loader", "h1", "h2":
@@ -164,10 +164,6 @@ def test_an_unload_with_no_copy_outlasts_a_snapshot_unless_its_key_was_rotated(c
     cluster.wipe("loader", snapshot)
     for name in "gw1", "loader", "h1", "h2":
         cluster.restart(name)
-    if rotations:
-        wait_for(lambda: "unsigned_news" in cluster.problems(), "the gateway to be named")
-        assert "repeat any `unload`" in cluster.run("status", check=False).stdout
-        cluster.run("unload", 1)
     wait_for(lambda: cluster.problems() == ["nothing_loaded"], "every node to join")
     assert cluster.stages() == []
     assert [load["state"] for load in cluster.json("history")["loads"]] == ["retired"]

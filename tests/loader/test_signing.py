@@ -122,6 +122,11 @@ def test_after_two_rotations_a_key_signs_nothing_but_its_old_memories_do_no_harm
     stolen, old = world.signer, world["h1"].known
     rotate(cluster)
     world.signer = rotate(cluster)
+    world.set_up(False, "h1")
+    world.restart()
+    world.run(3)  # The loader hears h2 under the new key.
+    world.set_up(True, "h1")
+    assert world["h1"].known == old
     world["h2"].known = stolen.sign(LIES["retirement"](old))
     world.restart()
     assert world.states() == {1: "serving"} and "halted" not in world.problems()

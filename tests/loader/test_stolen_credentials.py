@@ -1,4 +1,7 @@
-"""A stolen credential reaches no further than its node was assigned, nor past a rotation."""
+"""A stolen credential reaches no further than its node was assigned.
+
+A loader's earlier key can only retire or halt, through a node that has not been heard since.
+"""
 
 import json
 from base64 import b64encode
@@ -13,7 +16,7 @@ from ringserve.proof.plans import ring
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import Assignment
-from ringserve.protocol.fence import Tombstones
+from ringserve.protocol.fence import Move, Tombstones
 from ringserve.protocol.operator import Save, Unload
 from ringserve.protocol.signing import is_granted
 from tests.cli.clients import answered_by
@@ -33,16 +36,90 @@ def rotated(folder, steps=3):
     return credentials.signer(folder)
 
 
-@pytest.mark.parametrize("steps", [3, 4])
-def test_after_a_rotation_with_no_loader_a_leaked_key_retires_nothing(folder, steps):
-    world = World(signer=(leaked := credentials.signer(folder)))
-    world.load(plan("a"))
-    world.signer = rotated(folder, steps)
-    world["h2"].known = leaked.sign(
-        replace(world["h2"].known, tombstones=Tombstones(((1, 2**53),)))
-    )
+def unload_that_only_the_gateway_hears(world):
+    """The loader's disk and its machine's memory are then lost."""
+    world.run(1)
+    world.set_up(False, "h1", "h2")
+    world.holders_away = True
     world.restart()
-    assert world.states() == {1: "serving"}
+    assert not world.ask(Unload(1)).has_copy
+    assert world["g1"].known.tombstones.covers_generation(1)
+    world.holders_away, world.pending, world.memo = False, [], None
+    world.set_up(True, "h1", "h2")
+
+
+@pytest.mark.parametrize("before", [0, 3, 4, 5])
+@pytest.mark.parametrize("after", [0, 1, 2, 3, 4, 5, 6, 3 * 40])
+def test_no_rotations_undo_an_unload_that_only_a_gateway_heard(folder, before, after):
+    world = World("h1 h2", signer=rotated(folder, before))
+    world.load(plan("a", {"east": "h1 h2"}))
+    unload_that_only_the_gateway_hears(world)
+    world.signer = rotated(folder, after)
+    world.restart()
+    world.observers.append(lambda: sent.extend(n.sent for n in world.core.fleet.joined()))
+    sent = []
+    world.run(6)
+    assert not world.placed() and not any(each and each.loads for each in sent)
+    assert list(world.problems()) == ["nothing_loaded"]
+
+
+def test_a_witness_is_believed_however_long_the_others_have_had_later_keys(folder):
+    world = World("h1 h2", signer=credentials.signer(folder))
+    world.load(plan("a", {"east": "h1 h2"}))
+    unload_that_only_the_gateway_hears(world)
+    world.set_up(False, "g1")
+    for _ in range(3):
+        world.signer = rotated(folder)
+        world.restart()
+        world.run(6)
+    assert world.placed()
+    world.set_up(True, "g1")
+    world.run(6)
+    assert not world.placed() and list(world.problems()) == ["nothing_loaded"]
+
+
+def test_an_unload_by_a_loader_that_is_a_step_behind_outlasts_the_rotation(folder):
+    world = World("h1 h2", signer=rotated(folder))
+    world.load(plan("a", {"east": "h1 h2"}))
+    world.signer = rotated(folder, 1)
+    world.core.sign_with(rotated(folder, 1))
+    unload_that_only_the_gateway_hears(world)
+    world.signer = rotated(folder, 1)
+    world.restart()
+    world.run(6)
+    assert not world.placed()
+
+
+def test_the_keys_that_release_0_10_kept_in_its_file_are_believed(folder):
+    keys = [rotated(folder).signers[0] for _ in range(3)]
+    path = folder.folder / "credentials" / "loader.pem"
+    certificate, end, rest = path.read_text().partition("-----END CERTIFICATE-----\n")
+    former = rest[rest.index("-----BEGIN PUBLIC KEY-----") :]
+    path.write_text(f"{certificate}{end}dropped key {keys[0].hex()}\n{former}")
+    assert credentials.signer(folder).earlier == tuple(keys[:2])
+    assert (signer := rotated(folder)).earlier == tuple(keys) and len(signer.signers) == 1
+
+
+@pytest.mark.parametrize("steps", [3, 4, 6])
+@pytest.mark.parametrize("lie", ["tombstone", "plan"])
+def test_an_earlier_key_moves_no_stage_to_a_thief(folder, steps, lie):
+    world = World("h1 h2 h3", signer=(leaked := credentials.signer(folder)))
+    world.load(plan("a", {"east": "h1 h2"}))
+    placed, known = world.placed(), world["g1"].known
+    if lie == "tombstone":
+        moves = frozenset({Move(1, "east", 1, ("h3", "h2"))})
+        known = replace(known, tombstones=Tombstones(moves=moves))
+    else:
+        [assigned] = known.loads
+        load = replace(assigned.load, plan=plan("a", {"east": "h3 h2"}), placements={"east": 1})
+        known = replace(known, loads=(replace(assigned, load=load),))
+    world["h3"].known = leaked.sign(replace(known, seal=None))
+    world.signer = rotated(folder, steps)
+    world.restart()
+    world.run(6)
+    [ring] = world.core.state.rings()
+    assert (ring.id.placement, ring.ring.stage_hosts) == (0, ("h1", "h2"))
+    assert placed <= world.placed()
 
 
 def test_after_one_rotation_a_leaked_loader_s_key_halts_nothing(folder):
@@ -62,6 +139,8 @@ def test_after_one_rotation_a_leaked_loader_s_key_misleads_no_recovery(folder):
     world = World(signer=(leaked := credentials.signer(folder)))
     world.load(plan("a"))
     world.signer, thief = rotated(folder), world["h2"]
+    world.core.sign_with(world.signer)
+    world.run(1)
     thief.known = leaked.sign(replace(thief.known, tombstones=Tombstones(((1, 1),))))
     world.restore_latest()
     world.recover()
@@ -69,7 +148,7 @@ def test_after_one_rotation_a_leaked_loader_s_key_misleads_no_recovery(folder):
 
 
 @pytest.mark.parametrize("steps", [0, 1, 2, 3, 6])
-def test_a_mark_shows_that_every_copy_went_back_until_a_rotation_drops_its_key(folder, steps):
+def test_a_mark_shows_that_every_copy_went_back_after_any_rotations(folder, steps):
     world = World("h1 h2", signer=credentials.signer(folder))
     world.load(plan("a", {"east": "h1 h2"}))
     copy = world.backup()
@@ -80,13 +159,10 @@ def test_a_mark_shows_that_every_copy_went_back_until_a_rotation_drops_its_key(f
     world.run(6)
     world.set_up(True, "h1", "h2")
     world.run(6)
-    if steps < 3:
-        assert "halted" in world.problems() and not world.placed()
-    else:
-        assert "gateway g1" in world.problems()["unsigned_news"]
+    assert "halted" in world.problems() and not world.placed()
 
 
-@pytest.mark.parametrize("steps", [3, 4])
+@pytest.mark.parametrize("steps", [3, 4, 6])
 @pytest.mark.parametrize("is_restored", [False, True])
 def test_after_one_rotation_a_leaked_loader_s_key_retires_nothing(folder, steps, is_restored):
     world = World(signer=(leaked := credentials.signer(folder)))

@@ -407,16 +407,18 @@ class Loader:
         earlier = self.fleet.nodes[node.role].get(node.hello.name)
         if earlier is not node and self.objection(now, node.hello):
             return self._close(now, node.link)
-        signer = self._signer
+        signer = self._signer.believing_since(journal.state.heard_under.get(key, ()))
         # Safeguard: only signed news is merged
         known = join.known and signer.believed(join.known)
         if join.mark and signer.has_signed(join.mark):
             self.marks.check(join.mark, str(node))
-        if known:
+        if join.known and known:
             # An assignment's term was confirmed, but its sequence may not have been.
             self.marks.check(Mark(known.term, 0), str(node))
+            is_current = signer is self._signer or self._signer.believed(join.known) == known
+            news = known if is_current else marks.only_retiring(known)
             # Safeguard: a node's tombstones are merged
-            marks.merge(journal, known)
+            marks.merge(journal, news)
         if join.known and self._has_unsigned_news(join.known, known):
             self.fleet.unsigned[key] = now
             return self._close(now, node.link)
@@ -536,6 +538,7 @@ class Loader:
         standbys.dismiss_unplanned(review)
         recovery.renumber_moves(review)
         runs.follow_rings(self._journal, self.fleet)
+        marks.end_earlier_keys(self._journal, self.fleet, self._signer)
         # A node that proves to have its assignment already will bring no news of that.
         self._news |= bool(self._journal.unassigned) or not all(n.sent for n in self.fleet.joined())
         review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)

@@ -35,8 +35,7 @@ CLEAR_MEMORY = (
 """A node would otherwise go on from its memo. An agent's keeper holds one for that long."""
 UNSIGNED = (
     "remembers changes that the journal lacks, and that this loader's keys did not sign; if its "
-    "credential was stolen, rotate, and otherwise repeat any `unload` that had no copy, stop the "
-    f"node, {CLEAR_MEMORY}"
+    f"credential was stolen, rotate, and otherwise stop it, {CLEAR_MEMORY}"
 )
 
 _shared_set = lru_cache(maxsize=4)(frozenset[RingId])

@@ -3,9 +3,14 @@
 The log repairs an old disk by itself. A mark shows the loss that it cannot repair, that of most
 copies. The journal records where each term ended, so a mark is in the log if its term is there and
 reaches that far. A leader that cannot find a mark halts.
+
+A node may be the only witness of what an earlier key signed. So the leader believes that key from
+each node until the log has heard the node under a later one, but lets it only retire or halt.
 """
 
 import random
+
+from msgspec.structs import replace
 
 from ringserve.loader import intent as intents
 from ringserve.loader import records
@@ -18,6 +23,7 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.marks import TERM_STEP, Mark, next_term
 from ringserve.protocol.operator import Event, Problem
 from ringserve.protocol.plan.schema import Ring
+from ringserve.protocol.signing import Signer
 
 LACKS = "the log lacks commits that"
 LATE_HOLDERS = Problem(
@@ -100,6 +106,20 @@ def merge(journal: Journal, known: Assignment) -> None:
     for assigned in known.loads:
         for theirs in assigned.load.plan.rings:
             _merge_ring(journal, assigned.load.ring_id(theirs.name), theirs, assigned.states)
+
+
+def only_retiring(known: Assignment) -> Assignment:
+    """Leave out what could start a stage or open a ring. A move names the hosts to start on."""
+    return replace(known, loads=(), tombstones=replace(known.tombstones, moves=frozenset()))
+
+
+def end_earlier_keys(journal: Journal, fleet: Fleet, signer: Signer) -> None:
+    """A rotation under way has two keys, and another loader may yet sign with either."""
+    if signer.earlier:
+        signers, heard = signer.signers, journal.state.heard_under
+        names = ((node.role, node.name) for node in fleet.joined())
+        if nodes := tuple(name for name in names if heard.get(name) != signers):
+            journal.write(records.NodesHeard(signers, nodes))
 
 
 def _merge_ring(journal: Journal, at: RingId, theirs: Ring, states: dict[str, RingState]) -> None:

@@ -25,6 +25,13 @@ class TermBegan(Struct, frozen=True, tag=True):
     """The index of the log's last record from before this term."""
 
 
+class NodesHeard(Struct, frozen=True, tag=True):
+    """The log has all that these nodes know under the loader's keys from before `signers`."""
+
+    signers: tuple[bytes, ...]
+    nodes: tuple[tuple[NodeRole, str], ...]
+
+
 class Halted(Struct, frozen=True, tag=True):
     """The log has lost commits, so the loader commands nothing until an operator recovers it."""
 
@@ -207,7 +214,7 @@ class Noted(Struct, frozen=True, tag=True):
 
 
 Record = (
-    TermBegan | Halted | Recovery | KeysWaived | NumbersRaised | Imported
+    TermBegan | Halted | Recovery | KeysWaived | NumbersRaised | Imported | NodesHeard
     | LoadSaved | Intended | LoadCompleted | LoadStopped | AmendmentUndone
     | RingsAdded | RingsMoved | RingsIdle | MoveBegan | MoveCalledOff | HandedOver
     | Retired | Silenced | Waited | StagesGone

@@ -36,6 +36,8 @@ class State(Struct):
     term_ends: dict[int, int] = {}
     """The index of the log's last record in each term after `forgiven_term`, oldest first."""
     forgiven_term: int = 0
+    heard_under: dict[tuple[records.NodeRole, str], tuple[bytes, ...]] = {}
+    """The keys in each name's last `NodesHeard`. They stay, or a thief could leave and join."""
     intents: dict[int, Intent] = {}
     """One for each model, oldest first. The key is its lineage: the model's first generation. A
     name would not do, since `load --replace` can fail and go back to the old name."""
@@ -164,6 +166,8 @@ class State(Struct):
                 if self.term_ends:
                     self.term_ends[self.term] = record.inherited
                 self.term_ends[record.term] = OPEN
+            case records.NodesHeard():
+                self.heard_under |= dict.fromkeys(record.nodes, record.signers)
             case records.Halted():
                 self.halted = record.why
             case records.Recovery():

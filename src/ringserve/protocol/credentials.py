@@ -9,7 +9,7 @@ is cut short can be run again.
 2. `switch`: use the new credentials.
 3. `finish`: trust the new authority alone.
 
-The loader's key also signs its news. Its file ends with other public keys: the one before, and
+The loader's key also signs its news. Its file ends with every earlier public key, oldest first, and
 after `prepare` the next. It also keeps every key that copies of the log were ever encrypted with.
 """
 
@@ -39,6 +39,7 @@ TRUSTED, AUTHORITY, LOADER = "trusted.pem", "authority.pem", "loader.pem"
 SECRETS = (*(f"{role}.pem" for role in ROLES), AUTHORITY)
 NAMED_ROLES = ("agent", "gateway")
 PUBLIC_KEY = re.compile(rb"-----BEGIN PUBLIC KEY-----.*?-----END PUBLIC KEY-----", re.DOTALL)
+DROPPED_KEY = re.compile(rb"^dropped key ([0-9a-f]{64})\r?$", re.MULTILINE)
 LOG_KEY = re.compile(rb"^log key ([0-9a-f]{64})\r?$", re.MULTILINE)
 
 Step = Literal["prepare", "switch", "finish"]
@@ -61,7 +62,9 @@ def signer(cluster: Cluster) -> Signer:
 def _signer(path: Path, _stamp: object) -> Signer:
     data = path.read_bytes()
     is_rotating = len(x509.load_pem_x509_certificates(path.with_name(TRUSTED).read_bytes())) > 1
-    return Signer(_private(data), _public_keys(data)[-1:] if is_rotating else ())
+    keys = _public_keys(data)
+    others, earlier = (keys[-1:], keys[:-1]) if is_rotating else ((), keys)
+    return Signer(_private(data), others, earlier)
 
 
 def log_keys(cluster: Cluster) -> tuple[tuple[bytes, ...], bool]:
@@ -84,8 +87,9 @@ def _log_key_lines(keys: Collection[bytes]) -> bytes:
 
 
 def _public_keys(data: bytes) -> tuple[bytes, ...]:
+    dropped = (bytes.fromhex(text.decode()) for text in DROPPED_KEY.findall(data))
     keys = map(serialization.load_pem_public_key, PUBLIC_KEY.findall(data))
-    return tuple(key.public_bytes_raw() for key in keys if isinstance(key, Ed25519PublicKey))
+    return *dropped, *(key.public_bytes_raw() for key in keys if isinstance(key, Ed25519PublicKey))
 
 
 def export(
@@ -173,7 +177,8 @@ def rotate(cluster: Cluster) -> Step:
     new = folder / "next"
     if step == "prepare":
         loader = (folder / LOADER).read_bytes()
-        _write_new(new, former=_log_key_lines(_log_keys(loader)) + _public(_private(loader)))
+        kept = b"".join(b"dropped key %s\n" % key.hex().encode() for key in _public_keys(loader))
+        _write_new(new, former=kept + _log_key_lines(_log_keys(loader)) + _public(_private(loader)))
         coming = (new / LOADER).read_bytes()
         loader += _log_key_lines(_log_keys(coming)[:1]) + _public(_private(coming))
         _write(folder / LOADER, loader)

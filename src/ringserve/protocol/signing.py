@@ -9,7 +9,8 @@ be old or lost. A host's credential must not be enough to invent such news, so t
 - Each share of a model has a `Grant`. With none, a node gets no weights from any other.
 - A node takes the loader's keys from its assignment, which came over a link to the loader itself.
 
-Signed news is true for ever, and merges in any order, so replaying it gains nothing.
+Signed news is true for ever, and merges in any order, so replaying it gains nothing. A key that a
+rotation has ended may have leaked, so its news can only retire or halt: see `loader.marks`.
 """
 
 import zlib
@@ -44,10 +45,18 @@ class Signer:
     key: Ed25519PrivateKey
     others: tuple[bytes, ...] = ()
     """The loader's other public key while a rotation is under way."""
+    earlier: tuple[bytes, ...] = ()
+    """The public keys that rotations have ended, oldest first. No node is told to trust them."""
 
     @property
     def signers(self) -> tuple[bytes, ...]:
         return tuple(dict.fromkeys((self.key.public_key().public_bytes_raw(), *self.others)))
+
+    def believing_since(self, keys: tuple[bytes, ...]) -> "Signer":
+        """One that also believes the earlier keys from the oldest of these on, or else all."""
+        first = next((i for i, key in enumerate(self.earlier + self.signers) if key in keys), 0)
+        since = self.earlier[first:]
+        return Signer(self.key, self.others + since) if since else self
 
     def sign(self, assignment: Assignment) -> Assignment:
         # The bytes travel too, since another release would not encode the same ones again.
