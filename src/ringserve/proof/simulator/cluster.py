@@ -3,6 +3,7 @@
 from pathlib import Path
 from random import Random
 
+from ringserve.loader.records import Noted, Record
 from ringserve.loader.state import State
 from ringserve.log.holders import LOADER
 from ringserve.proof.history import StageProcess, UnloadCommand
@@ -17,7 +18,7 @@ from ringserve.proof.simulator.operator import LAYERS, Operator
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.store import Store
 from ringserve.proof.simulator.usage import Usage
-from ringserve.proof.simulator.world import Process, World
+from ringserve.proof.simulator.world import EPOCH_S, Process, World
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import Tombstones
 from ringserve.protocol.operator import Answer, Forget, Status
@@ -52,6 +53,16 @@ class Cluster:
             self.start_agent(name, name, Disk())
         self.operator = Operator(site, list(self.agents))
         self.lost_unloads: set[UnloadCommand] = set()
+        self.store.on_write.append(self._find_unload)
+
+    def _find_unload(self, record: Record) -> None:
+        """An unload that seemed lost may have survived in a disk's unconfirmed records."""
+        if isinstance(record, Noted) and (event := record.event).action == "unload":
+            self.lost_unloads -= {
+                each
+                for each in self.lost_unloads
+                if each.generation == event.generation and event.at - EPOCH_S <= each.ended_at
+            }
 
     def start_agent(self, name: str, machine: str, disk: Disk) -> None:
         agent = Agent(self.site, name, machine, disk)
