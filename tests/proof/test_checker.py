@@ -239,6 +239,8 @@ def test_a_key_may_be_forgotten_with_every_copy_of_the_log_but_an_id_may_not(hon
     kept = {"kept": Fault(15, 15, "lost-keys", "store", "store", copied_at=14.9)}
     wiped = {"wiped": Fault(15, 15.5, "wipe", "gateway", "g")}
     assert rules(honest | by_key | lost) == set()
+    waived_later = {"lost": Fault(15, 15, "lost-keys", "store", "store", excused_at=30)}
+    assert rules(honest | by_key | waived_later) == {(4, "two answers")}
     assert rules(honest | by_key | kept | wiped) == {(4, "two answers")}
     assert rules(honest | by_id | lost) == {(4, "two answers")}
     for kind in "kill", "old-disk", "wipe", "lost-log":

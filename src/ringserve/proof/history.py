@@ -159,6 +159,8 @@ class Fault(Struct, frozen=True, tag=True):
     """The node's name. For a stage, its host's; for a gateway, its URL."""
     copied_at: float = 0
     """For an old disk, when the copy was taken."""
+    excused_at: float = 0
+    """For lost keys, when the loss was waived, or a loader first acted without noticing it."""
 
 
 class Settled(Struct, frozen=True, tag=True):

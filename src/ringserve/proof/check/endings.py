@@ -48,7 +48,7 @@ def _key_lost(facts: Facts, first: Exchange, resend: Exchange) -> bool:
     return any(
         loss.copied_at <= first.chunks[0].at and first.at <= loss.at <= resend.ended_at
         for loss in facts.faults
-        if loss.kind == "lost-keys"
+        if loss.kind == "lost-keys" and loss.excused_at <= resend.ended_at
     )
 
 

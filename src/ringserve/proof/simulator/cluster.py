@@ -113,7 +113,7 @@ class Cluster:
             event
             for event in self.world.history
             if isinstance(event, UnloadCommand)
-            and self.site.limits.may_lose_unload(event.generation)
+            and self.site.limits.may_lose_unload(event.generation, event.at)
             and not (event.error or event.generation in kept)
             and not any(copy.covers_generation(event.generation) for copy in copies)
         )

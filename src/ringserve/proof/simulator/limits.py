@@ -33,7 +33,8 @@ class Limits:
         """The hosts that were drained at the point to which a loss or a recovery last went back."""
         self.uncopied: set[int] = set()
         """The generations whose unloads have said that they had no copy yet."""
-        self._at_risk: set[int] = set()
+        self._at_risk: dict[int, float] = {}
+        """For each of those, when the loader's disk was last lost."""
         self._blank_until = -math.inf
         """Until then, the loader's disk had no journal."""
         self._joined: dict[str, tuple[str, float]] = {}
@@ -51,11 +52,11 @@ class Limits:
             self._first_joined.pop(record.name, None)
 
     def loaders_disk_lost(self, *, is_blank: bool) -> None:
-        self._at_risk |= self.uncopied
+        self._at_risk |= dict.fromkeys(self.uncopied, self._world.now)
         self._blank_until = math.inf if is_blank else self._blank_until
 
-    def may_lose_unload(self, generation: int) -> bool:
-        return self.journal_forgot or generation in self._at_risk
+    def may_lose_unload(self, generation: int, asked_at: float) -> bool:
+        return asked_at <= max(self.lost_at, self._at_risk.get(generation, -math.inf))
 
     @property
     def journal_forgot(self) -> bool:

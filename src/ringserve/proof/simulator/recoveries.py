@@ -7,6 +7,8 @@
 
 from functools import partial
 
+from msgspec.structs import replace
+
 from ringserve.loader import records
 from ringserve.loader.core import Loader
 from ringserve.proof.history import UnloadCommand
@@ -50,7 +52,8 @@ class Recoveries:
         return not agent or (is_heard if agent.alive else not agent.disk.keeper)
 
     def _admit_lost_keys(self) -> None:
-        self._world.history += self._store.key_losses
+        now = self._world.now
+        self._world.history += (replace(each, excused_at=now) for each in self._store.key_losses)
         self._store.key_losses = []
 
     def _lost(self) -> None:
