@@ -274,7 +274,7 @@ class Books:
     def _could_commit(self, loader: Loader, core: Core) -> bool:
         """A real report waits for a commit, which shows that this loader still leads."""
         store = self.store
-        is_sound = not (store.is_lost or loader.log.away or LOADER in store.unsound())
+        is_sound = not (loader.log.away or LOADER in store.unsound())
         return is_sound and core.sure and core.term == store.state.term
 
     def _save(self, loader: Loader, core: Core) -> Task:
