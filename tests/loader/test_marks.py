@@ -168,6 +168,18 @@ def test_no_number_is_reused_though_another_loader_led_before_every_disk_went_ba
     assert world.load(plan("c")).generation > 2
 
 
+@pytest.mark.parametrize(
+    ("restarted", "skips"), [("h1", False), ("h1 h2", True), ("h1 h2 h3 g1", True)]
+)
+def test_only_most_copy_holders_can_vouch_that_no_number_was_lost(world, restarted, skips):
+    for name in restarted.split():
+        world[name].incarnation += 100
+    world.memo = None
+    world.restart()
+    world.core.fleet.holders = ("agent h1", "agent h2", "gateway g1")
+    assert (world.load(plan("b")).generation > 2) == skips
+
+
 @pytest.mark.parametrize("nodes_restart", [False, True])
 def test_a_second_restart_of_a_loader_in_doubt_changes_no_number(world, nodes_restart):
     for node in world.nodes.values():

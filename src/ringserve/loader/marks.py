@@ -76,8 +76,14 @@ class Marks:
         return is_behind and fleet.holders == (LOADER,)
 
     def is_vouched(self, fleet: Fleet) -> bool:
-        """False if every disk may have gone back together, which no mark could show."""
-        return self._is_vouched or any(map(self._has_run_on, fleet.joined()))
+        """False if every copy may have gone back together, which no mark could show.
+
+        A node that ran on may have missed a commit, but most of the copy holders cannot have.
+        """
+        ran_on = {f"{node.role} {node.name}" for node in filter(self._has_run_on, fleet.joined())}
+        holders = set(fleet.holders) - {LOADER}
+        are_enough = 2 * len(holders & ran_on) > len(holders) if holders else bool(ran_on)
+        return self._is_vouched or are_enough
 
     def _has_run_on(self, node: Node) -> bool:
         """A loader that is in doubt journals a process too, but gives it no assignment."""
