@@ -100,6 +100,7 @@ RARE = {
     "old disks": ["old disk of the loader", "empty disk of the loader"],
     "holders": [
         "start without most holders",
+        "old disk of the loader beside an empty holder",
         "unload with no copy yet",
         "unload or forget beside the log",
     ],

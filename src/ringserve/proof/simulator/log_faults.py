@@ -69,6 +69,13 @@ class LogFaults(Faults):
             self._hurt_copy(holder, is_old=is_old)
         return injected
 
+    def _empty_copy(self, holder: str) -> Injected:
+        """An empty copy has no vote, so it may come together with the loader's old disk."""
+        if injected := self._kill_node(holder):
+            self._world.reached["old disk of the loader beside an empty holder"] += 1
+            self._store.hurt(holder, EMPTY)
+        return injected
+
     def _stall_copy(self) -> Injected:
         return "stage", "", self._freeze([self._store.copy_of(*self._holders(1))])
 
@@ -170,6 +177,8 @@ class LogFaults(Faults):
         if len(cluster.loaders) == 1:
             store.pending.clear()
         cluster.note_lost_retirements()
+        if is_old and old is not store.first_image and self._world.seed % 2:
+            self._strike(LOST_HOST, partial(self._empty_copy, *self._holders(1)))
         killed = self._kill_loader() if len(cluster.loaders) == 1 else None
         return killed or ("store", "store", lambda: None)
 

@@ -1,8 +1,8 @@
 """The log's disks, the loaders' turn, and the one true log, which every leader must continue.
 
 A run keeps to the store's rule: the loader's disk goes back or is emptied only while every node's
-copy is sound, and the other way round. So no confirmed record may ever be lost. Only `lose` goes
-beyond that rule.
+copy is sound, and the other way round. An old disk of the loader may also meet one empty copy.
+So no confirmed record may ever be lost. Only `lose` goes beyond that rule.
 """
 
 from collections import defaultdict
