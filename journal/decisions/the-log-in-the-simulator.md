@@ -45,16 +45,26 @@ and 1,457 an unload with no copy. Their 23 failures were these:
 | 3 | The unload that another loader never hears of | Open |
 | 2 | [A host that recovers after a load](../bugs/loads/freed-host-joins-a-ring-unplanned.md) | Open, as before |
 
-The last six came after the excuse for numbers had gone. Three gave a number out twice, and the two that were traced had lost every copy. One of those is fixed:
-running nodes vouched for a log that the loader's own memory contradicted. The other (213763406305, after several such losses in a row) is open.
-One was the unload that another loader never hears of. In one (213763405873) the simulator took an unload for lost that a snapshot still had.
-213763406603 and 213763406738 were not traced. Since then, rebooted nodes also keep the unloads that they hear of.
+The last six came after the excuse for numbers had gone. These four were traced on d780ebaf, and each passes there with only its fix added:
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 213763406305 | Two loaders. The second saved a load, and every copy went back. The first then led, and the old mark in its machine's memory vouched for the log. The repeated losses were a wrong guess: one is enough | Fixed. That mark vouches only for a store that no other loader can lead |
+| 213763406603 | Every copy went back 0.4 s after a save, of which no node had heard. Running nodes vouched for a log that the loader's own memory contradicted | Fixed |
+| 213763406738 | After a blackout, only a rebooted gateway heard an unload with no copy, and dropped it. Another loader led next | Fixed. Rebooted nodes keep the unloads that they hear of |
+| 213763405873 | A snapshot had an unload among its unconfirmed records. The simulator took it for lost, and blamed the loader for obeying it | The simulator's error, mended |
+
+The second showed that a node which ran on proves little, since it may have missed the save. A lone store now needs most copy holders to have run on.
+That leaves the replicated store, which has no holders, and disks that go back under running holders. This is a [known issue](../../docs/reference/known-issues.md),
+and the checker does not excuse it. Numbering every new term from the clock would end it, but every restart of a loader would then make the numbers jump.
 
 ## The checkers
 
 - Gone: the excuses for rows under a recovery's gap, for a number given out twice, and for any key, row or load lost with the loader's disk.
 - Looser than in 0.10.0, by design: after every copy goes back, a loader may command before most nodes have joined. A key may then get a second answer
-  though its gateway kept its disk, since gateways keep no keys. No usage report is judged between that loss and `recover`.
+  though its gateway kept its disk, since gateways keep no keys.
+- A second reading found four things too loose. A waiver excused second answers that had come before it. A lost disk excused unloads that were asked after it.
+  No usage report was judged after an unnoticed loss of every copy. The loader's old disk never met a holder's empty one, though an empty copy has no vote. All four are tightened.
 - A pinned seed plays another run after any change to the simulator. So the two seeds of the host that lost power pass, but show nothing.
   With that fix taken out, 60 aimed runs did not fail. Its scenes in `tests/usage` are the evidence.
 - Nine weaker rules are caught, each within 30 seeds. A tenth, which logs no usage at all, was caught in only 1 of 16 runs, since the nodes' logs rebuild the same bills.
