@@ -16,6 +16,7 @@ from ringserve.proof.history import now
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import settle
+from tests.faults.holders import keep_most_copies_off
 from tests.faults.scenario import (
     BRISK,
     COUNTABLE,
@@ -188,6 +189,7 @@ def test_the_loader_killed_after_each_of_12_placements(cluster, start, placement
     run = start(old, "--spare-hosts", ",".join(hosts))
     run.load_up(10, SHORT)
     for placed in placements:
+        keep_most_copies_off(cluster, *hosts[placed:])
         for host in hosts[placed:]:
             cluster.kill(host)
         generation = cluster.load(new, "--no-wait").generation
