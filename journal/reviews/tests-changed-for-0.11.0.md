@@ -50,6 +50,7 @@ Another reader, who wrote none of them, read these. The two corrections are that
 | `_is_raced` in `tests/record/answers.py` | The manual allows a 409 `stream_resumed` where two sendings of one key overlap. But it also excused another tenant's or a changed request, which must never join the stream. Corrected. |
 | `is_nameless` in `tests/record/bills.py` | Weaker than its comment: only requests with a line in the report counted towards each stage's fewest rows, so a nameless request's rows were owed nowhere. Corrected. |
 | `keep_most_copies_off`, in six tests | Accepted. The changelog states the limit that a load waits while most copy holders are away. Each scene keeps its faults, limits and assertions, and `test_the_loaders_disk_alone_confirms_nothing` has the wait. They no longer show a load with most holders away, which 0.10.0 allowed. The test of a forgotten gateway checks the lease before these pauses, and not after. |
+| The same in `test_the_loader_killed_after_each_of_12_placements` | Accepted, for the same reason. The same hosts are down, and the kills and assertions are unchanged. |
 | `test_a_commit_that_gave_up_waiting_for_its_replica_has_not_succeeded`, deleted | Accepted. Copy holders confirm a commit now, and `test_a_failover_to_a_replica_that_lags_loses_nothing` has the promise. |
 | `test_a_loader_stops_while_its_log_waits_for_a_frozen_server` | Accepted. It is the same fault on the table that is now used, and still waits until the loader is stuck. |
 | `StoreDown`, `has_copy`, and no halt on a loader's first disk | Stricter. |
