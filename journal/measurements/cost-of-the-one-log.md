@@ -18,3 +18,18 @@ nobody has profiled that.
 
 The report misses its 3 s. It takes 1.0 s to hear every node, and 2.8 to 3.1 s to book the running sessions on one
 thread. A new leader is a second slower, and its first node joins a second later, probably because it first hears the copy holders.
+
+## A host that is lost with the leading loader and the store's leader
+
+`c4cf386d` and `dca47957` ran `ringserve bench fault --fault lose-control-plane --link 10 --warm 25 --window 35 --tail 3`
+alternately on the same kind of machine. The short warm-up offered only 2,150 to 2,330 tokens/s, so there was less to replay
+than at 3,000.
+
+| | `c4cf386d` | `dca47957` |
+|---|---|---|
+| The longest gap, median, s | No figure | 7.7, 7.7, 7.7 |
+| p99, s | No figure | 10.9, 11.4, 11.1 |
+| Requests that failed | 173, 163, 154 by the window's end | 0, 0, 0 |
+
+The old release's runs had not ended when they were stopped after 150 s, and its first run waited 289 s for CPU time. The new
+one's took 115 s, and all 2,276 answers were right.

@@ -54,3 +54,8 @@ Another reader, who wrote none of them, read these. The two corrections are that
 | `test_a_commit_that_gave_up_waiting_for_its_replica_has_not_succeeded`, deleted | Accepted. Copy holders confirm a commit now, and `test_a_failover_to_a_replica_that_lags_loses_nothing` has the promise. |
 | `test_a_loader_stops_while_its_log_waits_for_a_frozen_server` | Accepted. It is the same fault on the table that is now used, and still waits until the loader is stuck. |
 | `StoreDown`, `has_copy`, and no halt on a loader's first disk | Stricter. |
+
+## Tests of leaked keys
+
+A model that did not write [that change](../decisions/earlier-keys.md) read two of its three weakened tests, and accepts them.
+Their thief cannot be told from the only witness of an unload, and 0.10.0 listed both as expected failures.
