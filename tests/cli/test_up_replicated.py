@@ -80,6 +80,8 @@ def test_unload_succeeds_with_two_of_the_three_machines_gone_and_outlasts_its_lo
     cluster.kill(survivor)
     for node in gone:
         cluster.restart(node)
+    # A command gives up sooner than etcd can start and the last lead can lapse.
+    wait_for(lambda: not cluster.run("history", check=False).returncode, "a leader")
     wait_for(
         lambda: [row["state"] for row in cluster.json("history")["loads"]] == ["retired"],
         "another loader to journal the unload",

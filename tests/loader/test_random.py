@@ -1,5 +1,6 @@
 """Random operators and faults on the core alone. Whatever happened, a last load must converge."""
 
+import re
 from random import Random
 
 import pytest
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from ringserve.protocol import operator as op
 from ringserve.protocol.fence import written_name
+from tests.loader.scenes import pass_hours
 from tests.loader.world import PIN, World, placement, plan
 
 HOSTS = ["h1", "h2", "h3", "h4", "h5", "h6"]
@@ -80,6 +82,7 @@ def disturb(random, world, copies):
 @pytest.mark.parametrize("seed", range(30))
 def test_a_last_load_converges_and_every_request_is_answered(seed):
     random, world, copies, links = Random(seed), World(" ".join(HOSTS), "g1 g2"), [], []
+    first_runs = {name: node.incarnation for name, node in world.nodes.items()}
     for _ in range(60):
         if random.random() < 0.5:
             links.append(world.begin(any_request(random, world.core.state.highest_generation)))
@@ -101,6 +104,14 @@ def test_a_last_load_converges_and_every_request_is_answered(seed):
     given_up = set(world.core.state.given_up)
     in_use = {host for *_, host in world.placed()}
     settled = world.load(last, force=True)
+    if isinstance(settled, op.Failure):
+        # A gateway with no memory may be a new machine, so its former one's lease must end.
+        awaited = re.search(r"word from gateway (\w+) \(its former machine\)$", settled.message)
+        assert awaited and world[awaited[1]].incarnation > first_runs[awaited[1]], settled
+        generation = world.core.state.highest_generation
+        assert world.states()[generation] == "serving"
+        pass_hours(world, 25)
+        settled = world.ask(op.Wait(generation))
     # A standby that ran an old stage is checked only once that has gone.
     if settled.notes in [(f"standby {host} has not verified the weights yet",) for host in in_use]:
         settled = world.ask(op.Wait(settled.generation))
