@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from ringserve.loader import head_memo
+from ringserve.loader.journal import head_memo
 from ringserve.proof.local import LocalCluster
 from ringserve.protocol.cluster import Cluster
 from ringserve.system.errors import RingserveError

@@ -34,7 +34,11 @@ SHELLS = {
     "log": "copy holder lone messages postgres reader reserve store writer",
     "log/etcd": "client folders follower member peers requests store wal",
     "idempotency": "follower service table",
-    "loader": "backup commits handover head_memo ledger_view replay shell stored",
+    "loader": "ledger_view shell",
+    "loader/failover": "",
+    "loader/journal": "backup commits handover head_memo replay stored",
+    "loader/rollout": "",
+    "loader/status": "",
     "protocol": "cluster credentials handshake link lobby memo_file node redial state_file tcp "
     "tls_thread trust waiting_room",
     "weights": "arrival courier comparison depot download fetch hub manifest messages peers "
@@ -119,7 +123,7 @@ def test_every_command_loads_with_no_extra_installed():
 def test_no_statement_needs_a_newer_sqlite_than_rhel_9_has():
     strings = (
         node.value
-        for path in (*SOURCE.glob("loader/*.py"), *SOURCE.glob("usage/*.py"))
+        for path in (*SOURCE.glob("loader/**/*.py"), *SOURCE.glob("usage/*.py"))
         for node in ast.walk(ast.parse(path.read_text()))
         if isinstance(node, ast.Constant) and isinstance(node.value, str)
     )

@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from ringserve.loader import head_memo
+from ringserve.loader.journal import head_memo
 from ringserve.proof.local import wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.watch import settle

@@ -10,7 +10,7 @@ from contextlib import closing
 import psutil
 import pytest
 
-from ringserve.loader import stored
+from ringserve.loader.journal import stored
 from ringserve.log.etcd import folders, member
 from ringserve.proof.bench.control_plane import leaders
 from ringserve.proof.local import RINGSERVE, wait_for

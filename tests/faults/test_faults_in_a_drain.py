@@ -5,7 +5,7 @@ from contextlib import ExitStack, contextmanager
 import httpx
 import pytest
 
-from ringserve.loader.drains import UNHEARD_S
+from ringserve.loader.rollout.drains import UNHEARD_S
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring

@@ -2,7 +2,7 @@
 
 import httpx
 
-from ringserve.loader import head_memo
+from ringserve.loader.journal import head_memo
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring

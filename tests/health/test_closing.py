@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from ringserve.backends.answer import Options
 from ringserve.head import closing
-from ringserve.loader.drains import UNHEARD_S
+from ringserve.loader.rollout.drains import UNHEARD_S
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Done, Drain, Replace, Settled, Wait
 from ringserve.protocol.sessions import Ended, Open

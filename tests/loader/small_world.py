@@ -5,8 +5,8 @@ passes, a host fails or returns, a standby takes over, an operator gives a comma
 event the reconciler runs until it has no step, as in one commit. So a loader's crash between any
 two commits is covered too.
 
-`take` and `commands` stand in for `loader.rollout` and `loader.loads`, and are laxer: a command is
-never refused or joined. All plans of one run have one `[reload]` table, and no stage that has
+`take` and `commands` stand in for `rollout.rollout` and `rollout.loads`, and are laxer: a command
+is never refused or joined. All plans of one run have one `[reload]` table, and no stage that has
 started crashes. The tests on `world.World` cover those.
 
 To go further than the tests do:
@@ -22,10 +22,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from ringserve.loader import intent as intents
-from ringserve.loader.intent import Intent, Target
-from ringserve.loader.reconcile import Add, Advance, FailCanary, FallBack, reconcile
-from ringserve.loader.room import Room, Seen
+from ringserve.loader.journal import intent as intents
+from ringserve.loader.journal.intent import Intent, Target
+from ringserve.loader.rollout.reconcile import Add, Advance, FailCanary, FallBack, reconcile
+from ringserve.loader.rollout.room import Room, Seen
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.plan import schema

@@ -1,9 +1,9 @@
 import asyncio
 from contextlib import closing
 
-from ringserve.loader import records, stored
-from ringserve.loader.commits import ToLog
 from ringserve.loader.instructions import Commit
+from ringserve.loader.journal import records, stored
+from ringserve.loader.journal.commits import ToLog
 from ringserve.protocol.operator import Event
 from ringserve.system.worker import Worker
 from tests.log.stores import one_disk

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader.drains import UNHEARD_S
+from ringserve.loader.rollout.drains import UNHEARD_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import AgentStatus, GatewayStatus, RingState
 from tests.loader.scenes import EAST, PAIR, STALL_S, Answering, begin, rings_of

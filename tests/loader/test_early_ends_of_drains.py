@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.host.keeper.holdings import ORPHAN_S
-from ringserve.loader.drains import DESERTED_S
+from ringserve.loader.rollout.drains import DESERTED_S
 from ringserve.protocol.control import Current, Leave
 from ringserve.protocol.sessions import HOLD_S, RingReport
 from tests.gateway.rig import DRAINING, END, IDLE, SERVING, Rig, load, ring_id

@@ -5,7 +5,7 @@ from itertools import count
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader import state
+from ringserve.loader.journal import state
 from ringserve.protocol import operator as op
 from tests.loader.scenes import (
     EAST,

@@ -7,10 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory, Piece
-from ringserve.loader import rollout
 from ringserve.loader.assignments import Assignments
 from ringserve.loader.core import Loader
-from ringserve.loader.shares import HOLDERS
+from ringserve.loader.rollout import rollout
+from ringserve.loader.rollout.shares import HOLDERS
 from ringserve.protocol.control import SILENT_S, Fetching
 from ringserve.protocol.operator import GetStatus, Save, Settled, Wait
 from tests.loader.world import PIN, Node, World, plan

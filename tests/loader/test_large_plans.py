@@ -7,13 +7,13 @@ import pytest
 from msgspec import msgpack
 from msgspec.structs import replace
 
-from ringserve.loader import generations, records
-from ringserve.loader import intent as intents
 from ringserve.loader.assignments import Assignments
 from ringserve.loader.core import Loader
-from ringserve.loader.intent import Intent, Target
-from ringserve.loader.journal import Journal
-from ringserve.loader.state import State
+from ringserve.loader.journal import generations, records
+from ringserve.loader.journal import intent as intents
+from ringserve.loader.journal.intent import Intent, Target
+from ringserve.loader.journal.journal import Journal
+from ringserve.loader.journal.state import State
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Load
 from ringserve.protocol.link import MAX_MESSAGE_BYTES

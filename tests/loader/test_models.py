@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader import generations
+from ringserve.loader.journal import generations
 from ringserve.protocol import operator as op
 from tests.loader.scenes import (
     always,

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader import intent as intents
-from ringserve.loader import ways_back
+from ringserve.loader.journal import intent as intents
+from ringserve.loader.rollout import ways_back
 from ringserve.protocol import operator
 from tests.loader.scenes import PAIR, loaded
 from tests.loader.world import plan

@@ -2,7 +2,7 @@
 
 import pytest
 
-from ringserve.loader.summary import FAILURE_SHOWN_S
+from ringserve.loader.status.summary import FAILURE_SHOWN_S
 from ringserve.protocol import operator as op
 from tests.loader.scenes import EAST, TWO, begin, fail_a_swap, loaded, lose, roll_back, serving
 from tests.loader.world import PIN, plan, why

@@ -6,9 +6,10 @@ from unittest.mock import Mock
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader import records, shell
+from ringserve.loader import shell
 from ringserve.loader.core import Loader
-from ringserve.loader.state import State
+from ringserve.loader.journal import records
+from ringserve.loader.journal.state import State
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.control import Join
 from ringserve.protocol.operator import Unload

@@ -5,10 +5,10 @@ import asyncio
 import msgspec
 import pytest
 
-from ringserve.loader import stored
-from ringserve.loader.records import Entry, NodeJoined
-from ringserve.loader.replay import Replay
-from ringserve.loader.state import State
+from ringserve.loader.journal import stored
+from ringserve.loader.journal.records import Entry, NodeJoined
+from ringserve.loader.journal.replay import Replay
+from ringserve.loader.journal.state import State
 from ringserve.system.errors import RingserveError
 from tests.log.stores import one_disk
 

@@ -6,7 +6,7 @@ import msgspec
 import pytest
 
 from ringserve.loader.core import SNAPSHOT_ENTRIES
-from ringserve.loader.state import KEPT_PLANS, State
+from ringserve.loader.journal.state import KEPT_PLANS, State
 from ringserve.protocol.operator import GetHistory, Save, Saved, Settled, Unload, Unloaded
 from tests.loader.world import PIN, Node, World, placement, plan
 

@@ -5,7 +5,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from ringserve.loader.records import Entry, RunsNoted
+from ringserve.loader.journal.records import Entry, RunsNoted
 from ringserve.protocol import credentials, signing
 from ringserve.protocol.cluster import Cluster, Settings
 from ringserve.protocol.control import RingState

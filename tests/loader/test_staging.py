@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.backends.inventory import Inventory, Piece
-from ringserve.loader import fetching
+from ringserve.loader.rollout import fetching
 from ringserve.protocol.control import Staged
 from ringserve.protocol.operator import Amend, Drain, Promote, Replace, Save, Settled, Wait
 from ringserve.protocol.plan.schema import Limits

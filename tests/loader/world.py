@@ -11,10 +11,11 @@ from ringserve import __version__
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import Pin
 from ringserve.host.health.links import links
-from ringserve.loader import amendments, stored
 from ringserve.loader.core import TICK_S, Close, Commit, Destroyed, GiveUp
-from ringserve.loader.records import Entry
-from ringserve.loader.state import State
+from ringserve.loader.journal import stored
+from ringserve.loader.journal.records import Entry
+from ringserve.loader.journal.state import State
+from ringserve.loader.rollout import amendments
 from ringserve.proof.plans import ring
 from ringserve.proof.simulator.audit import AuditedLoader
 from ringserve.proof.simulator.loader import SIGNER

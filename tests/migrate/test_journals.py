@@ -12,8 +12,8 @@ from msgspec.structs import replace
 
 from ringserve.backends.features import RULES
 from ringserve.backends.interface import Pin
-from ringserve.loader import stored
-from ringserve.loader.state import State
+from ringserve.loader.journal import stored
+from ringserve.loader.journal.state import State
 from ringserve.migrate.journal import payloads
 from ringserve.migrate.tables import Tables
 from ringserve.protocol import operator as op

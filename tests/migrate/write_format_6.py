@@ -10,7 +10,7 @@ from pathlib import Path
 import msgspec
 from ringserve.loader.checksums import encode_entry
 
-from ringserve.loader.records import Entry
+from ringserve.loader.journal.records import Entry
 from ringserve.protocol import operator as op
 from tests.loader.world import World, plan
 

@@ -11,8 +11,8 @@ from pathlib import Path
 
 import msgspec
 from msgspec.structs import replace
-
 from ringserve.loader.records import LoadStopped
+
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import RingState
 from tests.loader import world as worlds

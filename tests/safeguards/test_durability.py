@@ -9,8 +9,8 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from ringserve.loader.core import Loader
+from ringserve.loader.journal.state import State
 from ringserve.loader.shell import Leadership
-from ringserve.loader.state import State
 from ringserve.log.errors import DeposedError
 from ringserve.proof.simulator.loader import SIGNER
 from ringserve.protocol.state_file import StateFile

@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from ringserve.loader.core import QUIET_S, Commit, Loader, Send
 from ringserve.loader.fleet import Node
-from ringserve.loader.journal import Journal
-from ringserve.loader.records import Entry, NodeJoined
-from ringserve.loader.retirement import witnesses
-from ringserve.loader.state import State
+from ringserve.loader.journal.journal import Journal
+from ringserve.loader.journal.records import Entry, NodeJoined
+from ringserve.loader.journal.state import State
+from ringserve.loader.rollout.retirement import witnesses
 from ringserve.proof.plans import ring
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId

@@ -5,8 +5,9 @@ from itertools import count, islice
 import pytest
 
 from ringserve.idempotency.rules import Batch
-from ringserve.loader import marks, retirement
 from ringserve.loader.core import Loader
+from ringserve.loader.journal import marks
+from ringserve.loader.rollout import retirement
 from ringserve.log.lead import Lead
 from ringserve.log.start import Start
 from ringserve.proof.simulator.aims import AIMS, aim_of

@@ -13,7 +13,7 @@ import msgspec
 from ringserve.cli import options
 from ringserve.cli.client import PATIENCE_S, Client
 from ringserve.cli.terminal import show_result
-from ringserve.loader.stored import BACKUP
+from ringserve.loader.journal.stored import BACKUP
 from ringserve.protocol.operator import Backup, BackupPiece, Done, Failure, Progress
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError

@@ -12,7 +12,7 @@ from ringserve.backends.interface import Pin
 from ringserve.cli import changes, options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import listed, say, show_result, when
-from ringserve.loader.recovery import KEPT_NOTHING, NOT_HALTED, condition
+from ringserve.loader.journal.recovery import KEPT_NOTHING, NOT_HALTED, condition
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.operator import (
     CheckHosts,

@@ -7,10 +7,11 @@ record is taken to concern every host.
 from collections.abc import Iterable
 from functools import cache
 
-from ringserve.loader import records, staging
 from ringserve.loader.assignments import Assignments, differs
+from ringserve.loader.journal import records
+from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review
-from ringserve.loader.state import State
+from ringserve.loader.rollout import staging
 from ringserve.protocol.control import Staging
 from ringserve.protocol.fence import Move
 from ringserve.protocol.signing import Signer

@@ -2,9 +2,10 @@
 
 from msgspec.structs import replace
 
-from ringserve.loader import models, staging
-from ringserve.loader.live import LiveLoad, LiveRing, NodeRole
-from ringserve.loader.state import State
+from ringserve.loader import models
+from ringserve.loader.journal.live import LiveLoad, LiveRing, NodeRole
+from ringserve.loader.journal.state import State
+from ringserve.loader.rollout import staging
 from ringserve.protocol.control import AssignedLoad, Assignment, RingState
 from ringserve.protocol.fence import Tombstones
 

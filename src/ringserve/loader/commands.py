@@ -1,14 +1,10 @@
 """Which module carries out each of an operator's requests."""
 
-from ringserve.loader import (
-    amendments,
-    loads,
-    maintenance,
-    placements,
-    recovery,
-    summary,
-)
+from ringserve.loader.failover import maintenance, placements
+from ringserve.loader.journal import recovery
 from ringserve.loader.review import Review
+from ringserve.loader.rollout import amendments, loads
+from ringserve.loader.status import summary
 from ringserve.protocol import operator
 from ringserve.protocol.operator import LoaderToOperator, OperatorToLoader
 

@@ -26,33 +26,22 @@ from msgspec.structs import replace
 
 from ringserve.host.health.slowness import SAMPLE_S
 from ringserve.idempotency.rules import Facts
-from ringserve.loader import (
-    amendments,
-    commands,
-    drains,
-    loads,
-    marks,
-    moves,
-    records,
-    recovery,
-    retirement,
-    rollout,
-    runs,
-    standbys,
-    summary,
-    suspects,
-)
+from ringserve.loader import commands
 from ringserve.loader.assigner import Assigner
+from ringserve.loader.failover import moves, standbys, suspects
 from ringserve.loader.fleet import UNSIGNED, Fleet, Node
 from ringserve.loader.instructions import Close as Close
 from ringserve.loader.instructions import Commit as Commit
 from ringserve.loader.instructions import Destroyed, GiveUp, Order
 from ringserve.loader.instructions import Send as Send
-from ringserve.loader.journal import Journal
-from ringserve.loader.outlook import Outlook
+from ringserve.loader.journal import marks, records, recovery, runs
+from ringserve.loader.journal.journal import Journal
+from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review
-from ringserve.loader.shares import Sharing
-from ringserve.loader.state import State
+from ringserve.loader.rollout import amendments, drains, loads, retirement, rollout
+from ringserve.loader.rollout.shares import Sharing
+from ringserve.loader.status import summary
+from ringserve.loader.status.outlook import Outlook
 from ringserve.protocol import control, operator
 from ringserve.protocol.control import SILENT_S, STATUS_S
 from ringserve.protocol.fence import RingId

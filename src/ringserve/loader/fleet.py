@@ -6,8 +6,8 @@ from collections.abc import Hashable, Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
 
-from ringserve.loader.live import LiveRing
-from ringserve.loader.records import NodeRole
+from ringserve.loader.journal.live import LiveRing
+from ringserve.loader.journal.records import NodeRole
 from ringserve.protocol.api_keys import KeysFile
 from ringserve.protocol.control import (
     AgentStatus,

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from ringserve.loader.records import Entry, NodeRole
+from ringserve.loader.journal.records import Entry, NodeRole
 
 
 @dataclass(frozen=True)

@@ -3,9 +3,9 @@
 import asyncio
 from collections.abc import Callable
 
-from ringserve.loader import runs
 from ringserve.loader.core import Loader
-from ringserve.loader.state import State
+from ringserve.loader.journal import runs
+from ringserve.loader.journal.state import State
 from ringserve.log.errors import StoreError
 from ringserve.log.records import Record
 from ringserve.log.writer import Writer

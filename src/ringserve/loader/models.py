@@ -2,9 +2,9 @@
 
 from collections.abc import Iterable, Iterator
 
-from ringserve.loader.intent import Intent
+from ringserve.loader.journal.intent import Intent
+from ringserve.loader.journal.state import State
 from ringserve.loader.review import listed
-from ringserve.loader.state import State
 from ringserve.protocol.control import BY_LOADER, RingState
 from ringserve.protocol.operator import Change
 from ringserve.protocol.plan.schema import Plan, Ring

@@ -10,9 +10,9 @@ from ringserve.backends.interface import Pin
 from ringserve.host.health.judge import Judge, Suspicion
 from ringserve.host.health.judge import cannot_start as cannot_start
 from ringserve.loader.fleet import Fleet, Node, Question
-from ringserve.loader.journal import Journal
-from ringserve.loader.live import LiveRing
-from ringserve.loader.room import Room, Seen
+from ringserve.loader.journal.journal import Journal
+from ringserve.loader.journal.live import LiveRing
+from ringserve.loader.rollout.room import Room, Seen
 from ringserve.protocol.control import Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Phase, Progress

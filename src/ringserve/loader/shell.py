@@ -15,15 +15,15 @@ import msgspec
 
 from ringserve.idempotency.follower import KeyFollower
 from ringserve.idempotency.service import KeyService
-from ringserve.loader import head_memo, records, stored
-from ringserve.loader.backup import Backups
-from ringserve.loader.commits import BesideLog, ToLog
 from ringserve.loader.core import TICK_S, Loader
 from ringserve.loader.election import Isolation
-from ringserve.loader.handover import hand_over
 from ringserve.loader.instructions import Close, Commit, Destroyed, GiveUp, Send
+from ringserve.loader.journal import head_memo, records, stored
+from ringserve.loader.journal.backup import Backups
+from ringserve.loader.journal.commits import BesideLog, ToLog
+from ringserve.loader.journal.handover import hand_over
+from ringserve.loader.journal.replay import Replay
 from ringserve.loader.ledger_view import Answers
-from ringserve.loader.replay import Replay
 from ringserve.loader.review import listed
 from ringserve.log.errors import DeposedError, StoreError
 from ringserve.log.holders import LOADER

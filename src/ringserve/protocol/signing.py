@@ -10,7 +10,7 @@ be old or lost. A host's credential must not be enough to invent such news, so t
 - A node takes the loader's keys from its assignment, which came over a link to the loader itself.
 
 Signed news is true for ever, and merges in any order, so replaying it gains nothing. A key that a
-rotation has ended may have leaked, so its news can only retire or halt: see `loader.marks`.
+rotation has ended may have leaked, so its news can only retire or halt: see `loader.journal.marks`.
 """
 
 import zlib

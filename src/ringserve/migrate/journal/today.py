@@ -6,8 +6,8 @@ from typing import Any, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from ringserve.loader import live, records
-from ringserve.loader.intent import Intent, Target
+from ringserve.loader.journal import live, records
+from ringserve.loader.journal.intent import Intent, Target
 from ringserve.migrate import runs
 from ringserve.migrate.journal import fold, succession
 from ringserve.migrate.journal.records import Ring, RingState

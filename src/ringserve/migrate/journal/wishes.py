@@ -12,7 +12,7 @@ from ringserve.migrate.journal.records import RingState
 
 
 class Wishes(Struct, frozen=True):
-    """See `loader.intent.Intent`."""
+    """See `loader.journal.intent.Intent`."""
 
     want: LiveLoad | None
     good: LiveLoad | None

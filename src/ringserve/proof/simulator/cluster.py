@@ -3,8 +3,8 @@
 from pathlib import Path
 from random import Random
 
-from ringserve.loader.records import Noted, Record
-from ringserve.loader.state import State
+from ringserve.loader.journal.records import Noted, Record
+from ringserve.loader.journal.state import State
 from ringserve.log.holders import LOADER
 from ringserve.proof.history import StageProcess, UnloadCommand
 from ringserve.proof.simulator import devices

@@ -4,7 +4,7 @@ import itertools
 from collections.abc import Callable
 from functools import partial
 
-from ringserve.loader.records import MoveBegan, Record
+from ringserve.loader.journal.records import MoveBegan, Record
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.faults import LOST_HOST, Injected
 from ringserve.proof.simulator.log_faults import BLACKOUT, LogFaults

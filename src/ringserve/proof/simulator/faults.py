@@ -7,7 +7,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
-from ringserve.loader.records import MoveBegan, Record, RingsAdded, RingsMoved
+from ringserve.loader.journal.records import MoveBegan, Record, RingsAdded, RingsMoved
 from ringserve.log.holders import LOADER
 from ringserve.proof.history import Fault, ReplaceCommand
 from ringserve.proof.simulator.agent import Agent, Disk

@@ -8,7 +8,7 @@ import math
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 
-from ringserve.loader.records import NodeJoined, NodeLeft, Record
+from ringserve.loader.journal.records import NodeJoined, NodeLeft, Record
 from ringserve.proof.simulator.world import World
 from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import RingId, Tombstones

@@ -6,11 +6,12 @@ import msgspec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from ringserve.idempotency.rules import Batch
-from ringserve.loader import core, stored
+from ringserve.loader import core
 from ringserve.loader.instructions import Destroyed, GiveUp
-from ringserve.loader.records import MoveBegan
+from ringserve.loader.journal import stored
+from ringserve.loader.journal.records import MoveBegan
+from ringserve.loader.journal.state import State
 from ringserve.loader.shell import HOLDERS_S
-from ringserve.loader.state import State
 from ringserve.log.election import POLL_S, Lead, Standby
 from ringserve.log.holders import LOADER
 from ringserve.log.records import Record, Stream
@@ -193,7 +194,7 @@ class Loader(Process):
             self._obey(leader)
 
     def _commit(self, leader: core.Loader, commit: core.Commit) -> Task:
-        """As in `loader.commits`."""
+        """As in `loader.journal.commits`."""
         log, lead, store, head = self.log, self.log.lead, self._store, None
         if leader.has_log and lead:
             if commit.entries:

@@ -6,7 +6,7 @@
 
 from msgspec.structs import replace
 
-from ringserve.loader.state import State
+from ringserve.loader.journal.state import State
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Settled
 from ringserve.protocol.plan.schema import Plan

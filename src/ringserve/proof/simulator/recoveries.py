@@ -9,8 +9,8 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from ringserve.loader import records
 from ringserve.loader.core import Loader
+from ringserve.loader.journal import records
 from ringserve.proof.history import UnloadCommand
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.protocol import operator as say

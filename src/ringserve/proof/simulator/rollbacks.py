@@ -10,7 +10,7 @@ It goes by what was saved, started and answered, and never by the loader's inten
 
 from collections import defaultdict
 
-from ringserve.loader import records
+from ringserve.loader.journal import records
 from ringserve.proof.history import Exchange
 from ringserve.proof.simulator.cluster import Cluster
 from ringserve.proof.simulator.operator import NAMED_ROLLBACK

@@ -11,7 +11,8 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from ringserve.backends.stand_in import write_model
-from ringserve.loader import core, retirement
+from ringserve.loader import core
+from ringserve.loader.rollout import retirement
 from ringserve.proof.check import check
 from ringserve.proof.history import Event, Exchange, LoadCommand, Settled, UnloadCommand
 from ringserve.proof.mix import Mix

@@ -8,8 +8,8 @@ So no confirmed record may ever be lost. Only `lose` goes beyond that rule.
 from collections import defaultdict
 from collections.abc import Callable
 
-from ringserve.loader import records, stored
-from ringserve.loader.state import State
+from ringserve.loader.journal import records, stored
+from ringserve.loader.journal.state import State
 from ringserve.log.disk import Extent
 from ringserve.log.election import Lead
 from ringserve.log.holders import LOADER, Holders

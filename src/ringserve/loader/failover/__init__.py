@@ -1,0 +1,1 @@
+"""Moves stages off hosts that are lost, sick or due for maintenance."""

@@ -1,0 +1,266 @@
+"""Which of a ring's standby hosts can take a lost host's stages.
+
+- Only a host that the plan names as a standby is chosen, in the plan's order. One that is still
+  fetching the weights comes last, even if a move to it has begun.
+- A standby's weights and links are checked as soon as a load names it. A spare with the wrong
+  files or address is then found on a quiet day, and not when it is needed.
+- A standby stands in for one host at a time, since it has one host's memory.
+- A reload waits for a standby to stage its weights, but only while that makes progress.
+- A standby must have room for the ring: see `room`.
+"""
+
+from itertools import dropwhile
+
+from msgspec.structs import replace
+
+from ringserve.loader.fleet import Node, StandbyFailure
+from ringserve.loader.journal import intent as intents
+from ringserve.loader.journal import records
+from ringserve.loader.journal.intent import Target
+from ringserve.loader.journal.live import LiveLoad, LiveRing
+from ringserve.loader.journal.state import State
+from ringserve.loader.review import Review, StandbyChecks, placement_s
+from ringserve.loader.rollout import preflight
+from ringserve.protocol.control import RingState
+from ringserve.protocol.plan.schema import Ring
+
+RETRY_FAILED_S = 60.0
+"""A standby whose stages failed to start is passed over for this long."""
+RETRY_LINK_S = 3.0
+"""If it was a link that failed, that is tried this often, and the standby is fit once it works."""
+BRIEF_ABSENCE_S = 15.0
+"""A reload waits this long for a standby whose agent restarts, or whose link or fetch fails."""
+
+
+def name_standbys(review: Review, live: LiveLoad, standbys: dict[str, tuple[str, ...]]) -> None:
+    """Give each of these rings that list, in every target of the load."""
+
+    def named(target: Target) -> Target:
+        if target.generation != live.generation:
+            return target
+        rings = (replace(r, standby=standbys.get(r.name, r.standby)) for r in target.plan.rings)
+        return replace(target, plan=replace(target.plan, rings=tuple(rings)))
+
+    review.journal.intend(live.lineage, intents.edit(review.state.intent(live), named))
+
+
+def dismiss(review: Review, host: str) -> None:
+    """A host that an operator has replaced is a standby only where a written plan says so."""
+    state = review.state
+
+    def without_it(target: Target) -> Target:
+        named = {ring.name for ring in target.written.rings if host in ring.standby}
+        rings = (
+            replace(ring, standby=tuple(h for h in ring.standby if h != host or ring.name in named))
+            for ring in target.plan.rings
+        )
+        return replace(target, plan=replace(target.plan, rings=tuple(rings)))
+
+    review.journal.write(records.RestingSet(state.resting_hosts, state.resting_rings, host))
+    for lineage, intent in state.intents.items():
+        review.journal.intend(lineage, intents.edit(intent, without_it))
+
+
+def dismiss_unplanned(review: Review) -> None:
+    """Once every plan has dropped a host that was given up, no later plan may inherit it."""
+    state = review.state
+    if not state.given_up:
+        return
+    layouts = filter(None, (intent.layout for intent in state.intents.values()))
+    targets = (*layouts, *(each for intent in state.intents.values() for each in intent.targets()))
+    written = [ring for target in targets for ring in target.written.rings]
+    named = {host for ring in written for host in ring.hosts + ring.standby}
+    named.update(host for ring in state.rings() for host in ring.hosts)
+    named.update(host for target in targets for ring in target.plan.rings for host in ring.standby)
+    heirs = {host for ring in written if _is_on_todays_hosts(ring) for host in ring.hosts}
+    for host in sorted(state.given_up.keys() - named):
+        is_inherited = state.replaced.get(host) in heirs
+        if not (is_inherited or any(has_left(state, ring, host) for ring in state.rings())):
+            dismiss(review, host)
+
+
+def _is_on_todays_hosts(written: Ring) -> bool:
+    """Such a plan has a standby in use, and no word of the host that it freed."""
+    return any(host in written.hosts for host in written.standby)
+
+
+def has_left(state: State, ring: LiveRing, host: str) -> bool:
+    """A later plan that gives the replacement stages of its own has no more use for the host."""
+    replacement, written = state.replaced.get(host), _written(state, ring)
+    inherits = replacement in ring.ring.standby and _is_on_todays_hosts(written)
+    is_named = host in ring.first_hosts + written.hosts + written.standby
+    return replacement in ring.hosts and (is_named or inherits)
+
+
+def _written(state: State, ring: LiveRing) -> Ring:
+    rings = state.live[ring.id.generation].target.written.rings
+    return next((each for each in rings if each.name == ring.name), ring.ring)
+
+
+def _is_dismissed(state: State, ring: LiveRing, host: str) -> bool:
+    """A `replace` edits only the targets, so a ring on its way out may still list the host."""
+    if host not in state.replaced or host in state.given_up:
+        return False
+    kept_up = (each for target in state.intent(ring).targets() for each in target.plan.rings)
+    return not any(host in each.standby for each in (_written(state, ring), *kept_up))
+
+
+def returning(state: State, ring: LiveRing) -> list[str]:
+    """The hosts that the ring gave up, and that have since come back and stopped their stages."""
+    return [
+        host
+        for host in state.given_up
+        if has_left(state, ring, host)
+        and host not in ring.hosts + ring.ring.standby
+        and not (host in state.leftovers or host in state.resting_hosts)
+    ]
+
+
+def busy_hosts(state: State, live: LiveLoad) -> set[str]:
+    """The hosts that cannot stand by for a generation, though its plan may name them."""
+    own = {h for ring in live.within(RingState.WAITING, RingState.DRAINING) for h in ring.hosts}
+    # One that has taken over in another generation can take only the same host's stages here.
+    stand_ins = set(state.replaced.values()).difference(own, map(state.replaced.get, own))
+    in_use = (host for ring in state.rings(live.lineage) for host in ring.hosts)
+    return own | state.hosts_of_others(live.lineage) | (stand_ins and stand_ins & set(in_use))
+
+
+class Standbys:
+    """One generation's standbys, as one review finds them."""
+
+    def __init__(self, review: Review, live: LiveLoad) -> None:
+        self._review = review
+        self._live = live
+        self._rings = live.within(RingState.WAITING, RingState.DRAINING)
+        named = dict.fromkeys(host for ring in self._rings for host in self.of(ring))
+        self._checks = StandbyChecks(idle=named.keys() - busy_hosts(review.state, live))
+        review.standby_checks[live.generation] = self._checks
+        for host in named:
+            if host in self._checks.idle and host in review.fleet.agents:
+                self._verify(review.fleet.agents[host])
+            if host in self._checks.idle and self._is_staging(host):
+                self._checks.staging.append(host)
+
+    def of(self, ring: LiveRing) -> tuple[str, ...]:
+        """A draining ring's list is not kept up, so it learns from others who has recovered."""
+        state = self._review.state
+        own = tuple(host for host in ring.ring.standby if not _is_dismissed(state, ring, host))
+        if ring.state != RingState.DRAINING:
+            return own
+        wanted = [each for target in state.intent(ring).wanted() for each in target.plan.rings]
+        proven = (h for h in returning(state, ring) if any(h in each.standby for each in wanted))
+        begun = ring.substitutions().values() if ring.move and ring.move.automatic else ()
+        return tuple(dict.fromkeys((*own, *proven, *begun)))
+
+    def idle(self, ring: LiveRing) -> list[str]:
+        """The ring's standbys that are free and in contact, whether or not they are fit."""
+        return [h for h in self.of(ring) if h in self._checks.idle and self._is_available(h)]
+
+    def first(self, ring: LiveRing) -> str | None:
+        """The standby that the ring would use next."""
+        return next(filter(self._is_fit, self.idle(ring)), None)
+
+    def choose(self, ring: LiveRing, lost: list[str]) -> dict[str, str]:
+        """A standby for each of the lost hosts, or none at all if that would not mend the ring."""
+        state = self._review.state
+        # In a reload, a standby that is idle in this generation may be in use in the other.
+        rings = list(state.rings()) if lost else []
+        in_use = {host for other in rings for host in other.hosts}
+        stands_in_for = {new: old for old, new in state.replaced.items() if new in in_use}
+        stands_in_for |= {new: old for each in rings for old, new in each.substitutions().items()}
+        for old in lost:
+            if state.replaced.get(old) in in_use:
+                stands_in_for[state.replaced[old]] = old
+        chosen: dict[str, str] = {}
+        for old in lost:
+            begun = [host for host in self.of(ring) if stands_in_for.get(host) == old]
+            unclaimed = self._checks.idle - stands_in_for.keys()
+            free = [host for host in self.of(ring) if host in unclaimed]
+            usable = [host for host in begun + free if self._can_take(ring, old, host)]
+            if not usable:
+                return {}
+            # All of the host's rings must come to the same choice.
+            needed = {r.id.generation for r in rings if old in r.hosts and r.state.has_stages}
+            ready = [host for host in usable if host in in_use or not self.fetches(host, needed)]
+            chosen[old] = (ready or usable)[0]
+            stands_in_for[chosen[old]] = old
+        return chosen
+
+    def has_next(self, ring: LiveRing, standby: str) -> bool:
+        """Only later ones count, or standbys that are all slow would take turns for ever."""
+        later = dropwhile(lambda host: host != standby, self.of(ring))
+        old = next(old for old, new in ring.substitutions().items() if new == standby)
+        taken = {
+            new for each in self._review.state.rings() for new in each.substitutions().values()
+        }
+        free = self._checks.idle.intersection(later) - taken
+        return any(
+            self._can_take(ring, old, host) and self.is_staged(host) for host in sorted(free)
+        )
+
+    def is_staged(self, host: str) -> bool:
+        staged = self._review.fleet.agents[host].staged.get(self._live.generation)
+        return staged is not None and staged.ready == staged.total
+
+    def fetches(self, host: str, generations: set[int]) -> bool:
+        agent = self._review.fleet.agents[host]
+        return not all(map(agent.has_fetched, generations & agent.fetching.keys()))
+
+    def _can_take(self, ring: LiveRing, old: str, standby: str) -> bool:
+        has_begun = ring.substitutions().get(old) == standby
+        return self._is_fit(standby) and (has_begun or self._review.fits_moved(ring, old, standby))
+
+    def _is_available(self, host: str) -> bool:
+        return host in self._review.fleet.agents and host not in self._review.state.resting_hosts
+
+    def _is_fit(self, host: str) -> bool:
+        return self._is_available(host) and host not in self._checks.faults
+
+    def _is_staging(self, host: str) -> bool:
+        """False for a standby that stays silent, has failed to read a slice, or has stalled."""
+        live = self._live
+        agent = self._review.fleet.agents.get(host)
+        if agent:
+            staged = agent.staged.get(live.generation)
+            is_reading = staged and staged.ready < staged.total and not staged.error
+            if agent.has(live.sequence) and not is_reading:
+                return False
+        fetched = sum(each.done_bytes for each in agent.fetching.values()) if agent else 0
+        read = sum(each.ready for each in agent.staged.values()) if agent else 0
+        stalled_s = self._review.stalled_s(("staging", live.generation, host), (fetched, read))
+        absent_s = 0 if agent else self._review.waited("standby absent", host)
+        if stalled_s >= placement_s(live.load.plan, live.load.pin):
+            return False
+        if agent and (fetch := agent.fetching.get(live.generation)) and fetch.error:
+            return not fetch.final and stalled_s < BRIEF_ABSENCE_S
+        return host in self._review.state.agents and absent_s < BRIEF_ABSENCE_S
+
+    def _is_over(self, failure: StandbyFailure) -> bool:
+        age_s = self._review.now - failure.at
+        if not failure.link or age_s >= RETRY_FAILED_S:
+            return age_s >= RETRY_FAILED_S
+        if self._review.fleet.silent(failure.link):  # The next move may not need that host.
+            return age_s >= RETRY_LINK_S
+        purpose = ("mended", failure.link, age_s // RETRY_LINK_S)
+        return bool(preflight.time_link(self._review, purpose, self._live.load, *failure.link))
+
+    def _verify(self, agent: Node) -> None:
+        review = self._review
+        load = self._live.load
+        purpose = ("standby", load.generation)
+        answer = preflight.ask_standby(review, purpose, load.plan, load.pin, agent)
+        links = preflight.ask_standby_links(review, purpose, load.plan, load.pin, agent)
+        if links.failed_dial:
+            self._checks.failed_dials[agent.name] = links.failed_dial
+        failure = agent.standby_failures.get(load.generation)
+        if failure and self._is_over(failure):
+            del agent.standby_failures[load.generation]
+            failure = None
+        if failure:
+            self._checks.faults[agent.name] = failure.error
+        elif answer is None:
+            self._checks.verifying.append(agent.name)
+        elif answer.error:
+            self._checks.faults[agent.name] = answer.error
+            if not (answer.lacks_files and load.pin.inventory):
+                self._checks.mismatched.add(agent.name)

@@ -1,0 +1,97 @@
+"""The journal as bytes: its payloads in the log, and the files that a loader keeps beside that.
+
+The functions that take a folder block.
+"""
+
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+from xxhash import xxh3_64_digest
+
+from ringserve.loader.journal.records import Entry, Noted
+from ringserve.loader.journal.state import State
+from ringserve.log import reserve
+from ringserve.protocol.operator import Event
+from ringserve.protocol.position import Position
+from ringserve.system.errors import RingserveError
+from ringserve.system.files import write_durably
+
+FORMAT = 7
+"""A payload's first byte. See `migrate.journal` for earlier formats."""
+SNAPSHOT_FORMAT = 18
+"""Raise this with any change to `State`. A snapshot in another format is ignored."""
+SNAPSHOT, PENDING = "journal.snapshot", "pending.json"
+BACKUP = "backup.json"
+"""A backup has this file. It goes once that copy of the log has caught up, or was halted."""
+CHECKSUM_BYTES = 8
+_ENTRIES = msgspec.msgpack.Decoder(list[Entry])
+
+
+class Snapshot(msgspec.Struct):
+    """The state after one record of the log. It is only a cache."""
+
+    format: int
+    position: Position
+    state: msgspec.Raw
+
+
+def encode(entries: tuple[Entry, ...]) -> bytes:
+    return bytes([FORMAT]) + msgspec.msgpack.encode(entries)
+
+
+def decode(payload: bytes) -> list[Entry]:
+    if payload[0] != FORMAT:
+        raise RingserveError(
+            f"the journal has format {payload[0]}, and this release reads up to {FORMAT}; "
+            "upgrade ringserve"
+        )
+    return _ENTRIES.decode(memoryview(payload)[1:])
+
+
+def write_snapshot(folder: Path, position: Position, state: bytes) -> None:
+    data = msgspec.msgpack.encode(Snapshot(SNAPSHOT_FORMAT, position, msgspec.Raw(state)))
+    with suppress(OSError):
+        write_durably(folder / SNAPSHOT, data + xxh3_64_digest(data))
+
+
+def read_snapshot(folder: Path) -> tuple[Position, State]:
+    """With no sound file, the state before the log's first record."""
+    with suppress(OSError, msgspec.DecodeError):
+        whole = (folder / SNAPSHOT).read_bytes()
+        data, checksum = whole[:-CHECKSUM_BYTES], whole[-CHECKSUM_BYTES:]
+        found = msgspec.msgpack.decode(data, type=Snapshot)
+        if xxh3_64_digest(data) == checksum and found.format == SNAPSHOT_FORMAT:
+            return found.position, msgspec.msgpack.decode(found.state, type=State)
+    return Position(), State()
+
+
+def pending_of(entries: tuple[Entry, ...], pending: list[Event]) -> list[Event]:
+    """The new unloads and forgets in a commit of a loader whose log has not started."""
+    events = (entry.record.event for entry in entries if isinstance(entry.record, Noted))
+    return [e for e in events if e.action in ("unload", "forget") and e not in pending]
+
+
+def read_pending(folder: Path) -> list[Event]:
+    try:
+        return msgspec.json.decode((folder / PENDING).read_bytes(), type=list[Event])
+    except FileNotFoundError:
+        return []
+    except (OSError, msgspec.DecodeError) as error:
+        raise RingserveError(
+            f"cannot read {folder / PENDING} ({error}); remove it, and repeat any `unload` that "
+            "said it had no copy yet"
+        ) from error
+
+
+def write_pending(folder: Path, events: list[Event]) -> None:
+    data = msgspec.json.encode(events)
+    with reserve.lending(folder / "log.reserve", len(data)):
+        write_durably(folder / PENDING, data)
+
+
+def clear_beside(folder: Path) -> None:
+    """Whatever stays is taken again by the next leader, to no further effect."""
+    for name in PENDING, BACKUP:
+        with suppress(OSError):
+            (folder / name).unlink()

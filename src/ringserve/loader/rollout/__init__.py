@@ -1,0 +1,1 @@
+"""Starts, switches, drains and retires rings, until they match the operator's intent."""

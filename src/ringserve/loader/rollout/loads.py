@@ -1,0 +1,520 @@
+"""The operator's requests that start, change or end a load. Each writes a new intent.
+
+Each review runs an open request's handler again until it answers, and the operator repeats the
+request after a crash. So a handler first looks whether its change has been made already.
+"""
+
+from msgspec.structs import replace
+
+from ringserve.backends.interface import Pin
+from ringserve.backends.registry import renewed
+from ringserve.loader import models
+from ringserve.loader.failover import placements
+from ringserve.loader.journal import generations, records
+from ringserve.loader.journal import intent as intents
+from ringserve.loader.journal.generations import LARGEST, note
+from ringserve.loader.journal.intent import Intent, Target
+from ringserve.loader.journal.live import LiveLoad
+from ringserve.loader.journal.state import State
+from ringserve.loader.review import Review, listed, placement_s
+from ringserve.loader.rollout import sameness, trials, ways_back
+from ringserve.loader.rollout.checks import can_fail
+from ringserve.loader.status.outlook import Outlook
+from ringserve.protocol import operator
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import Change, Failure, Progress, Saved, Settled, Unloaded
+from ringserve.protocol.plan.diff import swap_stops_all
+from ringserve.protocol.plan.fit import check_fit
+from ringserve.protocol.plan.parse import check_depth
+from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.plan.values import PlanError
+from ringserve.system.errors import RingserveError
+
+UNLOADED = "unloaded"
+UNLOAD_WAIT_S = 4.0
+CLOCK_LEAD_S = 2.0
+NO_SWAP_FOR_CANARIES = 'a held load runs beside the old one: use strategy "overlap"'
+
+
+def save(review: Review, request: operator.Save, link: int) -> Saved | Progress:
+    answer = _save(review, request, link)
+    if isinstance(answer, Saved) and request.private_url:
+        review.private_urls[request.plan.model] = request.private_url
+    return answer
+
+
+def _save(review: Review, request: operator.Save, link: int) -> Saved | Progress:
+    state = review.state
+    # Safeguard: a repeated save makes one load
+    if saved := _saved_as(state, request.load_id):
+        return Saved(saved)
+    if not request.force and sameness.is_moving_to(state, request.plan, request.pin):
+        return Progress("waiting for the stages that are moving")
+    lineage, plan, notes, same = examine(review, request)
+    if same:
+        return _join(review, request, same)
+    models.guard(state, request, lineage)
+    intent = state.intents.get(lineage) or ways_back.inherited(state, plan.name)
+    if request.share is not None and (progress := _await_rest(review, lineage, request, link)):
+        return progress
+    if _is_ahead_of_the_clock(review):
+        return Progress("")
+    number = generations.next_number(state, request.at_least)
+    lineage = lineage or number
+    target = Target(number, number, plan, request.plan)
+    generations.save(
+        review, request, lineage, target, request.load_id, request.pin,
+        share=request.share, notes=notes,
+    )  # fmt: skip
+    if request.share is None:
+        _supersede(review, lineage, intents.load(intent, target), number)
+    else:
+        _supersede(review, lineage, intents.hold(intent, target, request.share), number)
+    _keep_drains(review, lineage, plan.name)
+    return Saved(number, notes=notes, warnings=placements.stranded_answers(review, lineage, plan))
+
+
+def examine(
+    review: Review, request: operator.Save
+) -> tuple[int, Plan, tuple[str, ...], LiveLoad | None]:
+    """Raise what a save would, and change nothing. Return the model's lineage, the plan as it would
+    be placed, notes on that, and the newest load if the request only repeats it."""
+    state = review.state
+    check_rings(request.plan)
+    if request.share is not None and not 0 <= request.share <= 1:
+        raise RingserveError(f"a share must be from 0 to 1, not {request.share}")
+    lineage = models.live(state).get(request.plan.name, 0)
+    want = state.intents.get(lineage, Intent()).want
+    is_renamed = want.plan.name != request.plan.name if want else state.live and not lineage
+    if request.share is not None and is_renamed:
+        raise RingserveError("a held load shares a model's requests, so it must keep its name")
+    lineage = models.place(state, request.plan, beside=request.beside, replace=request.replaces)
+    intent = state.intents.get(lineage, Intent())
+    same = None if request.force else sameness.repeated(review, lineage, request.plan, request.pin)
+    if same and same.held and request.share is None:
+        held = f"this plan is held as generation {same.generation}"
+        raise RingserveError(f"{held}; promote or abort it")
+    if same:
+        return lineage, same.load.plan, (), same
+    plan, notes = placements.as_placed(review, lineage, request.plan)
+    if request.share is not None and plan.reload.strategy == "swap":
+        raise RingserveError(NO_SWAP_FOR_CANARIES)
+    if request.share is not None and not intent.want:
+        raise RingserveError(
+            "no load is serving that a canary could be held beside; see `ringserve status`"
+        )
+    check_undrained(review, lineage, plan)
+    generations.check_limits(state, lineage, plan, request.pin)
+    running = state.answering(lineage) if plan.reload.strategy == "overlap" else []
+    # A model that is in a reload counts once, since the load can wait for that to end.
+    others = {(r.lineage, r.name): r for r in state.answering() if r.lineage != lineage}.values()
+    check_fit(plan, request.pin, [*map(review.placed, running)], [*map(review.placed, others)])
+    return lineage, plan, notes, None
+
+
+def check_rings(plan: Plan) -> None:
+    names = {ring.name for ring in plan.rings}
+    # A record that broke this would fail every replay.
+    if not (0 < len(names) == len(plan.rings) and all(ring.stages for ring in plan.rings)):
+        raise RingserveError("a plan needs rings, each with stages and a name of its own")
+
+
+def check_undrained(review: Review, lineage: int, plan: Plan) -> None:
+    """A plan that can answer nobody must not take the place of one that can."""
+    rings = review.state.rings(lineage)
+    in_use = (ring for ring in map(review.see, rings) if not (ring.held or ring.drained))
+    if not review.undrained(plan).rings and any(r.state <= RingState.SERVING for r in in_use):
+        raise RingserveError(
+            "every ring of the plan is drained for maintenance; `ringserve undrain` first"
+        )
+
+
+def try_again(review: Review, live: LiveLoad, *, changed: bool = False) -> None:
+    """A new command must not inherit the error or the deadline of an earlier one.
+
+    But one that only repeats a change under way gains it no time, or that might never fail.
+    """
+    if changed or not can_fail(review.state, live):
+        review.tried_at[live.generation] = review.now
+    if live.undone:
+        review.journal.write(records.AmendmentUndone(live.generation, ""))
+
+
+def _saved_as(state: State, load_id: int) -> int:
+    ids = {live.load.load_id: generation for generation, live in state.live.items()}
+    return (ids | {past.load_id: g for g, past in state.past.items()}).get(load_id, 0)
+
+
+def _is_ahead_of_the_clock(review: Review) -> bool:
+    """A recovery numbers on from the Unix time, so it would repeat a number that had run ahead."""
+    return 0 < review.state.next_generation - review.journal.unix_time < CLOCK_LEAD_S
+
+
+def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
+    changes_share = live.held and request.share != live.load.share
+    # The request that saved the load passes its own guard, as long as it changes nothing.
+    if changes_share or request.if_generation != live.load.follows:
+        models.guard(review.state, request, live.lineage)
+    if request.share is not None and not live.was_held:
+        raise RingserveError(
+            f"generation {live.generation} has this plan, and is not held: it is to take all "
+            "traffic; roll back first, and then hold the plan"
+        )
+    if live.held and request.share is not None:
+        _set_share(review, request, live, request.share)
+    try_again(review, live)
+    return Saved(live.generation, joined=True)
+
+
+def _await_rest(review: Review, lineage: int, request: operator.Save, link: int) -> Progress | None:
+    """A canary displaces nothing, so it must not take the room of a change that is under way."""
+    state = review.state
+    intent = state.intents[lineage]
+    assert intent.want
+    if intent.pending:
+        return Progress(f"waiting for generation {intent.want.generation} to settle")
+    own = state.live[intent.want.generation].planned()
+    late = [r for r in map(review.see, own) if r.state < RingState.SERVING]
+    late = [ring for ring in late if not (ring.dead or ring.drained)]
+    late += (review.see(ring) for ring in state.answering(lineage) if ring not in own)
+    if not late:
+        return None
+    why = f"the change to generation {intent.want.generation} has not ended, as {late[0].id} shows"
+    draining = any(ring.state == RingState.DRAINING for ring in state.rings(lineage))
+    if not draining and review.waited("request", link) >= placement_s(request.plan, request.pin):
+        raise RingserveError(f"nothing was saved, since {why}")
+    return Progress(why)
+
+
+def _supersede(review: Review, lineage: int, new: Intent, by: int) -> None:
+    """Journal a new intent, and tell whoever waits for a change that it takes the place of."""
+    state = review.state
+    old = state.intents.get(lineage, Intent())
+    review.journal.intend(lineage, new)
+    outcome = f"superseded by generation {by}"
+    for target in old.wanted():
+        live = state.live[target.generation]
+        if state.is_wanted(live):
+            continue
+        if old.good and old.good.generation == target.generation:
+            if old.pending:
+                why = f"the amendment was {outcome}"
+                review.journal.write(records.AmendmentUndone(live.generation, why))
+        else:
+            review.journal.write(records.LoadStopped(live.generation, outcome))
+
+
+def _keep_drains(review: Review, lineage: int, name: str) -> None:
+    """A ring that is drained by name stays so under its model's new name."""
+    state = review.state
+    resting = {(ring.model, ring.name) for ring in state.rings(lineage)} & state.resting_rings
+    if renamed := {(name, ring) for _, ring in resting} - state.resting_rings:
+        rings = state.resting_rings | renamed
+        review.journal.write(records.RestingSet(state.resting_hosts, rings))
+
+
+def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
+    state = review.state
+    if saved := _saved_as(state, request.load_id):
+        load = state.load(saved)
+        return Saved(saved, rolls_back=load.load.rolls_back if load else request.generation)
+    lineage, earlier = _earlier(state, request)
+    intent = state.intents.get(lineage, Intent())
+    number = generations.next_number(state, request.at_least)
+    origin = earlier if request.generation else _origin(state, earlier)
+    if request.old_hosts and all(each.generation == earlier.generation for each in intent.wanted()):
+        earlier = origin  # Nothing newer is rejected, so only the hosts are to go back.
+    target = intents.restored(intent, earlier.target, number, old_hosts=request.old_hosts)
+    notes: tuple[str, ...] = ()
+    if request.old_hosts or not intent.layout:
+        plan, notes = placements.as_placed(review, lineage, target.plan)
+        target = replace(target, plan=plan)
+    moved = sameness.as_run(target.plan).rings != sameness.as_run(origin.target.plan).rings
+    saved_as = Saved(number, False, notes, (), origin.generation, moved and not request.old_hosts)
+    if intent.good and _is_rolled_back_to(state, lineage, target):
+        live = state.live[intent.good.generation]
+        if request.if_generation != live.load.follows:
+            models.guard(state, request, lineage)
+        try_again(review, live)
+        return replace(saved_as, generation=live.generation, joined=True)
+    models.guard(state, request, lineage)
+    pin = renewed(earlier.load.pin)
+    _check_rollback(state, lineage, target.plan, pin)
+    if _is_ahead_of_the_clock(review):
+        return Progress("")
+    reason = ": ".join(
+        filter(None, (f"rollback to generation {origin.generation}", request.reason))
+    )
+    generations.save(
+        review, replace(request, reason=reason), lineage, target, request.load_id, pin,
+        rolls_back=origin.generation, notes=notes,
+    )  # fmt: skip
+    _supersede(review, lineage, intents.roll_back(intent, target), number)
+    _keep_drains(review, lineage, target.plan.name)
+    return replace(saved_as, warnings=placements.stranded_answers(review, lineage, target.plan))
+
+
+def _earlier(state: State, request: operator.Rollback) -> tuple[int, LiveLoad]:
+    """The model that is rolled back, and the load whose weights it gets."""
+    cure = "`ringserve history` lists the loads"
+    if request.generation:
+        if (earlier := state.load(request.generation)) is None:
+            raise RingserveError(f"the journal has no generation {request.generation}; {cure}")
+        lineage = models.live(state).get(earlier.model, earlier.lineage)
+        if request.model and models.chosen(state, request.model) != lineage:
+            raise RingserveError(f"generation {earlier.generation} is of model {earlier.model!r}")
+        return lineage, earlier
+    lineage = models.chosen(state, request.model)
+    if not request.model:
+        models.check_no_other_has_ended(state, lineage)
+    if (earlier := way_back(state, lineage)) is None:
+        raise RingserveError(
+            "the journal has no earlier load that served, and was not rolled back or unloaded; "
+            f"name a generation ({cure}), or load the plan from its file"
+        )
+    if models.live(state).get(earlier.model, lineage) != lineage:
+        raise RingserveError(
+            f"the name {earlier.model!r} of its earlier load is another model's now"
+        )
+    return lineage, earlier
+
+
+def way_back(state: State, lineage: int) -> LiveLoad | None:
+    return state.load(ways_back.default(state, state.intents.get(lineage, Intent())))
+
+
+def _origin(state: State, earlier: LiveLoad) -> LiveLoad:
+    """A rollback to the current rollback is named after the load that both bring back."""
+    return (state.load(earlier.load.rolls_back) if state.is_wanted(earlier) else None) or earlier
+
+
+def _is_rolled_back_to(state: State, lineage: int, target: Target) -> bool:
+    """Whether those weights are wanted there, and no others can go on taking requests."""
+    intent = state.intents.get(lineage, Intent())
+    good = intent.good
+    if not good or any(each.release != target.release for each in intent.targets()):
+        return False
+
+    def places(plan: Plan) -> set[tuple[str, tuple[str, ...]]]:
+        return {(ring.name, ring.stage_hosts) for ring in plan.rings}
+
+    others = any(ring.id.generation != good.generation for ring in state.answering(lineage))
+    is_same = state.is_wanted(state.live.get(good.generation) or state.recent[good.generation])
+    is_same &= places(good.plan) == places(target.plan)
+    return is_same and (intent.rollback == good.generation or not others)
+
+
+def _check_rollback(state: State, lineage: int, plan: Plan, pin: Pin) -> None:
+    try:
+        check_depth(plan, pin.layers)
+    except PlanError as error:
+        raise PlanError(f"today's rings do not fit: {error}; pass --old-hosts") from error
+    models.check_hosts(state, plan, lineage, "load the plan from its file, with --beside")
+    generations.check_limits(state, lineage, plan, pin)
+
+
+def wanted(state: State, generation: int) -> LiveLoad:
+    live = state.live.get(generation)
+    if live is None or not state.is_wanted(live):
+        raise RingserveError(_ending(state, generation))
+    return live
+
+
+def _ending(state: State, generation: int) -> str:
+    """Why a generation will not become, or stay, the one that serves."""
+    if live := state.live.get(generation):
+        row, want = live.row(), state.intent(live).want
+        usual = f"superseded by generation {want.generation}" if want else "given up"
+    elif generation in state.past:
+        row, usual = state.past[generation].row, "retired"
+    else:
+        return f"there is no generation {generation}"
+    if row.state == "failed":
+        return f"generation {generation} failed: {row.outcome}"
+    return f"generation {generation} was {row.outcome or usual}"
+
+
+def wait(
+    review: Review, request: operator.Wait, outlooks: dict[int, Outlook]
+) -> Settled | Progress | Failure:
+    state, generation = review.state, request.generation
+    load = state.load(generation)
+    past = state.past.get(generation)
+    if load and load.undone and not (load.failed or request.goes_back):
+        return Failure(f"generation {generation}: {load.undone}", load.restores)
+    if load and request.plan and _is_overtaken(review, load, request.plan):
+        return Failure(f"generation {generation} has another plan now; see `ringserve history`")
+    if load and state.is_wanted(load):
+        outlook = outlooks.get(generation, Outlook())
+        if outlook.error:
+            return Failure(f"generation {generation}: {outlook.error}")
+        return outlook.settled or Progress(outlook.progress, outlook.load)
+    row = load.row() if load else past.row if past else None
+    if row and row.complete and row.state != "failed" and row.outcome != UNLOADED:
+        return Settled(generation)
+    hosts = [host for host, left in state.leftovers.items() if generation in left]
+    stopping = any(host in review.fleet.agents for host in hosts)
+    if stopping and review.waited("failed", generation) < UNLOAD_WAIT_S:
+        return Progress("stopping its stages")
+    return Failure(_ending(state, generation), load.restores if load else 0)
+
+
+def _is_overtaken(review: Review, load: LiveLoad, plan: Plan) -> bool:
+    """Whether an amendment has replaced the plan. A move since then only gets a note."""
+    own = [t for t in review.state.intent(load).wanted() if t.generation == load.generation]
+    target = own[0] if own else load.target
+    if not (own or load.complete) or plan == target.written:
+        return False
+    return not sameness.has_plan(review, load.lineage, target, plan)
+
+
+def share(review: Review, request: operator.Share, begun: bool) -> Saved | Progress:
+    live = wanted(review.state, request.generation)
+    if not begun:
+        models.guard(review.state, request, live.lineage)
+        if not live.held:
+            raise RingserveError(f"generation {live.generation} is not held, so it has no share")
+        if not 0 <= request.share <= 1:
+            raise RingserveError(f"a share must be from 0 to 1, not {request.share}")
+        _set_share(review, request, live, request.share)
+    return review.routed(live.sequence) or Saved(live.generation)
+
+
+def _set_share(review: Review, change: Change, live: LiveLoad, share: float) -> None:
+    if live.load.share != share:
+        review.journal.intend(live.lineage, replace(review.state.intent(live), share=share))
+        note(review, change, "share", live.generation, f"{share * 100:g}%")
+
+
+def promote(review: Review, request: operator.Promote, link: int) -> Saved | Progress:
+    state = review.state
+    live = wanted(state, request.generation)
+    models.guard(state, request, live.lineage)
+    intent = state.intent(live)
+    if was_held := live.held:
+        if intent.canary_before:
+            return Progress(f"waiting for the amendment of generation {live.generation} to settle")
+        now, then = len(intent.want.plan.rings) if intent.want else 0, len(live.load.plan.rings)
+        if then < now and not request.force:
+            raise RingserveError(
+                f"generation {live.generation} has {then} of today's {now} rings, so {now - then} "
+                "would go: add them with `load --amend` first, or pass --force"
+            )
+        for ring in filter(review.fleet.healthy, live.within(RingState.SERVING)):
+            verdict = trials.judge(review.fleet, ring)
+            overdue = review.waited("request", link) >= placement_s(live.load.plan, live.load.pin)
+            if verdict.problem and (verdict.final or overdue):
+                raise RingserveError(f"{ring.id} stays held: {verdict.problem}")
+            if verdict.problem:
+                return Progress(f"{ring.id}: {verdict.problem}")
+        review.journal.intend(live.lineage, intents.promote(intent))
+        note(review, request, "promote", live.generation)
+    try_again(review, live, changed=was_held)
+    return Saved(live.generation)
+
+
+def abort(review: Review, request: operator.Abort) -> Unloaded | Progress:
+    state = review.state
+    live = state.live.get(request.generation)
+    if live is None:
+        past = state.past.get(request.generation)
+        if past is None or past.row.share is None:
+            raise RingserveError(_ending(state, request.generation))
+        return _unloaded(review, request.generation)
+    if not live.held:
+        raise RingserveError(f"generation {live.generation} is not held; unload it, or roll back")
+    if state.is_wanted(live):
+        models.guard(state, request, live.lineage)
+        review.journal.write(records.LoadStopped(live.generation, "aborted"))
+        review.journal.intend(live.lineage, intents.abort(state.intent(live)))
+        note(review, request, "abort", live.generation)
+    return Progress(f"generation {live.generation} is draining")
+
+
+def unload(review: Review, request: operator.Unload) -> Unloaded | Progress:
+    """A number that the journal does not know is retired too: an absent node may be running it."""
+    state = review.state
+    generation = request.generation
+    if not 1 <= generation <= LARGEST:
+        raise RingserveError(f"a generation is a number from 1 to {LARGEST}")
+    load = state.load(generation)
+    # One that has ended may still be where a failure or a rollback leads.
+    is_way_back = ways_back.after_unload(state, generation)
+    if is_way_back or not state.tombstones.covers_generation(generation):
+        models.guard(state, request, load.lineage if load else None)
+        retire(review, generation)
+        note(review, request, "unload", generation)
+    return _unloaded(review, generation)
+
+
+def retire(review: Review, generation: int) -> None:
+    state = review.state
+    cleared = ways_back.after_unload(state, generation)
+    if generation in state.live and not state.live[generation].failed:
+        review.journal.write(records.LoadStopped(generation, UNLOADED))
+    for lineage, intent in cleared.items():
+        for each in state.intents[lineage].wanted():
+            if each.generation != generation and each not in intent.wanted():
+                outcome = f"{UNLOADED} with generation {generation}"
+                review.journal.write(records.LoadStopped(each.generation, outcome))
+        review.journal.intend(lineage, intent)
+    review.journal.retire_generations(generation, generation)
+
+
+def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
+    state = review.state
+    fleet = review.fleet
+    unconfirmed = state.agents.keys() - fleet.caught_up
+    unconfirmed.update(host for host, left in state.leftovers.items() if generation in left)
+    for (retired, _), kept in state.unsilenced.items():
+        if retired == generation:  # The machine that a name has left can confirm nothing.
+            unconfirmed.update(kept.newcomers)
+    if load := state.recent.get(generation):
+        strays = (stray for ring in load.rings.values() for stray in ring.strays)
+        lost_machines = {name for role, name in strays if role == "agent"}
+    else:
+        lost_machines = set()
+    for host, agent in fleet.agents.items():
+        if any(ring.generation == generation for ring, _ in agent.stages):
+            unconfirmed.add(host)
+    hosts = sorted(unconfirmed)
+    if review.waited("unload", generation) < UNLOAD_WAIT_S:
+        if stopping := [host for host in hosts if host in fleet.agents]:
+            return Progress(f"waiting for {listed('host', stopping)} to stop their stages")
+        if waiting := review.routed(state.retired_at):
+            return waiting
+    return Unloaded(generation, tuple(sorted(unconfirmed | lost_machines)))
+
+
+def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
+    """With several models live and none named, there is no load, and the caller picks a model."""
+    state = review.state
+    names = models.live(state)
+    load, target = None, None
+    if isinstance(request.which, int):
+        load = state.load(request.which)
+    elif request.which == "read":
+        for _, each in sorted((state.recent | state.live).items()):
+            if each.load.plan.model == request.model and not each.load.rolls_back:
+                load = each
+    elif request.model in models.known(state) if request.model else len({*names.values()}) < 2:
+        lineage = models.chosen(state, request.model)
+        intent = state.intents.get(lineage, Intent())
+        if request.which == "previous":
+            load = way_back(state, lineage)
+        elif target := intent.newest if request.which == "newest" else intent.layout or intent.want:
+            load = state.load(target.generation)
+        elif serving := state.answering(lineage):  # It was given up, with nothing in its place.
+            load = state.live[serving[-1].id.generation]
+    if load is None:
+        return operator.Fetched(None, tuple(names))
+    target = target or load.target
+    moved = {ring.name: ring.id.placement for ring in load.planned() if ring.id.placement}
+    fetched = replace(load.load, plan=target.plan, placements=moved)
+    if request.compared is None:
+        return operator.Fetched(fetched, tuple(names))
+    plan, pin = request.compared
+    joins = sameness.repeated(review, load.lineage, plan, pin) is load
+    answering = (ring.ring for ring in review.answering(load.lineage))
+    stops_all = swap_stops_all(answering, review.undrained(plan))
+    return operator.Fetched(fetched, tuple(names), joins, stops_all)

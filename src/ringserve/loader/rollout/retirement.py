@@ -1,0 +1,128 @@
+"""Follows rings out: draining, retired, silenced, and their processes gone.
+
+A retired ring is silenced once every gateway has the fence, or once one of its own agents has and
+the lease that the others may still hold has run out. With neither, it is silenced once the lease of
+any gateway that lacks the fence has run out. Forgetting a gateway proves nothing.
+
+That day is counted in the journal, so that it outlasts leaders and rests on no wall clock.
+"""
+
+from ringserve.host.keeper.holdings import ORPHAN_S
+from ringserve.loader.failover import moves
+from ringserve.loader.journal import records
+from ringserve.loader.journal.live import LiveRing
+from ringserve.loader.review import Review, cannot_start
+from ringserve.loader.rollout import drains
+from ringserve.protocol.control import RingState
+from ringserve.protocol.lease import LEASE_S
+
+WAIT_S = 600.0
+"""The time that a `Waited` record stands for."""
+WAITS = round(LEASE_S / WAIT_S) + 2
+"""The first may have begun before the retirement, and one more allows for the clocks' rates."""
+LEASE_SLACK = 2
+"""Leases are waited out this many times over, for clocks that run at different rates."""
+RESTART_S = 5.0
+"""A draining ring waits this long for an agent that has ended to start again."""
+
+
+def end_drains(review: Review) -> None:
+    journal = review.journal
+    state = review.state
+    ended = []
+    for live in state.live.values():
+        for ring in live.within(RingState.DRAINING):
+            overdue = drains.is_overdue(review, ring)
+            if overdue or review.idle(ring, ring.sequence) or _cannot_come_back(review, ring):
+                ended.append(ring)
+    journal.move(ended, RingState.RETIRED)
+    for generation, live in list(state.live.items()):
+        if not (live.within(RingState.WAITING, RingState.DRAINING) or state.is_wanted(live)):
+            journal.retire_generations(generation, generation)
+
+
+def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
+    """Whether the ring has lost a host that no standby replaces, and no newer ring waits for.
+
+    A host that is only silent, hung, cut off, reset or crashed may return with its caches, so it
+    is waited for.
+    """
+    missed = set() if ring.move else moves.missed_hosts(review, ring).keys()
+    if not missed:
+        return False
+    staying = [
+        other for other in review.state.rings(ring.lineage) if other.state <= RingState.SERVING
+    ]
+    given_up = missed - {host for other in staying for host in other.hosts}
+    stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
+    failing = {host for host, stage in stages if stage and cannot_start(stage)}
+    grace_s = ORPHAN_S
+    want = review.state.intent(ring).want
+    lacks_room = any(other.state == RingState.WAITING for other in staying)
+    if want and not want.swaps and lacks_room and not review.answering(ring.lineage):
+        # Only a swap may keep the model down for a drain, so an overlap that is to mend an outage
+        # does not wait for the agent whose crash began it.
+        grace_s = min(grace_s, review.drained_s(ring))
+    given_up &= failing | review.fleet.ended(review.now - grace_s)
+    return any(review.waited("missed", ring.id, host) >= RESTART_S for host in given_up)
+
+
+def confirm(review: Review) -> None:
+    state = review.state
+    _count_time(review)
+    if silenced := tuple(k for k, ring in state.unsilenced.items() if _silenced(review, ring)):
+        review.journal.write(records.Silenced(silenced))
+    if fenced := tuple(n for n in sorted(state.gateways_unfenced) if _is_past_recovery(review, n)):
+        review.journal.write(records.Silenced((), fenced))
+    gone = []
+    for host, generations in state.leftovers.items():
+        if agent := review.fleet.agents.get(host):
+            left = {
+                ring.generation
+                for (ring, _), stage in agent.stages.items()
+                if state.tombstones.covers(ring) or stage.state == "stopping"
+            }
+            gone += [(host, g) for g, at in generations.items() if agent.has(at) and g not in left]
+    if gone:
+        review.journal.write(records.StagesGone(tuple(gone)))
+
+
+def _count_time(review: Review) -> None:
+    if not (review.state.unsilenced or review.state.gateways_unfenced):
+        review.counted_at = None
+    elif review.counted_at is None:
+        review.counted_at = review.now
+    elif review.now - review.counted_at >= WAIT_S:
+        review.counted_at = review.now
+        review.journal.write(records.Waited())
+
+
+def _is_past_recovery(review: Review, name: str) -> bool:
+    gateway = review.fleet.gateways.get(name)
+    return bool(gateway and gateway.has(0)) or review.state.recovery_waits >= WAITS
+
+
+def unfenced_gateways(review: Review, ring: LiveRing) -> list[str]:
+    gateways = review.fleet.gateways
+    fenced = {name for name, gateway in gateways.items() if gateway.has(ring.sequence)}
+    return sorted({*review.state.gateways, *ring.forgotten} - fenced) + ring.former_gateways
+
+
+def witnesses(ring: LiveRing) -> list[str]:
+    """The hosts whose fence stops the heartbeats of every placement of the ring.
+
+    A host that was replaced, or a machine that has lost its name, may still be running, and with it
+    a whole old ring that a gateway which is cut off keeps confirming.
+    """
+    return [host for host in ring.hosts if host not in ring.newcomers]
+
+
+def _silenced(review: Review, ring: LiveRing) -> bool:
+    # Safeguard: silence needs every gateway
+    if not unfenced_gateways(review, ring) or ring.waits >= WAITS:
+        return True
+    agents = review.fleet.agents
+    if any(host in agents and agents[host].has(ring.sequence) for host in witnesses(ring)):
+        # Safeguard: and then the lease, twice over
+        return review.waited("fenced", ring.id) >= LEASE_SLACK * ring.lease_s
+    return False

@@ -1,0 +1,1 @@
+"""What the loader tells people. No decision rests on it."""

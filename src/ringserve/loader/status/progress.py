@@ -1,0 +1,159 @@
+"""How far a load under way has got, for people. No decision rests on it.
+
+A host reports a slice only once it is read, which may take minutes. So between reports, the share
+that is done follows the clock and the model's expected load time.
+"""
+
+import math
+
+from ringserve.gateway.draining import DRAIN_S
+from ringserve.host.keeper.staging import READERS
+from ringserve.loader.failover.moves import LOADED
+from ringserve.loader.fleet import Node
+from ringserve.loader.journal.live import LiveRing
+from ringserve.loader.rollout import drains
+from ringserve.loader.rollout.checks import LoadChecks
+from ringserve.protocol.control import RingState
+from ringserve.protocol.operator import LoadProgress, Phase
+
+Estimate = tuple[float, float | None]
+"""The share of a phase that is done, and the seconds that it still needs, if that can be told."""
+
+LONGEST_FORECAST_S = 600
+"""An answer with no `max_tokens` may run for hours, which says nothing of when it will end."""
+SETTLING_S = 3.0
+"""Requests that were on their way as a drain began have arrived by then."""
+LAST_TURN_S = 10.0
+"""A draining ring that has begun no answer for so long is taken to get no more."""
+NEARLY_DONE = 0.95
+"""The clock alone takes no bar further than this."""
+
+
+def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
+    """`going` are the rings that the load replaces. Ask in every review, which times the phases."""
+    review, live, number = checks.review, checks.live, checks.live.generation
+    rings = live.planned()
+    fetches = [node.fetching[number] for node in review.fleet.joined() if number in node.fetching]
+    readers = [node for node in review.fleet.agents.values() if number in node.staged]
+    staged = [node.staged[number] for node in readers]
+    draining = [ring for ring in going if ring.state == RingState.DRAINING]
+    has_begun = draining or any(ring.state > RingState.WAITING for ring in rings)
+    phase: Phase = "placing"
+    if draining and (len(rings) == 1 or (draining == going and not live.within(RingState.WAITING))):
+        phase = "draining"
+    elif not has_begun and any(each.done_bytes < each.total_bytes for each in fetches):
+        phase = "fetching"
+    elif not has_begun and (going or live.held):
+        phase = "staging"
+    began = review.phases.setdefault(number, {})
+    # The old stages stop after their drain, and a load that serves does not go back to placing.
+    if began and all(ring.state == RingState.SERVING for ring in rings) and not going:
+        phase = next(reversed(began))
+    saved_at = review.now - (review.journal.unix_time - live.load.saved_at)
+    if not (began or live.complete or live.was_held) and saved_at >= review.started_at:
+        began[phase] = saved_at  # The first phase includes the load's own commit.
+    spent_s = review.now - began.setdefault(phase, review.now)
+    done_bytes = total_bytes = 0
+    if phase == "fetching":
+        done_bytes = sum(each.done_bytes for each in fetches)
+        total_bytes = sum(each.total_bytes for each in fetches)
+        done, left_s = done_bytes / max(1, total_bytes), _fetch_left_s(checks)
+    elif phase == "staging":
+        ready, total = sum(each.ready for each in staged), sum(each.total for each in staged)
+        done_bytes = sum(each.ready_bytes for each in staged)
+        total_bytes = done_bytes * total // max(1, ready)
+        reads_s = max((_reads_left_s(checks, node) for node in readers), default=0)
+        rounds = max((e.ready // READERS for e in staged if e.ready < e.total), default=0)
+        spent_s = max(spent_s, rounds * live.load.pin.load_s)  # This loader may be new.
+        done, left_s = _by_the_clock(spent_s, reads_s) if reads_s else (ready / max(1, total), None)
+        hosts = {host for ring in rings for host in ring.hosts}
+        done *= len(hosts & review.fleet.agents.keys()) / len(hosts)
+    elif phase == "placing":
+        done, left_s = _placing(checks, rings, spent_s, from_disk="staging" not in began)
+        if live.within(RingState.WAITING) and (drains_s := _drains_left_s(checks, going)):
+            left_s = drains_s if drains_s <= LONGEST_FORECAST_S * len(going) else None
+    else:
+        done, left_s = _draining(checks, draining, spent_s)
+    ends = [*began.values(), review.now][1:]
+    phases_s = {name: end - at for (name, at), end in zip(began.items(), ends, strict=True)}
+    elapsed_s = sum(phases_s.values())
+    if not (live.complete or live.was_held):  # The journal's time outlives a change of loader.
+        elapsed_s = max(elapsed_s, review.journal.unix_time - live.load.saved_at)
+    return LoadProgress(phase, elapsed_s, left_s, done, done_bytes, total_bytes, phases_s)
+
+
+def _by_the_clock(spent_s: float, left_s: float) -> Estimate:
+    if left_s <= 0:
+        return NEARLY_DONE, None
+    return min(NEARLY_DONE, spent_s / (spent_s + left_s)), left_s
+
+
+def _fetch_left_s(checks: LoadChecks) -> float | None:
+    """The slowest node decides, at the rate that it has had so far."""
+    review, number = checks.review, checks.live.generation
+    times = []
+    for node in review.fleet.joined():
+        if fetch := node.fetching.get(number):
+            at, had = review.first(("fetched", number, node.link), (review.now, fetch.done_bytes))
+            if fetch.done_bytes > had:
+                lacking = fetch.total_bytes - fetch.done_bytes
+                times.append((review.now - at) * lacking / (fetch.done_bytes - had))
+    return max(times, default=0) or None
+
+
+def _reads_left_s(checks: LoadChecks, host: Node) -> float:
+    """Negative once the host is overdue, and 0 if it reads nothing."""
+    unread = sum(each.total - each.ready for each in host.staged.values() if not each.error)
+    rounds = math.ceil(unread / READERS)
+    expected_s = rounds * checks.live.load.pin.load_s
+    return expected_s and expected_s - checks.review.waited("reading", host.link, rounds)
+
+
+def _placing(
+    checks: LoadChecks, rings: list[LiveRing], spent_s: float, *, from_disk: bool
+) -> Estimate:
+    if checks.live.held:
+        rings = [ring for ring in rings if ring.state.has_stages] or rings
+    stages = [stage for ring in rings for stage in checks.fleet.stages(ring)]
+    loaded = sum(bool(stage and stage.state in LOADED) for stage in stages) / len(stages)
+    load_s = checks.live.load.pin.load_s
+    if from_disk and load_s and all(ring.state == RingState.PLACING for ring in rings):
+        return _by_the_clock(spent_s, load_s - spent_s)
+    gained = loaded - checks.review.first(("loaded", checks.live.generation), loaded)
+    return loaded, spent_s * (1 - loaded) / gained if gained > 0 and loaded < 1 else None
+
+
+def _drains_left_s(checks: LoadChecks, going: list[LiveRing]) -> float:
+    """Rings that change in turn each wait for their longest answer. That takes longest."""
+    review, times = checks.review, []
+    for ring in going:
+        if report := review.fleet.report(ring):
+            drained_s = review.drained_s(ring) if ring.state == RingState.DRAINING else 0
+            limit_s = drains.limit_s(review.state, ring) - drained_s
+            times.append(max(0, min(report.tokens_left * report.lap_s, limit_s)))
+    at_a_time = max(1, checks.live.load.plan.reload.rings_at_a_time)
+    return sum(sorted(times, reverse=True)[::at_a_time])
+
+
+def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Estimate:
+    """A drain lasts as long as its longest answer, unless the plan cuts it short.
+
+    Beside its successor, a ring that still gets later turns may get them until `DRAIN_S`.
+    """
+    review = checks.review
+    reports = [(ring, report) for ring in rings if (report := review.fleet.report(ring))]
+    sessions = sum(report.running + report.waiting for _, report in reports)
+    at_first = review.first(("sessions", checks.live.generation), sessions)
+    if rings and not any(report.healthy for _, report in reports):
+        return 0, None  # Their answers wait at the gateways, where no head counts them.
+    left_s = 0.0
+    for ring, report in reports:
+        drained_s, needed_s = review.drained_s(ring), report.tokens_left * report.lap_s
+        begun = report.finished + report.running + report.waiting
+        quiet_s = review.stalled_s(("turns", ring.id), (begun,))
+        if quiet_s < min(LAST_TURN_S, spent_s - SETTLING_S) and not checks.swaps:
+            needed_s = max(needed_s, DRAIN_S - drained_s)
+        left_s = max(left_s, min(needed_s, drains.limit_s(review.state, ring) - drained_s))
+    if 0 < left_s <= LONGEST_FORECAST_S:
+        return _by_the_clock(min(map(review.drained_s, rings)), left_s)
+    return 1 - sessions / max(1, sessions, at_first), None
