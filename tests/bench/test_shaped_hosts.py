@@ -31,6 +31,13 @@ def test_each_hop_takes_at_least_the_delay(bench):
     assert figures["mean_gap_ms"]["p50"] > 2 * 20 * 0.9
 
 
+@pytest.mark.parametrize("hosts", ["each", "all", "one"])
+def test_a_stall_holds_up_a_stream(bench, hosts):
+    stalls = ["--stalled", "40%", "--stall-ms", 200, "--stall-hosts", hosts, "--seed", 1]
+    figures = bench("single", *SMALL, *stalls, "--window", 3)
+    assert figures["longest_gap_ms"]["max"] > 190
+
+
 @pytest.mark.parametrize(
     "fault",
     [

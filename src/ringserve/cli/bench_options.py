@@ -16,7 +16,7 @@ from ringserve.backends.stand_in.weights import MODEL_TYPE
 from ringserve.cli.options import names, speeds
 from ringserve.head.schedule.mixes import MIXES
 from ringserve.proof.bench import faults, workloads
-from ringserve.proof.bench.hosts import Links, Speeds
+from ringserve.proof.bench.hosts import Links, Speeds, Stalls
 from ringserve.proof.bench.record import Traffic
 from ringserve.proof.bench.run import Settings
 from ringserve.proof.bench.shape import SPARE, Shape, even_split, fleet_splits, place
@@ -52,6 +52,13 @@ _positive = _at_least(0.1, float)
 
 def split(text: str) -> tuple[int, ...]:
     return tuple(map(_count, text.split(",")))
+
+
+def share(text: str) -> float:
+    value = float(text[:-1]) / 100 if text.endswith("%") else float(text)
+    if not 0 <= value < 1:
+        raise argparse.ArgumentTypeError(f"{text} is not a share of the time, such as 0.09 or 9%")
+    return value
 
 
 def shard(text: str) -> tuple[int, int]:
@@ -141,7 +148,15 @@ def add_hosts_and_faults(parser: argparse.ArgumentParser) -> None:
     )
     add("--source-link", type=speeds, metavar="SPEED", help="weights: that of their source")
     add("--layer-mb", type=_positive, metavar="N", help="weights: the size of each new layer")
-    add("--noisy", action="store_true", help="stop each host for 15 ms, twice a second on average")
+    add("--stalled", type=share, default=0, metavar="SHARE", help="stop hosts, as in 0.09 or 9%%")
+    add("--noisy", action="store_const", dest="stalled", const=0.03, help="as --stalled 3%%")
+    add("--stall-ms", type=_positive, default=15, help="the length of one stall (default: 15)")
+    add(
+        "--stall-hosts",
+        choices=("each", "all", "one"),
+        default="each",
+        help="each at its own times (the default), all at once, or only the middle one",
+    )
     add("--fault", choices=faults.KINDS, help="what goes wrong during the window")
     add(
         "--victim",
@@ -238,7 +253,7 @@ def settings_from(args: argparse.Namespace) -> Settings:
         reload=args.reload or bool(args.reload_plan) or args.workload == "swap",
         fault=faults.aim(args.fault, args.victim, args.connection, setup) if args.fault else None,
         event_s=min(20, args.window / 3) if args.event_at is None else args.event_at,
-        noisy=args.noisy,
+        stalls=Stalls(args.stalled, args.stall_ms / 1000, args.stall_hosts),
         slowdown=args.slow,
         idle_s=args.idle,
         check_idly=args.check_idly,
@@ -249,7 +264,7 @@ def _check(args: argparse.Namespace) -> None:
     sharded = args.shard[1] > 1
     placed = args.rings or args.stages or args.layers or args.split or args.stages_per_host
     shaped = any(vars(args)[name] is not None for name in (*_DELAYS, "gateways", "plan", "link"))
-    shaped = shaped or placed or args.set or args.tenants > 1 or args.encrypt_rows or args.noisy
+    shaped = shaped or placed or args.set or args.tenants > 1 or args.encrypt_rows or args.stalled
     linked = args.link or args.workload in ("fault", "swap", "weights")
     own_only = ("weights", "weights-fleet", "failover", "fault", "swap", "fleet")
     for wrong, message in (

@@ -13,9 +13,6 @@ from typing import Any
 from ringserve.proof.local import Node
 from ringserve.proof.machines import Network
 
-NOISE_S = 0.015
-NOISES_PER_S = 2
-
 Speeds = tuple[float, ...]
 """Bits a second, for the hosts in the plan's order. The last stands for all later hosts too."""
 
@@ -26,6 +23,22 @@ class Links:
     delay_s: float
     changes: Sequence[tuple[float, Speeds]]
     """Seconds into the window, and the speeds from then on."""
+
+
+@dataclass(frozen=True)
+class Stalls:
+    share: float
+    """Of the time, for each host that stalls."""
+    length_s: float
+    hosts: str
+    """`each` stalls at its own times, `all` stall together, or only the middle `one` does."""
+
+    def groups(self, agents: Sequence[Node]) -> list[Sequence[Node]]:
+        """The hosts of a group stall together."""
+        if not (self.share and agents):
+            return []
+        apart: list[Sequence[Node]] = [[agent] for agent in agents]
+        return {"each": apart, "all": [agents], "one": [apart[len(apart) // 2]]}[self.hosts]
 
 
 def speed_of(host_number: int, speeds: Speeds) -> float:
@@ -54,16 +67,17 @@ class LinkMeter:
         return {"sent_gbit_per_s": speeds, "dropped_packets": dropped}
 
 
-def make_noise(agent: Node, seed: int, stop: threading.Event) -> None:
-    """Stop all of a host's processes at random, as a busy hypervisor does."""
-    random = Random(f"{seed}/noise/{agent.name}")
+def stall(agents: Sequence[Node], stalls: Stalls, seed: int, stop: threading.Event) -> None:
+    """Stop all the processes of these hosts at random times, as a busy hypervisor does."""
+    random = Random(f"{seed}/noise/{agents[0].name}")
     groups = set()
-    for process in agent.family():
+    for process in (each for agent in agents for each in agent.family()):
         with suppress(ProcessLookupError):
             groups.add(os.getpgid(process.pid))
-    while not stop.wait(random.expovariate(1 / (1 / NOISES_PER_S - NOISE_S))):
+    mean_gap_s = stalls.length_s * (1 / stalls.share - 1)
+    while not stop.wait(random.expovariate(1 / mean_gap_s)):
         _signal_groups(groups, signal.SIGSTOP)
-        time.sleep(NOISE_S)
+        stop.wait(stalls.length_s)
         _signal_groups(groups, signal.SIGCONT)
 
 

@@ -51,7 +51,7 @@ class Settings:
     fault: faults.Fault | None
     event_s: float
     """How far into the window a reload or a fault comes."""
-    noisy: bool
+    stalls: hosts.Stalls
     slowdown: float
     idle_s: float
     check_idly: bool
@@ -200,11 +200,11 @@ class Run:
             if self._start_at < now():
                 raise RingserveError("--start-at had passed by the time the clients were ready")
             planned = self._events()
-            noisy = target.cluster.role("agent") if settings.noisy else []
-            threads = ThreadPoolExecutor(len(planned) + len(noisy))
+            stalled = settings.stalls.groups(target.cluster.role("agent"))
+            threads = ThreadPoolExecutor(len(planned) + len(stalled))
             events = [threads.submit(event) for event in planned]
-            for agent in noisy:
-                threads.submit(hosts.make_noise, agent, traffic.seed, self._abandoned)
+            for agents in stalled:
+                threads.submit(hosts.stall, agents, settings.stalls, traffic.seed, self._abandoned)
             try:
                 return players.conduct(
                     pipes,
