@@ -9,7 +9,10 @@ export function resuming(gateways, silentMs = 10_000) {
   gateways = gateways.map((each) => each.replace(/(\/v1)?\/*$/, ""));
   let turn = 0;
   return async (url, init) => {
-    let headers = new Headers(init.headers);
+    const given = new Headers(init.headers);
+    given.set("Ringserve-Copy", "true"); // With a copy of the tokens, a resend need not decode them again.
+    given.delete("Content-Length");
+    let headers = new Headers(given), copy = "";
     let at = turn++, stop, doubted, triedAt, failedAt, begun, isLeft = init.signal.aborted;
     // The connection must close when the caller leaves, or the answer runs on and is billed.
     const hangUp = () => ((isLeft = true), stop?.abort(init.signal.reason), doubted?.abort(init.signal.reason));
@@ -58,11 +61,14 @@ export function resuming(gateways, silentMs = 10_000) {
           if (!closed || closed++ < 4 || rival) return;
           for (const other of gateways) if (other !== gateway) ask(`${other}/health`).then((it) => it.ok && relieve(), () => {});
         }, silentMs / 2);
-        const answer = fetch(gateway + new URL(url).pathname, { ...init, headers, signal: mine.signal })
+        const body = copy ? `${init.body.trimEnd().slice(0, -1)},"ringserve_copy":"${copy}"}` : init.body;
+        const answer = fetch(gateway + new URL(url).pathname, { ...init, headers, body, signal: mine.signal })
           .catch((error) => ({ error, status: 503 }))
           .finally(() => (clearInterval(watch), (isWaiting = false)));
         const got = (await Promise.race([answer, relief])) ?? (await race(answer, mine, tries));
-        const mayPass = [409, 502, 503, 504].includes(got.status) || (failedAt && got.status === 429);
+        const isTooLarge = copy && got.status === 413;
+        if (isTooLarge) copy = "";
+        const mayPass = [409, 502, 503, 504].includes(got.status) || (failedAt && got.status === 429) || isTooLarge;
         if (got.error || got.status === 409) noteFault(!got.error);
         const isLast = failedAt ? Date.now() > failedAt + 30_000 : tries >= gateways.length;
         if (!mayPass || isLast || isLeft) return got.error ? Promise.reject(got.error) : got;
@@ -83,7 +89,8 @@ export function resuming(gateways, silentMs = 10_000) {
             for (const event of whole) {
               if (PASSING_ERROR.test(event)) throw new Error(event);
               const id = event.match(/(?:^|\n)id: ([^\n]*)/);
-              if (id) (headers = new Headers(init.headers)).set("Last-Event-ID", id[1]);
+              if (id) (headers = new Headers(given)).set("Last-Event-ID", id[1]);
+              for (const [, piece] of event.matchAll(/(?<=^|\n): copy (\S+)/g)) copy += ` ${piece}`;
               [failedAt, begun, faults] = [undefined, true, 0];
               yield Buffer.from(`${event}\n\n`);
               if (LAST_EVENT.test(event)) return;

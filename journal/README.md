@@ -118,6 +118,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [What a gateway does while rings drain or are broken](decisions/drains-and-failover.md) | 2027-01-07 | `gateway` | Stands |
 | [No event loop waits for anything outside its process](decisions/event-loops.md) | 2027-01-07 | all | Stands |
 | [Streams that outlive their gateway](decisions/resumed-streams.md) | 2027-01-08 | `gateway` | Stands |
+| [The third copy of a stream's tokens is at its client](decisions/a-copy-at-the-client.md) | 2027-01-10 | `gateway` | Stands |
 | [A full gateway refuses at once](decisions/full-gateway.md) | 2027-01-08 | `gateway` | Stands |
 | [The Responses and Messages APIs](decisions/apis-of-agents.md) | 2027-01-08 | `gateway` | Stands |
 | [Several choices are one sequence, merged at the head](decisions/several-choices.md) | 2027-01-08 | `head` | Stands |

@@ -747,7 +747,7 @@ and not all of those have an entry.
 - [The transport gave up without trying a healthy gateway](clients/no-second-failover.md)
 - [The Node example ended a stream early with no error](clients/node-example-ends-early.md)
 - [The transports hung up on a gateway that was stopping in good order](clients/stopping-gateway-is-abandoned.md)
-- [A stream that loses its ring and its gateway is silent for minutes (open)](clients/stream-that-loses-ring-and-gateway.md)
+- [A stream that loses its ring and its gateway is silent for minutes](clients/stream-that-loses-ring-and-gateway.md)
 - [With `max_connections`, the transport took healthy gateways for dead](clients/full-pool-passes-for-a-dead-gateway.md)
 - [The transports gave a stream up if `stream_resumed` came as a 409](clients/transport-gives-up-on-409.md)
 - [After one 429, the transports waited for a hung gateway until the caller's timeout](clients/429-beside-a-hung-stopping-gateway.md)

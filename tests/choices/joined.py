@@ -1,6 +1,7 @@
 """A gateway's core and its replies, joined to a head and real slices. Time is simulated."""
 
 import json
+import re
 from collections import Counter, defaultdict
 from itertools import count
 from unittest.mock import Mock
@@ -48,8 +49,13 @@ class Call:
     @property
     def events(self):
         """The id and the data of each."""
-        events = (each.split(b"\n") for each in self.data.split(b"\n\n")[:-1])
+        events = (each.split(b"\n")[-2:] for each in self.data.split(b"\n\n")[:-1])
         return [(name.removeprefix(b"id: "), data.removeprefix(b"data: ")) for name, data in events]
+
+    def copy(self, events):
+        """What the client has of the copy after so many events."""
+        read = b"\n".join(self.data.split(b"\n\n")[:events]).decode()
+        return " ".join(re.findall(r"(?m)^: copy (.*)$", read))
 
     @property
     def answer(self):
@@ -90,10 +96,11 @@ class Joined(Pipeline):
         body = json.dumps(body).encode()
         return json.loads(answer(self.reference, body, LIMITS.context_tokens, "m"))
 
-    def post(self, body, event_id=None, room=10**9, tenant="t", **share):
+    def post(self, body, event_id=None, room=10**9, tenant="t", copy=None, **share):
         call = Call(next(self._numbers), body, room)
-        ask = parse(json.dumps(body).encode(), chat=None)
-        arrival = Arrival(call.number, tenant, ask, 0, share=Share(**share))
+        ask = parse(json.dumps(body | {"ringserve_copy": copy}).encode(), chat=None)
+        keeps_copy = copy is not None
+        arrival = Arrival(call.number, tenant, ask, 0, share=Share(**share), keeps_copy=keeps_copy)
         arrival = resuming(arrival, event_id) if event_id else arrival
         self._replies[call.number] = Reply(call, arrival, self._bills, lambda _: True)
         self.gateway.arrived(self.now, arrival)
@@ -104,6 +111,10 @@ class Joined(Pipeline):
         call = self.post(body, **options)
         self.run_dry()
         return call.answer
+
+    def read_on(self, call, room):
+        call.room = room
+        self._replies[call.number].write_on()
 
     def hang_up(self, call):
         self._bills.cut(call.number, "cancelled")

@@ -36,6 +36,7 @@ class Script:
 
     def __init__(self):
         self.steps, self.seen, self.hung = [], [], set()
+        self.copies = []
         self.hung_up = threading.Event()
         self.servers = [ThreadingHTTPServer(("127.0.0.1", 0), Handler) for _ in range(2)]
         self.urls = [f"http://127.0.0.1:{server.server_port}" for server in self.servers]
@@ -58,7 +59,11 @@ class Handler(BaseHTTPRequestHandler):
 
     def do_POST(self):
         script = self.server.script
-        assert json.loads(self.rfile.read(int(self.headers["Content-Length"])))["stream"]
+        body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
+        assert body["stream"]
+        script.copies.append(
+            self.headers["Ringserve-Copy"] and body.get("ringserve_copy", "").split()
+        )
         script.seen.append((self.server, self.headers["Last-Event-ID"]))
         self.play(script.steps.pop(0) if script.steps else 503)
 

@@ -70,6 +70,12 @@ def test_a_broken_stream_outlasts_refusals_that_pass(script, read):
     assert (read(script.urls), script.ids) == ("123", [None, "e1", "e1", "e1", "e2"])
 
 
+def test_a_resend_brings_the_copy_of_whole_events_unless_that_is_too_large(script, read):
+    first = [b": copy AA\n" + event(1), b": copy BB\n" + event(2), b": copy CC\n"]
+    script.steps = [first, 413, [event(3), DONE, b""]]
+    assert (read(script.urls), script.copies) == ("123", [[], ["AA", "BB"], []])
+
+
 @pytest.mark.parametrize(
     "steps", [[[event(1)], 410], [429], [503, 503]], ids=["retired", "busy", "all down"]
 )

@@ -2,6 +2,7 @@
 
 import re
 import threading
+from itertools import islice
 
 import httpx
 import openai
@@ -65,6 +66,41 @@ def test_no_stream_is_lost_with_its_gateway_and_no_row_runs_twice(cluster, fault
     assert bill["prompt_tokens"] == sum(each.prompt_tokens for each in told)
     assert bill["completion_tokens"] == sum(each.completion_tokens for each in told)
     assert bill["rows"] == sum(each.total_tokens - 1 for each in told)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_stream_that_loses_its_ring_and_its_gateway_goes_on_from_its_copy(cluster, fault):
+    """Only the gateway that starts afterwards is left, and the lost head comes back empty."""
+    plan = cluster.plan(EAST, stand_in=BRISK)
+    cluster.up(plan, "--gateways", 2)
+    cluster.kill("gw2")
+    body = ASK | {"max_tokens": 300}
+    with stock_client(cluster.gateways) as client:
+        stream = client.chat.completions.create(**body, extra_body={"ignore_eos": True})
+        chunks = list(islice(stream, 250))
+        getattr(cluster, fault)("gw1")
+        cluster.kill("h1", whole_host=True)
+        cluster.restart("h1")
+        cluster.restart("gw2")
+        chunks += stream
+    expected = Oracle().answer(str(plan.model), body | {"ignore_eos": True}, 10**6)
+    assert "".join(chunk.choices[0].delta.content for chunk in chunks) == expected.text
+    assert metric(cluster.gateways[1], "ringserve_gateway_replays_total")
+
+
+@NODE
+def test_the_node_client_goes_on_from_its_copy(cluster):
+    plan = cluster.plan(EAST, stand_in=BRISK)
+    cluster.up(plan, "--gateways", 2)
+    body = ASK | {"max_tokens": 200, "ignore_eos": True}
+    node = cluster.spawn(node_argv(cluster.gateways, body))
+    text = node.stdout.read(200)
+    assert running(cluster.gateways[0])
+    cluster.kill("h1", whole_host=True)
+    cluster.kill("gw1")
+    cluster.restart("h1")
+    assert text + node.stdout.read() == Oracle().answer(str(plan.model), body, 10**6).text
+    assert metric(cluster.gateways[1], "ringserve_gateway_replays_total")
 
 
 @NODE

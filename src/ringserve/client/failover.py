@@ -31,6 +31,10 @@ it has taken. One that has died resets those connections too."""
 CLOSED_ASKS = 10
 """Nothing shows whether such a gateway has hung since. So after this many rounds of `ASK_S` it is
 left, as soon as another one is healthy."""
+TOO_LARGE = 413
+COPY_HEADER = "Ringserve-Copy"
+"""It asks for a copy of a stream's tokens, so that a resend need not decode them again."""
+_COPY = re.compile(rb"^: copy ([A-Za-z0-9+/=]+)\n", re.MULTILINE)
 _ID = re.compile(rb"^id: (.*)$", re.MULTILINE)
 _END = re.compile(
     rb"^(data: \[DONE\]|event: (error|message_stop|response\.(completed|incomplete)))$",
@@ -129,6 +133,7 @@ class Attempts:
         self._untried = list(gateways.urls)
         self._give_up_at = math.inf
         self._unfinished = b""
+        self._copy: list[bytes] = []
         self._tried_at = time.monotonic()
         self._worked_on_it: set[str] = set()
 
@@ -138,6 +143,9 @@ class Attempts:
         events += end
         if b"event: error" in events:
             events = _PASSING.sub(b"", events)
+        if b": copy " in events:
+            self._copy += _COPY.findall(events)
+            events = _COPY.sub(b"", events)
         self.has_ended |= bool(_END.search(events))
         if ids := _ID.findall(events):
             self.last_event_id = ids[-1].decode()
@@ -147,8 +155,17 @@ class Attempts:
             self._give_up_at = -math.inf  # With no ids, a resend would repeat what was passed on.
         return events
 
+    def body(self, first_body: bytes) -> bytes:
+        """The body of the next try: the request's JSON object, with any copy of its tokens."""
+        if not self._copy:
+            return first_body
+        return b'%b,"ringserve_copy":"%b"}' % (first_body.rstrip()[:-1], b" ".join(self._copy))
+
     def may_pass(self, status: int) -> bool:
         """Whether another try may fare better. A new request's 429 is for its caller to handle."""
+        if status == TOO_LARGE and self._copy:
+            self._copy.clear()
+            return True
         return status in (*UNAVAILABLE, TAKEN_OVER) or (status == 429 and bool(self.last_event_id))
 
     async def move_on(self, refusal: int = 0) -> bool:

@@ -189,6 +189,9 @@ class _Exchange(httpx2.AsyncByteStream):
         headers = asked.headers.copy()
         headers.pop("host", None)
         headers["accept-encoding"] = "identity"
+        headers[failover.COPY_HEADER] = "true"
+        if (content := self._attempts.body(asked.content)) != asked.content:
+            headers.pop("content-length", None)
         if self._attempts.last_event_id:
             headers["last-event-id"] = self._attempts.last_event_id
         elif "ringserve-generation" in self._told:
@@ -200,7 +203,7 @@ class _Exchange(httpx2.AsyncByteStream):
             asked.method,
             self._attempts.url + asked.url.raw_path.decode(),
             headers=headers,
-            content=asked.content,
+            content=content,
             extensions={"timeout": timeout},
         )
         response = await self._http.handle_async_request(request)

@@ -29,7 +29,15 @@ from ringserve.gateway.states import WAITING, State
 from ringserve.gateway.tally import Tally
 from ringserve.protocol.control import Bound
 from ringserve.protocol.fence import admits
-from ringserve.protocol.sessions import Ended, Progress, Reading, Recount, Tokens, transcribed
+from ringserve.protocol.sessions import (
+    Ended,
+    Held,
+    Progress,
+    Reading,
+    Recount,
+    Tokens,
+    transcribed,
+)
 from ringserve.protocol.usage import Delivery
 
 MAX_REFUSALS = 3
@@ -84,6 +92,7 @@ class Answers:
         sessions = self._roster.sessions
         ring_id = message.ring
         tally = self._tally.of_model(self._rings.generations[ring_id.generation].model)
+        behind: dict[Request, None] = {}
         for session, index, token, text, finish in message.tokens:
             request = sessions.get(session)
             if request is None:
@@ -105,7 +114,9 @@ class Answers:
                 continue
             position = request.arrival.position
             is_known = position is not None and index < position.end
-            if not (request.is_decoding or is_known):
+            if is_known:
+                behind[request] = None
+            elif not request.is_decoding:
                 request.note_decode(now, message.prefill_s.get(session, 0))
             if not index:
                 request.note_first_token(now, draft, message)
@@ -120,8 +131,9 @@ class Answers:
             released = draft.text.add(text, finish)
             if draft.flowing and not finish:
                 if released:
-                    notes = draft.text.take_notes()
-                    self._out.append(Text(request.arrival.client, released, index + 1, 0, notes))
+                    client, notes = request.arrival.client, draft.text.take_notes()
+                    copy = draft.copy.comment() if draft.copy else b""
+                    self._out.append(Text(client, released, index + 1, 0, notes, (), copy))
                 continue
             if index < draft.scores:
                 continue  # An echo leaves with its choice's first token.
@@ -136,6 +148,20 @@ class Answers:
                 self._release(now, request, draft)
             elif finish:
                 self._roster.fail(request, bad_id("lies beyond the end of the answer"))
+        for request in behind:
+            self._skip_ahead(now, request)
+
+    def _skip_ahead(self, now: float, request: Request) -> None:
+        """Take a resumed stream's next tokens from its client's copy, and replay from their end.
+
+        This waits for a ring's first token, so a copy gets no request past admission.
+        """
+        ring, draft = request.ring, request.draft
+        if ring and draft and draft.copy and (transcript := draft.copy.take_if_ahead()):
+            self.tokens(now, Held(ring.id, request.session, transcript, 0, 0).as_tokens())
+            request.note_break(now)
+            request.cached_on = ring
+            self.placer.place(now, request)
 
     def reading(self, message: Reading) -> None:
         for session, *span in message.spans:

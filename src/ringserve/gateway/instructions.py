@@ -49,6 +49,8 @@ class Text(Struct, frozen=True, gc=False):
     """What `api` adds to the text, such as log probabilities."""
     by_token: tuple[str, ...] = ()
     """Of an answer that is not streamed: what each token added to the text."""
+    copy: bytes = b""
+    """A comment for the stream, which extends its client's copy of the tokens."""
 
 
 class Fail(Struct, frozen=True):

@@ -14,6 +14,7 @@ from ringserve.gateway.api.errors import ApiError
 from ringserve.gateway.api.prompt import Prompt, check_size, prepare
 from ringserve.gateway.backlog import Backlog
 from ringserve.gateway.births import Births
+from ringserve.gateway.copies import Copy
 from ringserve.gateway.instructions import Instruction, Placed, ToHead, Tokenize
 from ringserve.gateway.pacing import Pacing
 from ringserve.gateway.questions import Questions
@@ -207,8 +208,12 @@ class Placer:
         else:
             self.roster.start_over(request)
             draft = request.draft = Draft(ring.generation, prompt, prompt.answer_text(), ring)
-            if request.arrival.ask.event_ids and not prompt.options.logprobs:
+            arrival = request.arrival
+            if arrival.ask.event_ids and not prompt.options.logprobs:
                 draft.transcript = bytearray()
+                if arrival.keeps_copy:
+                    scope = self._rings.cluster_id, arrival.tenant, request.id, ring.id.load_id
+                    draft.copy = Copy(scope, arrival.ask.copy, draft.transcript)
         return draft
 
     def _open(self, now: float, request: Request, ring: RingView, draft: Draft) -> None:

@@ -109,6 +109,8 @@ class Reply:
         self._ids = EventIds(arrival.position, self._api.numbered)
         self._ring = 0
         self._waiting = _Queue()
+        self._copy = bytearray()
+        """Comments with the tokens' copy. They leave only once the text of those tokens does."""
         self._marks_cuts = self._is_unfinished = False
 
     @property
@@ -158,6 +160,7 @@ class Reply:
         self.connection.end_stream(self._marked(event, is_last=True))
 
     def add(self, text: Text) -> None:
+        self._copy += text.copy
         if self.streaming and not self._waiting.count and self.connection.writable:
             self._write_chunk(text.text, text.tokens, text.finish, text.notes)
             return
@@ -175,7 +178,7 @@ class Reply:
                 self._write_chunk(piece.data.decode(), piece.tokens, piece.finish, piece.notes)
             else:
                 self._write(piece.data, piece.tokens, piece.finish)
-        if not (self.finished or self._hold(waiting.size)):
+        if not (self.finished or self._hold(waiting.size + len(self._copy))):
             is_growing = waiting.last and not waiting.last.finish
             if is_growing and waiting.size > BEHIND_BYTES:
                 self.connection.drop()
@@ -206,6 +209,9 @@ class Reply:
         data = self._writer.chunk(text, tokens, finish, notes)
         if self.arrival.ask.event_ids:
             data = self._ids.label(data, tokens, finish != 0)
+        if self._copy and data and not self._waiting.count:
+            data = bytes(self._copy) + data
+            self._copy.clear()
         self._write(data, tokens, finish)
 
     def _write(self, data: bytes, tokens: int, finish: int) -> None:

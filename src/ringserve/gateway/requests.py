@@ -16,6 +16,7 @@ from ringserve.gateway.api.request import Ask
 from ringserve.gateway.api.streams import Position
 from ringserve.gateway.api.text import AnswerText
 from ringserve.gateway.conversation import Conversation
+from ringserve.gateway.copies import Copy
 from ringserve.gateway.explain.account import Account
 from ringserve.gateway.rings import Generation, RingView
 from ringserve.gateway.states import HAS_FOUND_RING, State
@@ -44,6 +45,8 @@ class Arrival(Struct, frozen=True):
     """From the `Last-Event-ID` header. `key` is then the id of its completion."""
     account: Account = msgspec.field(default_factory=Account)
     """For the access log. The core only writes to it."""
+    keeps_copy: bool = False
+    """The `Ringserve-Copy` header."""
 
 
 class KeyState(Enum):
@@ -79,6 +82,7 @@ class Draft:
     """Where its newest session is, or was."""
     transcript: bytearray | None = None
     """Lets the head of a replay hold the whole answer. Log probabilities are too large to keep."""
+    copy: Copy | None = None
     known: str = ""
     """The text of the tokens that a resuming client has already."""
     tokens: "array[int]" = field(default_factory=lambda: array("I"))

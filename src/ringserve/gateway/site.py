@@ -581,6 +581,7 @@ def _read(client: int, exchange: Exchange, share: Share, labels: Labels) -> Arri
         _generation(exchange.headers.get(b"ringserve-generation", b"")),
         share,
         account=exchange.account,
+        keeps_copy=b"ringserve-copy" in exchange.headers,
     )
     event_id = exchange.headers.get(b"last-event-id")
     return resuming(arrival, event_id) if event_id else arrival

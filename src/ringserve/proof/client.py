@@ -36,11 +36,13 @@ class Request:
     """The idempotency key."""
     event_id: str = ""
     """The event after which to resume."""
+    with_copy: Callable[[bytes], bytes] | None = None
+    """If the client keeps a copy of the stream's tokens, this adds it to the body."""
 
     def encode(self) -> bytes:
         url = urlsplit(self.gateway)
         route = "chat/completions" if "messages" in self.body else "completions"
-        content = msgspec.json.encode(self.body)
+        content = (self.with_copy or bytes)(msgspec.json.encode(self.body))
         lines = [
             f"POST {url.path.rstrip('/')}/v1/{route} HTTP/1.1",
             f"Host: {url.netloc}",
@@ -49,6 +51,7 @@ class Request:
             *([f"Authorization: Bearer {self.api_key}"] if self.api_key else []),
             *([f"Idempotency-Key: {self.key}"] if self.key else []),
             *([f"Last-Event-ID: {self.event_id}"] if self.event_id else []),
+            *(["Ringserve-Copy: true"] if self.with_copy else []),
         ]
         return "\r\n".join([*lines, "", ""]).encode() + content
 

@@ -156,6 +156,8 @@ class Ask(Struct, frozen=True):
     session: bytes = b""
     """A hash of the `session_id`, if there is one."""
     translation: Translation | None = None
+    copy: str = ""
+    """The client's copy of the stream that it resumes: see `gateway.copies`."""
 
     @property
     def chat(self) -> bool:
@@ -218,6 +220,7 @@ class Settings(Struct):
     repetition_penalty: Annotated[float, Meta(ge=0.01, le=100)] | None = None
     logit_bias: Annotated[_Biases, Meta(max_length=MAX_BIASES)] | _Nothing | None = None
     stop_token_ids: Annotated[list[_Index], Meta(max_length=MAX_STOP_TOKENS)] | None = None
+    ringserve_copy: str | None = None
 
 
 class ChatBody(Settings):
@@ -328,6 +331,7 @@ def ask_of(body: ChatBody, is_chat: bool, fields: dict[str, Raw]) -> Ask:
         extras_hash=_hash_of(extras, spells_tokens),
         chat_size=len(msgspec.json.encode(chat)) if chat else 0,
         labels_hash=labels_hash(fields),
+        copy=body.ringserve_copy or "",
         session=label_hash(fields, "session_id"),
     )
 

@@ -26,7 +26,7 @@ class ResumingClient:
     async def run(self, call: Call) -> Exchange:
         """Record all tries as one exchange, as the transport's caller would see them."""
         attempts = Attempts(self._gateways)
-        call.request = replace(call.request, gateway=attempts.url)
+        call.request = replace(call.request, gateway=attempts.url, with_copy=attempts.body)
         try:
             while True:
                 got = await self._try(call, attempts)

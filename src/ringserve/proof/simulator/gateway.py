@@ -53,6 +53,7 @@ class Call:
     ring: int = 0
     position: Position | None = None
     """What the id of its last event would say."""
+    copy: str = ""
     heading: Heading | None = None
     chunks: list[Chunk] = field(default_factory=list)
 
@@ -115,8 +116,10 @@ class Gateway(Process):
         if not self.alive:
             self._end(client, "broken")
             return
-        ask = parse(msgspec.json.encode(call.body), chat=None)
-        arrival = Arrival(client, call.tenant, ask, EPOCH_S + self.world.now, call.key)
+        call.copy = call.earlier.copy if call.earlier else ""
+        ask = replace(parse(msgspec.json.encode(call.body), chat=None), copy=call.copy)
+        sent_at = EPOCH_S + self.world.now
+        arrival = Arrival(client, call.tenant, ask, sent_at, call.key, keeps_copy=True)
         if call.earlier and (position := call.earlier.position):
             arrival = replace(arrival, key=str(position.completion), position=position)
 
@@ -229,6 +232,7 @@ class Gateway(Process):
             self._end(text.client, "complete")
         else:
             made = text.tokens
+            call.copy += text.copy.decode().removeprefix(": copy")
             call.position = Position(name, heading.cached_tokens, call.ring, made, made, 0)
             if strike := self.after_token:
                 self.after_token = None

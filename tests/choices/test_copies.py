@@ -1,0 +1,100 @@
+"""A stream that no head holds goes on from its client's copy of the tokens."""
+
+import pytest
+
+from ringserve.gateway.copies import PIECE_BYTES
+from tests.choices.joined import Joined
+
+BODY = {"prompt": "Hi", "max_tokens": 40, "ignore_eos": True, "seed": 1, "stream": True}
+MOST_BEHIND = PIECE_BYTES // 8
+"""A token takes at least 8 bytes of the copy."""
+
+
+def streamed(tiny, tmp_path, body=BODY, **options):
+    lost = Joined(tiny, tmp_path)
+    first = lost.post(body, copy="", **options)
+    lost.run_dry()
+    return first
+
+
+def resumed(tiny, tmp_path, first, events, copy, **options):
+    """On a ring and a gateway that share nothing with the first."""
+    other = Joined(tiny, tmp_path)
+    other.gateway.heard_horizon(0)
+    rest = other.post(first.body, first.events[events - 1][0], copy=copy, **options)
+    other.run_dry()
+    assert rest.events == first.events[events:]
+    return other, rest
+
+
+def test_a_stream_that_lost_its_ring_with_its_gateway_is_not_decoded_from_its_start(tiny, tmp_path):
+    first = streamed(tiny, tmp_path)
+    had = len(first.events) - 3
+    other, _ = resumed(tiny, tmp_path, first, had, first.copy(had))
+    assert other.opens[-1].generated >= BODY["max_tokens"] - 3 - MOST_BEHIND
+    assert other.deliveries[-1].completion_tokens == BODY["max_tokens"]
+
+
+@pytest.mark.parametrize("more", [{}, {"n": 3, "max_tokens": 9}, {"stop": ["never", "e"]}])
+def test_the_rest_is_exact_after_any_event_with_any_part_of_the_copy(tiny, tmp_path, more):
+    first = streamed(tiny, tmp_path, BODY | more)
+    count = len(first.events)
+    for had in range(1, count, 3):
+        for copied in (had // 2, had, count):
+            resumed(tiny, tmp_path, first, had, first.copy(copied))
+
+
+def test_a_resumed_stream_extends_the_copy_for_the_next_loss(tiny, tmp_path):
+    first = streamed(tiny, tmp_path)
+    _, rest = resumed(tiny, tmp_path, first, 12, first.copy(12))
+    other, _ = resumed(tiny, tmp_path, first, 32, f"{first.copy(12)} {rest.copy(20)}")
+    assert other.opens[-1].generated >= 32 - MOST_BEHIND
+
+
+def changed(piece):
+    return piece[:5] + "AB"[piece[5] == "A"] + piece[6:]
+
+
+@pytest.mark.parametrize("damage", [changed, lambda piece: piece[:-3], lambda _: "é", lambda _: ""])
+def test_a_copy_counts_only_up_to_its_first_damaged_piece(tiny, tmp_path, damage):
+    first = streamed(tiny, tmp_path)
+    pieces = first.copy(35).split()
+    sound, _ = resumed(tiny, tmp_path, first, 35, " ".join(pieces[:2]))
+    pieces[2] = damage(pieces[2])
+    other, _ = resumed(tiny, tmp_path, first, 35, " ".join(pieces))
+    assert other.opens[-1].generated == sound.opens[-1].generated > 0
+
+
+@pytest.mark.parametrize("whose", [{"tenant": "other"}, {"body": BODY | {"max_tokens": 41}}])
+def test_the_copy_of_another_tenant_or_request_is_ignored(tiny, tmp_path, whose):
+    first, foreign = streamed(tiny, tmp_path), streamed(tiny, tmp_path, **whose)
+    other, _ = resumed(tiny, tmp_path, first, 35, foreign.copy(35))
+    assert [opened.generated for opened in other.opens] == [0]
+
+
+def test_a_copy_gets_no_request_past_admission(tiny, tmp_path):
+    first, full = streamed(tiny, tmp_path), Joined(tiny, tmp_path)
+    full.gateway.heard_horizon(0)
+    full.post(BODY | {"seed": 2}, sessions=1)
+    rest = full.post(BODY, first.events[30][0], copy=first.copy(31), sessions=1)
+    assert rest.error.code == "overloaded"
+
+
+def test_the_ring_that_holds_a_stream_replays_nothing(tiny, tmp_path):
+    ring = Joined(tiny, tmp_path)
+    cut = ring.post(BODY, copy="")
+    while len(cut.events) < 20:
+        ring.run(0.01)
+    ring.lose_gateway()
+    ring.gateway.heard_horizon(0)
+    rest = ring.post(BODY, cut.events[-1][0], copy=cut.copy(len(cut.events)))
+    ring.run_dry()
+    assert rest.has_ended and len(ring.opens) == 1
+
+
+def test_a_slow_client_gets_no_copy_of_tokens_that_it_has_not_been_sent(tiny, tmp_path):
+    ring = Joined(tiny, tmp_path)
+    slow = ring.post(BODY, copy="", room=2)
+    ring.run_dry()
+    ring.read_on(slow, 1)
+    assert len(slow.events) == 3 and not slow.copy(3)
