@@ -385,6 +385,7 @@ def opening(now: float, request: Request, draft: Draft, in_service_at: int) -> O
         draft.text.tail,
         share=request.arrival.share,
         conversation=request.conversation.key,
+        later_turn=request.conversation.earlier_rows > 0,
         resumed=request.resumed,
         waited_s=max(0, now - request.token_at),
         began=began,

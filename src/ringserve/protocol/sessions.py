@@ -111,6 +111,8 @@ class Open(Struct, frozen=True, tag=True):
     """The tenant's, under this ring's heads on other hosts."""
     age_s: float = 0
     """No sending of the request has run a row longer ago than this."""
+    later_turn: bool = False
+    """Its conversation has an earlier answer. An overloaded head refuses first turns first."""
 
     def __post_init__(self) -> None:
         if not self.tokens or len(self.tokens) % 4:
@@ -306,6 +308,9 @@ class RingReport(Struct, frozen=True, tag=True):
     """For one gateway: what each tenant that has limits holds through the other gateways."""
     was_cut: bool = False
     """Within `CUT_S`, a stream was closed part way, and its client may have an event's id."""
+    strain: float = 0
+    """How near the ring is to missing a target for latency, which it does at 1. Gateways route by
+    this. It rises at once and falls slowly, so that a sick ring stays avoided."""
 
 
 class Freed(Struct, frozen=True, tag=True):
