@@ -14,8 +14,8 @@ import ringserve
 
 SOURCE = Path(ringserve.__file__).parent
 LAYERS = (
-    "client system rows backends protocol log idempotency weights usage head host gateway "
-    "loader migrate deploy proof cli"
+    "system rows backends protocol log idempotency weights usage head host gateway "
+    "client loader migrate deploy proof cli"
 )
 """Each imports only from those before it."""
 SHELLS = {

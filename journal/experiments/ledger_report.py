@@ -17,10 +17,10 @@ from types import SimpleNamespace
 
 import numpy as np
 import uvloop
+from ringserve.loader.state import State
 from ringserve.sql import Database
 
 from ringserve import clock
-from ringserve.loader.state import State
 from ringserve.proof.plans import ring
 from ringserve.protocol.fence import RingId
 from ringserve.protocol.usage import RANGE, Collect, Delivery, Entry, Part, Query, Report, Run

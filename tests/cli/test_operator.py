@@ -4,7 +4,7 @@ import asyncio
 import json
 import signal
 
-from ringserve.cli.client import whoami
+from ringserve.client.link import whoami
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import PlanFile, ring
 from ringserve.protocol.cluster import Cluster

@@ -1,4 +1,5 @@
 import asyncio
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -130,7 +131,7 @@ def test_a_takeover_shows_which_host_why_where_to_and_how_far(served, page):
     page.wait_for_selector("#under-way", state="hidden")
 
 
-@pytest.mark.parametrize("served", [{"is_loader": True}], indirect=True)
+@pytest.mark.parametrize("served", [{"api": Mock()}], indirect=True)
 def test_a_loader_that_hangs_or_dies_is_named(served, page):
     served.status = asyncio.Event().wait
     page.goto(served.link)

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from ringserve.cli.usage import ask
+from ringserve.client.link import ask_ledger as ask
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Accept, Query
 from ringserve.system.errors import RingserveError

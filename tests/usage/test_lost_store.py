@@ -5,7 +5,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from ringserve.cli.usage import ask
+from ringserve.client.link import ask_ledger as ask
 from ringserve.proof.simulator.ledger_store import InMemory
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Accept, Query

@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from ringserve.cli.usage import ask
+from ringserve.client.link import ask_ledger as ask
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.usage import Accept, Entry, Query
 from ringserve.usage import log, record, service

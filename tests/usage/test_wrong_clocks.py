@@ -2,7 +2,7 @@
 
 import pytest
 
-from ringserve.cli.usage import _moment
+from ringserve.client.usage import _moment
 from ringserve.system.errors import OptionError
 from ringserve.usage.expiry import RETENTION_S
 from ringserve.usage.gaps import CLOCK

@@ -8,7 +8,7 @@ import time
 from contextlib import asynccontextmanager
 from types import SimpleNamespace
 
-from ringserve.cli.usage import ask
+from ringserve.client.link import ask_ledger as ask
 from ringserve.loader.ledger_view import Answers
 from ringserve.log.reader import Reader
 from ringserve.protocol import credentials

@@ -20,8 +20,8 @@ import pytest
 from ringserve.backends.folder import WEIGHTS
 from ringserve.backends.pieces import take_inventory
 from ringserve.backends.registry import backend_for
-from ringserve.cli.changes import new_save
-from ringserve.cli.client import Client, RefusedError
+from ringserve.cli.client import Client
+from ringserve.client.link import RefusedError
 from ringserve.proof.local import wait_for
 from ringserve.protocol.operator import Saved, Settled, Wait
 from ringserve.weights.remote import Source
@@ -60,7 +60,7 @@ def rot_unnoticed(web, path):
 def error_of_load(cluster, plan, pin):
     """Of a plan that was read earlier, as if its source had been damaged just after that."""
     client = Client(cluster.folder, patient=True)
-    saved = client.call(new_save(client, plan, pin, {}), Saved)
+    saved = client.call(client.new_save(plan, pin), Saved)
     with pytest.raises(RefusedError) as failure:
         client.call(Wait(saved.generation), Settled)
     return str(failure.value)

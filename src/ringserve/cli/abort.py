@@ -3,8 +3,6 @@
 import argparse
 
 from ringserve.cli import changes
-from ringserve.cli.client import Client
-from ringserve.protocol.operator import Abort, Unloaded
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -13,6 +11,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    client = Client(args.cluster)
-    request = Abort(changes.held_generation(client, args, "abort"), **changes.signature(args))
-    changes.show_unloaded(args, client.call(request, Unloaded))
+    control = changes.control(args)
+    held = control.held(args.model, "abort") if args.generation is None else args.generation
+    unloaded = control.abort(held, model=args.model, **changes.change(args))
+    changes.show_unloaded(args, unloaded)

@@ -1,43 +1,29 @@
 """What the commands that change a cluster have in common."""
 
 import argparse
-import secrets
 from pathlib import Path
-from typing import Literal, TypedDict
 
-from ringserve.backends.interface import Pin
-from ringserve.backends.inventory import Inventory
 from ringserve.cli import options
-from ringserve.cli.client import Client, RefusedError, whoami
+from ringserve.cli.client import Client
 from ringserve.cli.terminal import listed, say, show_result
+from ringserve.client.control import MAX_REASON_CHARACTERS, Change, Control
+from ringserve.client.link import LoaderLink, RefusedError
 from ringserve.protocol.operator import (
     Fetched,
-    GetHistory,
     GetLoad,
-    History,
-    Save,
     Saved,
     Settled,
     Unloaded,
     Wait,
 )
-from ringserve.protocol.plan.diff import on_running_hosts
 from ringserve.protocol.plan.parse import DAY_S
 from ringserve.protocol.plan.schema import Plan
 from ringserve.system.errors import RingserveError
-from ringserve.weights.pinning import read_plan
 
-MAX_REASON_CHARACTERS = 500
 NO_COPY = (
     "this unload has no copy yet, since most copy holders are away: repeat it once they are "
     "back. Hosts that are out of contact may go unnamed"
 )
-
-
-class Signature(TypedDict, total=False):
-    by: str
-    reason: str
-    if_generation: int | None
 
 
 def add_change(parser: argparse.ArgumentParser) -> None:
@@ -91,50 +77,8 @@ def add_model(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def given_plan(
-    args: argparse.Namespace, *, patient: bool = False, amends: bool = False
-) -> tuple[Plan, Pin]:
-    def earlier(source: str) -> Inventory | None:
-        try:
-            client = Client(args.cluster, patient=patient)
-            load = client.call(GetLoad("read", source), Fetched).load
-        except RingserveError:
-            if patient:
-                raise
-            return None  # `check` works without a cluster, and says so.
-        return (load.pin.inventory or None) if load else None
-
-    plan, pin = read_plan(args.plan, args.manifest, earlier)
-    return on_given_hosts(args, plan, patient=patient, amends=amends), pin
-
-
-def on_given_hosts(
-    args: argparse.Namespace, plan: Plan, *, patient: bool = False, amends: bool = False
-) -> Plan:
-    if args.keep_hosts:
-        client = Client(args.cluster, patient=patient)
-        # An amendment changes the newest load, which may be a canary on hosts of its own.
-        found = running_load(client, plan, "newest" if amends else "today", replace=args.replace)
-        if found.load is None:
-            raise RingserveError(f"{plan.name} has not been loaded, so there are no hosts to keep")
-        plan = on_running_hosts(plan, found.load.plan)
-    return plan
-
-
-def running_load(
-    client: Client,
-    plan: Plan,
-    which: Literal["newest", "today"],
-    *,
-    replace: bool,
-    pin: Pin | None = None,
-) -> Fetched:
-    """Of the plan's model, or else of the only one, if the plan is to replace that."""
-    compared = (plan, pin) if pin else None
-    fetched = client.call(GetLoad(which, plan.name, compared), Fetched)
-    if fetched.load is None and replace and len(fetched.models) == 1:
-        fetched = client.call(GetLoad(which, fetched.models[0], compared), Fetched)
-    return fetched
+def control(args: argparse.Namespace, *, patient: bool = False) -> Control:
+    return Control(Client(args.cluster, patient=patient))
 
 
 def add_no_wait(parser: argparse.ArgumentParser) -> None:
@@ -177,53 +121,12 @@ def _reason(text: str) -> str:
     return text.encode(errors="replace").decode()
 
 
-def signature(args: argparse.Namespace) -> Signature:
-    return {"by": whoami(), "reason": args.reason, "if_generation": args.if_generation}
-
-
-def new_save(
-    client: Client,
-    plan: Plan,
-    pin: Pin,
-    signed: Signature,
-    *,
-    force: bool = False,
-    share: float | None = None,
-) -> Save:
-    return Save(new_load_id(), plan, pin, force, share, client.highest_generation + 1, **signed)
-
-
-def new_load_id() -> int:
-    return 1 + secrets.randbelow(2**63 - 1)
-
-
-def held_generation(client: Client, args: argparse.Namespace, action: str) -> int:
-    """The load that is held, or else the one to which `action` was the last thing done."""
-    if args.generation is not None:
-        named = client.call(GetLoad(args.generation), Fetched).load if args.model else None
-        if named and named.plan.name != args.model:
-            raise RingserveError(f"generation {args.generation} is of model {named.plan.name!r}")
-        return int(args.generation)
-    fetched = client.call(GetLoad("newest", args.model), Fetched)
-    load = fetched.load
-    if args.model not in fetched.models and (args.model or len(fetched.models) > 1) and not load:
-        raise RingserveError(
-            f"name a live model with --model: {listed(fetched.models) or 'none is'}"
-        )
-    if load and load.share is not None:
-        return load.generation
-    history = client.call(GetHistory(), History)
-    model = load.plan.name if load else args.model
-    own = {row.generation for row in history.loads if model in ("", row.name)}
-    actions = "load", "promote", "abort", "unload"
-    steps = [each for each in history.events if each.action in actions and each.generation in own]
-    if steps and steps[-1].action == action and steps[-1].generation:
-        return steps[-1].generation
-    raise RingserveError("no load is held; `ringserve load PLAN --hold 5%` starts a canary")
+def change(args: argparse.Namespace) -> Change:
+    return {"reason": args.reason, "if_generation": args.if_generation}
 
 
 def see_through(
-    client: Client, args: argparse.Namespace, saved: Saved, done: str, plan: Plan | None = None
+    client: LoaderLink, args: argparse.Namespace, saved: Saved, done: str, plan: Plan | None = None
 ) -> None:
     """Report a change that is saved, and unless told not to, wait until it has taken effect."""
     result: dict[str, object] = {"generation": saved.generation}
@@ -265,7 +168,7 @@ def see_through(
     show_result(args.json, result, *lines, *notes, *_unconfirmed(settled.unconfirmed_hosts))
 
 
-def _follow_way_back(client: Client, args: argparse.Namespace, generation: int) -> str:
+def _follow_way_back(client: LoaderLink, args: argparse.Namespace, generation: int) -> str:
     try:
         client.call(Wait(generation, goes_back=True), Settled)
     except RingserveError as error:

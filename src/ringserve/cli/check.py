@@ -8,10 +8,13 @@ from msgspec import Struct
 from msgspec.structs import asdict
 
 from ringserve.backends.interface import Pin
+from ringserve.backends.inventory import Inventory
 from ringserve.backends.registry import footprint
 from ringserve.cli import changes, memory, options, predictions
-from ringserve.cli.client import Client, NoLoaderError
+from ringserve.cli.client import Client
 from ringserve.cli.terminal import count, listed, show_result, table
+from ringserve.client.control import Control
+from ringserve.client.link import NoLoaderError
 from ringserve.protocol.cluster import SETTINGS_FILE
 from ringserve.protocol.control import Load
 from ringserve.protocol.operator import CheckHosts, Fetched, GetLoad, HostsChecked
@@ -20,7 +23,7 @@ from ringserve.protocol.plan.fit import Placed, check_fit
 from ringserve.protocol.plan.schema import Plan, Stage
 from ringserve.protocol.plan.values import PlanError
 from ringserve.system.errors import RingserveError
-from ringserve.weights.pinning import outline_plan
+from ringserve.weights.pinning import outline_plan, read_plan
 
 MAX_ROWS = 24
 OVERLAP_FITS = 'Every host has the memory for strategy = "overlap", which has no outage.'
@@ -140,14 +143,28 @@ def _obstacles(checked: HostsChecked, shortfall: str) -> str:
     return "; ".join(filter(None, (*obstacles, checked.refusal, shortfall)))
 
 
+def _last_read(folder: Path, source: str) -> Inventory | None:
+    try:
+        return Client(folder).last_read(source)
+    except RingserveError:
+        return None  # `check` works without a cluster, and says so.
+
+
+def _placed(args: argparse.Namespace, plan: Plan) -> Plan:
+    if not args.keep_hosts:
+        return plan
+    return changes.control(args).on_running_hosts(plan, amend=False, replaces=args.replace)
+
+
 def _read(args: argparse.Namespace) -> tuple[Plan, Pin, memory.Footprints]:
     """Also return what this machine can tell of each stage's memory."""
     if args.config_only and (args.hosts or args.manifest):
         raise RingserveError("--config-only goes with neither --hosts nor --manifest")
     if args.config_only:
         plan, pin, known = outline_plan(args.plan)
-        return changes.on_given_hosts(args, plan), pin, lambda _, s: known.get((s.layers, s.device))
-    plan, pin = changes.given_plan(args)
+        return _placed(args, plan), pin, lambda _, s: known.get((s.layers, s.device))
+    plan, pin = read_plan(args.plan, args.manifest, partial(_last_read, args.cluster))
+    plan = _placed(args, plan)
     folder = Path(plan.model)
     if args.manifest or not folder.is_dir():
         return plan, pin, lambda *_: None
@@ -171,7 +188,7 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
     except RingserveError as error:  # A host's folder has no operator's credential.
         return Comparison(f"Not compared with the running plan: {error}", outage=None)
     try:
-        found = changes.running_load(client, plan, "newest", replace=replace, pin=pin)
+        found = Control(client).running_load(plan, "newest", pin, replaces=replace)
         # With --replace, the loader chooses which of them ends.
         names = () if replace else (name for name in found.models if name != plan.name)
         others = [client.call(GetLoad("newest", name), Fetched).load for name in names]

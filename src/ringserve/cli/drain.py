@@ -3,10 +3,8 @@
 import argparse
 
 from ringserve.cli import changes, options
-from ringserve.cli.client import Client
 from ringserve.cli.terminal import listed, show_result
-from ringserve.protocol.operator import Done, Drain, Undrain
-from ringserve.system.errors import OptionError
+from ringserve.client.control import drain_targets
 
 
 def add_targets(parser: argparse.ArgumentParser) -> None:
@@ -24,11 +22,8 @@ def add_targets(parser: argparse.ArgumentParser) -> None:
     changes.add_change(parser)
 
 
-def send(args: argparse.Namespace, request: Drain | Undrain, outcome: str) -> None:
+def show(args: argparse.Namespace, note: str, outcome: str) -> None:
     targets = [f"host {name}" for name in args.hosts] + [f"ring {name}" for name in args.rings]
-    if not targets:
-        raise OptionError("name at least one --host or --ring")
-    note = Client(args.cluster).call(request, Done).note
     result = {"hosts": args.hosts, "rings": args.rings, "note": note}
     show_result(args.json, result, f"{outcome}: {listed(targets)}", *note.splitlines())
 
@@ -39,6 +34,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    signed = changes.signature(args)
-    request = Drain(tuple(args.hosts), tuple(args.rings), args.force, args.model, **signed)
-    send(args, request, "drained and idle")
+    targets = drain_targets(args.hosts, args.rings)
+    done = changes.control(args).drain(
+        *targets, model=args.model, force=args.force, **changes.change(args)
+    )
+    show(args, done.note, "drained and idle")

@@ -3,9 +3,7 @@
 import argparse
 
 from ringserve.cli import changes, options
-from ringserve.cli.client import Client
 from ringserve.cli.terminal import show_result
-from ringserve.protocol.operator import Done, Forget
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -15,7 +13,6 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    request = Forget(args.role, args.name, **changes.signature(args))
-    note = Client(args.cluster).call(request, Done).note
+    note = changes.control(args).forget(args.role, args.name, **changes.change(args)).note
     result = {"role": args.role, "name": args.name, "note": note}
     show_result(args.json, result, note or f"{args.role} {args.name} is forgotten")

@@ -1,17 +1,14 @@
 """`ringserve load`: journal a plan and place it."""
 
 import argparse
-
-from msgspec.structs import replace
+from functools import partial
 
 from ringserve.backends.interface import Pin
 from ringserve.cli import changes
-from ringserve.cli.client import Client
 from ringserve.cli.terminal import say
+from ringserve.client.control import check_load
 from ringserve.protocol.control import Load
-from ringserve.protocol.operator import Amend, Saved
-from ringserve.system.errors import OptionError
-from ringserve.weights.pinning import private_url
+from ringserve.weights.pinning import private_url, read_plan
 
 FILES_SHOWN = 40
 
@@ -41,28 +38,23 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    if args.amend and args.hold is not None:
-        raise OptionError("--amend makes no new generation, so there is none to --hold")
-    if args.replace and (args.amend or args.hold is not None):
-        raise OptionError("--replace gives a model another name, which takes a plain load")
-    plan, pin = changes.given_plan(args, patient=True, amends=args.amend)
-    client = Client(args.cluster, patient=True)
-    signed = changes.signature(args)
-    if args.amend:
-        amend = Amend(plan, pin, not args.no_wait, args.beside, private_url(args.plan), **signed)
-        saved = client.call(amend, Saved)
-        done = "is amended"
-    else:
-        serving = changes.running_load(client, plan, "today", replace=args.replace).load
-        save = changes.new_save(client, plan, pin, signed, force=args.force, share=args.hold)
-        save = replace(save, private_url=private_url(args.plan))
-        saved = client.call(replace(save, beside=args.beside, replaces=args.replace), Saved)
-        done = "is saved"
-        if serving and serving.generation != saved.generation:
-            _say_changed_files(serving, pin)
+    check_load(args.hold, amend=args.amend, replaces=args.replace)
+    connect = partial(changes.control, args, patient=True)
+    plan, pin = read_plan(args.plan, args.manifest, lambda source: connect().link.last_read(source))
+    control = connect()
+    if args.keep_hosts:
+        plan = control.on_running_hosts(plan, amend=args.amend, replaces=args.replace)
+    serving = control.running_load(plan, "today", None, replaces=args.replace).load
+    saved = control.save(
+        plan, pin, private_url(args.plan), changes.change(args), hold=args.hold, amend=args.amend,
+        force=args.force, beside=args.beside, replaces=args.replace, awaits_moves=not args.no_wait,
+    )  # fmt: skip
+    done = "is amended" if args.amend else "is saved"
+    if serving and serving.generation != saved.generation and not args.amend:
+        _say_changed_files(serving, pin)
     if saved.joined:
         done = "already has this plan and these weights, so nothing has changed"
-    changes.see_through(client, args, saved, done, plan)
+    changes.see_through(control.link, args, saved, done, plan)
 
 
 def _say_changed_files(serving: Load, pin: Pin) -> None:

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from ringserve.cli import options
 from ringserve.loader.monitor import tokens
+from ringserve.loader.monitor.api import Api
 from ringserve.loader.monitor.server import Monitor
 from ringserve.loader.shell import LoaderNode
 from ringserve.log.store import open_store
@@ -48,7 +49,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--monitor",
         metavar="HOST:PORT",
         default="127.0.0.1:0",
-        help="where to serve the live page and /metrics (default: any free port on loopback)",
+        help="where to serve the live page, /metrics and the control API "
+        "(default: any free port on loopback)",
     )
     parser.add_argument(
         "--monitor-certificate",
@@ -73,7 +75,7 @@ def run(args: argparse.Namespace) -> None:
     listener = bind(args.listen)
     page = bind(args.monitor)
     monitor = Monitor(
-        page, partial(tokens.read, state_dir), node.status, args.monitor_certificate, is_loader=True
+        page, partial(tokens.read, state_dir), node.status, args.monitor_certificate, Api(identity)
     )
 
     async def main(stop: asyncio.Event) -> None:

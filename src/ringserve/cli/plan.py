@@ -1,8 +1,9 @@
-"""`ringserve plan`: write an explicit plan from a table of hosts, or a plan's manifest."""
+"""`ringserve plan`: write a plan from a table of hosts, its manifest, or the plan in force."""
 
 import argparse
 from pathlib import Path
 
+from ringserve.cli import changes, options
 from ringserve.protocol.plan.expand import expand, read_hosts, read_split, ring_toml
 from ringserve.protocol.plan.file import naming, read_file
 from ringserve.protocol.plan.parse import parse_plan, parse_toml
@@ -33,6 +34,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     action = actions.add_parser("manifest", help=summary, description=summary)
     action.add_argument("plan", type=Path, metavar="PLAN")
     action.set_defaults(action=_manifest)
+    summary = "print the plan that is in force, as a file that `load` accepts"
+    action = actions.add_parser("show", help=summary, description=summary)
+    options.add_cluster(action)
+    changes.add_model(action)
+    action.set_defaults(action=lambda args: print(changes.control(args).plan(args.model), end=""))
 
 
 def run(args: argparse.Namespace) -> None:

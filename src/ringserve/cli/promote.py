@@ -3,8 +3,6 @@
 import argparse
 
 from ringserve.cli import changes
-from ringserve.cli.client import Client
-from ringserve.protocol.operator import Promote, Saved, Share
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -22,13 +20,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    client = Client(args.cluster)
-    generation = changes.held_generation(client, args, "promote")
-    signed = changes.signature(args)
-    if args.share is None:
-        saved = client.call(Promote(generation, args.force, **signed), Saved)
-        done = "is promoted"
-    else:
-        saved = client.call(Share(generation, args.share, **signed), Saved)
+    control = changes.control(args)
+    held = control.held(args.model, "promote") if args.generation is None else args.generation
+    saved = control.promote(
+        held, model=args.model, share=args.share, force=args.force, **changes.change(args)
+    )
+    done = "is promoted"
+    if args.share is not None:
         done = f"takes {args.share * 100:g}% of new conversations"
-    changes.see_through(client, args, saved, done)
+    changes.see_through(control.link, args, saved, done)

@@ -6,12 +6,11 @@ import time
 from itertools import takewhile
 from pathlib import Path
 
-from msgspec.structs import replace
-
 from ringserve.backends.interface import Pin
 from ringserve.cli import changes, options
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import listed, say, show_result, when
+from ringserve.client.control import Control
 from ringserve.loader.journal.recovery import KEPT_NOTHING, NOT_HALTED, condition
 from ringserve.protocol.cluster import Cluster
 from ringserve.protocol.operator import (
@@ -25,7 +24,6 @@ from ringserve.protocol.operator import (
     Offer,
     Prefetch,
     Recover,
-    Saved,
     Settled,
     Status,
     Wait,
@@ -79,7 +77,7 @@ def run(args: argparse.Namespace) -> None:
             raise
         args.known_so_far["cluster_id"] = cluster.id
         if args.accept_keys and not (given or args.yes):
-            client.call(WaiveKeys(**changes.signature(args)), Done)
+            client.call(WaiveKeys(**changes.change(args)), Done)
             return show_result(args.json, args.known_so_far, KEYS_ACCEPTED)
         return _repeat(client, args, given)
     args.known_so_far |= {"cluster_id": cluster.id, "recovered": False, **_described(offer)}
@@ -90,7 +88,7 @@ def run(args: argparse.Namespace) -> None:
         _check_hosts(client, *given)
     elif not args.yes:
         _confirm()
-    signed = changes.signature(args)
+    signed = changes.change(args)
     plan = given[0] if given else None
     nodes, old_gateways = (offer.gateways, offer.agents), named[0] or ()
     client.call(Recover(offer.version, *nodes, bool(given), plan, old_gateways, **signed), Done)
@@ -128,12 +126,11 @@ def _finish(
     args.known_so_far["recovered"] = True
     notes: tuple[str, ...] = ()
     if args.accept_keys:
-        client.call(WaiveKeys(**changes.signature(args)), Done)
+        client.call(WaiveKeys(**changes.change(args)), Done)
     if given:
         # This joins the same load, and does not replace another that has come since.
-        save = changes.new_save(client, *given, changes.signature(args) | {"if_generation": 0})
-        save = replace(save, private_url=private_url(args.plan))
-        generations = [client.call(save, Saved).generation]
+        change = changes.change(args) | {"if_generation": 0}
+        generations = [Control(client).save(*given, private_url(args.plan), change).generation]
         settled = client.call(Wait(generations[0]), Settled)
         if settled.drained:
             raise RingserveError("every ring is drained, so none answers until `ringserve undrain`")

@@ -3,9 +3,7 @@
 import argparse
 
 from ringserve.cli import changes, options
-from ringserve.cli.client import Client
 from ringserve.cli.terminal import show_result
-from ringserve.protocol.operator import Done, Replace
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -24,8 +22,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    request = Replace(args.old, args.new, not args.no_wait, args.beside, **changes.signature(args))
-    note = Client(args.cluster).call(request, Done).note
+    note = (
+        changes.control(args)
+        .replace(
+            args.old, args.new, wait=not args.no_wait, beside=args.beside, **changes.change(args)
+        )
+        .note
+    )
     news = f"{args.new} {'is taking' if args.no_wait else 'has'} the stages of {args.old}"
     show_result(
         args.json, {"old": args.old, "new": args.new, "note": note}, news, *note.splitlines()

@@ -3,9 +3,6 @@
 import argparse
 
 from ringserve.cli import changes
-from ringserve.cli.client import Client
-from ringserve.protocol.operator import Rollback, Saved
-from ringserve.system.errors import RingserveError
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,18 +25,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    client = Client(args.cluster)
-    if args.generation == 0:
-        raise RingserveError("the journal has no generation 0; `ringserve history` lists the loads")
-    request = Rollback(
-        changes.new_load_id(), args.generation or 0, args.model, args.old_hosts,
-        client.highest_generation + 1, **changes.signature(args),
-    )  # fmt: skip
-    saved = client.call(request, Saved)
+    control = changes.control(args)
+    saved = control.rollback(
+        args.generation, model=args.model, old_hosts=args.old_hosts, **changes.change(args)
+    )
     origin = f"a rollback to generation {saved.rolls_back}"
     origin += " on today's hosts" * saved.on_other_hosts
     news = f"is saved, as {origin}"
     if saved.joined:
         is_rollback = saved.generation != saved.rolls_back
         news = f"is {origin} already" if is_rollback else "has those weights already"
-    changes.see_through(client, args, saved, news)
+    changes.see_through(control.link, args, saved, news)

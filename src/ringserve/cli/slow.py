@@ -3,9 +3,7 @@
 import argparse
 
 from ringserve.cli import changes, options
-from ringserve.cli.client import Client
 from ringserve.cli.terminal import show_result
-from ringserve.protocol.operator import Done, Slow
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -19,8 +17,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    request = Slow(args.ring, args.stage, args.factor, args.model, **changes.signature(args))
-    note = Client(args.cluster).call(request, Done).note
+    note = (
+        changes.control(args)
+        .slow(args.ring, args.stage, args.factor, model=args.model, **changes.change(args))
+        .note
+    )
     speed = "at its own speed" if args.factor == 1 else f"{args.factor:g} times slower"
     show_result(
         args.json,

@@ -9,8 +9,9 @@ from collections import Counter, defaultdict
 from msgspec.structs import asdict
 
 from ringserve.cli import options
-from ringserve.cli.client import Client, NoLoaderError, how_far
+from ringserve.cli.client import Client, how_far
 from ringserve.cli.terminal import count, listed, show, show_result, table, when
+from ringserve.client.link import NoLoaderError
 from ringserve.protocol.operator import GetStatus, LoadRow, NodeRow, RingRow, StageRow, Status
 from ringserve.protocol.traffic import SHORT_S
 from ringserve.system.errors import OptionError, RingserveError

@@ -3,11 +3,12 @@
 import argparse
 
 from ringserve.cli import changes, drain
-from ringserve.protocol.operator import Undrain
+from ringserve.client.control import drain_targets
 
 add_arguments = drain.add_targets
 
 
 def run(args: argparse.Namespace) -> None:
-    request = Undrain(tuple(args.hosts), tuple(args.rings), args.model, **changes.signature(args))
-    drain.send(args, request, "back in service")
+    targets = drain_targets(args.hosts, args.rings)
+    done = changes.control(args).undrain(*targets, model=args.model, **changes.change(args))
+    drain.show(args, done.note, "back in service")

@@ -6,7 +6,7 @@ from contextlib import suppress
 from ringserve.cli import changes
 from ringserve.cli.client import Client
 from ringserve.cli.terminal import say
-from ringserve.protocol.operator import Fetched, GetLoad, GetStatus, Status, Unload, Unloaded
+from ringserve.protocol.operator import Fetched, GetLoad, GetStatus, Status
 from ringserve.system.errors import RingserveError
 
 
@@ -16,8 +16,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    request = Unload(args.generation, **changes.signature(args))
-    unloaded = Client(args.cluster, patient=True).call(request, Unloaded)
+    unloaded = changes.control(args, patient=True).unload(args.generation, **changes.change(args))
     changes.show_unloaded(args, unloaded)
     if unloaded.has_copy and not args.json:
         # Any number can be retired, so a mistyped one would pass for a stopped model.

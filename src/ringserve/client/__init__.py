@@ -1,1 +1,1 @@
-"""For programs that call the gateways. Nothing here imports any of the server."""
+"""For programs: `transport` calls the gateways, and `control` calls the loader."""

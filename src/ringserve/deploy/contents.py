@@ -20,6 +20,7 @@ from ringserve.deploy.machine import (
     Service,
 )
 from ringserve.loader.monitor import tokens
+from ringserve.loader.monitor.api import TOKENS_FILE
 from ringserve.log.etcd import folders
 from ringserve.protocol import credentials
 from ringserve.protocol.cluster import SETTINGS_FILE, Cluster, Role
@@ -149,6 +150,8 @@ class Contents:
         for file in ("credentials/loader.pem", "credentials/operator.pem"):
             self._put(SETTINGS / file, self._folder / file)
         self._put(STATE / "loader" / tokens.FILE, self._folder / tokens.FILE)
+        if (self._folder / TOKENS_FILE).exists():
+            self._put(SETTINGS / TOKENS_FILE, self._folder / TOKENS_FILE)
         self._https_certificate()
         store = self._inventory.roles["store"]
         if store.machines:

@@ -44,7 +44,7 @@ DIALLERS: dict[Purpose, tuple[Role, ...]] = {
     "control": ("agent", "gateway"),
     "upgrade": ("agent", "gateway"),
     "operator": ("operator", "loader"),
-    "usage": ("agent", "gateway", "operator"),
+    "usage": ("agent", "gateway", "operator", "loader"),
     "sessions": ("gateway",),
     "ring": ("agent",),
     "rows": ("agent",),

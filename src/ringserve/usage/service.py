@@ -290,7 +290,7 @@ class LedgerService:
                     self._send_collect(node)
 
     async def converse(self, link: Link) -> None:
-        if link.peer.role == "operator":
+        if link.peer.role in ("operator", "loader"):
             while True:
                 await self._answer(link, await link.receive(FROM_OPERATOR, QUIET_S, 4096))
         node = _Node(link)

@@ -16,8 +16,7 @@ from ringserve.backends.earlier_pins import as_earlier_written
 from ringserve.backends.folder import has_arithmetic
 from ringserve.backends.interface import Pin
 from ringserve.backends.registry import renewed
-from ringserve.cli.changes import new_save
-from ringserve.cli.client import Client, whoami
+from ringserve.cli.client import Client
 from ringserve.cli.init import create_cluster
 from ringserve.cli.local.layout import Memory, made_by_up
 from ringserve.cli.local.ports import HOST
@@ -126,7 +125,7 @@ async def load_or_resume(
     refuse_half_replaced(given[0].model, given[1], lambda _: before)
     memory.plan = ""  # If this load is interrupted, the last plan is no longer the one to resume.
     memory.write(client.cluster.folder)
-    save = new_save(client, *given, {"by": whoami(), "reason": REASON})
+    save = msgspec.structs.replace(client.new_save(*given), reason=REASON)
     # A new name takes the place of the model that `up` loaded, and never of the operator's own.
     if len(models) == 1 and given[0].name not in models:
         rows = (await client.ask(GetHistory(), History)).loads

@@ -1,4 +1,4 @@
-"""Serves the live page, the status that it draws, and the metrics.
+"""Serves the live page, the status that it draws, the metrics and the control API.
 
 Everything needs a token, on loopback too. The page is one file with no data in it. It keeps its
 token in the tab's own storage, and not in a cookie, which every other port of the host would get.
@@ -24,6 +24,7 @@ from ringserve.gateway.web import https
 from ringserve.gateway.web.connection import METRICS_TYPE, Connection, Exchange
 from ringserve.gateway.web.output import Flusher
 from ringserve.loader.monitor import metrics, tokens
+from ringserve.loader.monitor.api import MAX_BODY_BYTES, Api
 from ringserve.protocol.operator import Status
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
@@ -38,6 +39,7 @@ LOADER_S = 3.0
 PAGE = b"/"
 STATUS = b"/status.json"
 METRICS = b"/metrics"
+API = b"/v1/"
 ALWAYS = (
     b"Cache-Control: no-store\r\nReferrer-Policy: no-referrer\r\n"
     b"X-Content-Type-Options: nosniff\r\n"
@@ -45,6 +47,7 @@ ALWAYS = (
 FROM_LOADER = b"Ringserve-Role: loader\r\n"
 """Tells the page who has stopped, once no answer comes."""
 CHALLENGE = b"WWW-Authenticate: Bearer\r\n"
+JSON = b"Content-Type: application/json\r\n"
 TEXT = b"Content-Type: text/plain; charset=utf-8\r\n"
 
 Reply = tuple[int, bytes, bytes]
@@ -60,11 +63,12 @@ class Monitor:
         accepted: Callable[[], list[str]],
         status: Callable[[], Awaitable[Status | None]],
         certificate: Path | None = None,
-        *,
-        is_loader: bool = False,
+        api: Api | None = None,
     ) -> None:
         """`accepted` gives the tokens, and `status` gives None while there is no leader here."""
-        self._always = ALWAYS + FROM_LOADER * is_loader
+        self._always = ALWAYS + FROM_LOADER * bool(api)
+        self._api = api
+        self._calls: set[asyncio.Task[None]] = set()
         self._listener = listener
         self._accepted = accepted
         self._tokens: list[str] = []
@@ -76,6 +80,8 @@ class Monitor:
 
     def _read_tokens(self) -> None:
         self._tokens = self._accepted()
+        if self._api:
+            self._api.read_tokens()
 
     async def run(self) -> NoReturn:
         await asyncio.to_thread(self._read_tokens)
@@ -96,7 +102,7 @@ class Monitor:
     def opened(self, connection: Connection) -> None:
         self._connections[connection] = None
         if len(self._connections) > MAX_CONNECTIONS:
-            oldest = next(iter(self._connections))
+            oldest = min(self._connections, key=lambda each: each.seated)
             del self._connections[oldest]
             oldest.transport.abort()
 
@@ -104,13 +110,17 @@ class Monitor:
         self._connections.pop(connection, None)
 
     def admit(self, connection: Connection, exchange: Exchange) -> None:
-        if exchange.method not in (b"GET", b"HEAD"):
+        if self._api and exchange.target.startswith(API):
+            exchange.seated = self._api.caller(exchange) is not None
+        elif exchange.method not in (b"GET", b"HEAD"):
             raise ApiError("method_not_allowed", "only GET is served here")
 
     def charge(self, exchange: Exchange, size: int) -> None:
         exchange.charged_bytes += size
-        if exchange.charged_bytes > MAX_REQUEST_BYTES:
-            raise ApiError("body_too_large", f"a request may have {MAX_REQUEST_BYTES} bytes")
+        if exchange.charged_bytes > (
+            most := MAX_BODY_BYTES if exchange.seated else MAX_REQUEST_BYTES
+        ):
+            raise ApiError("body_too_large", f"a request may have {most:,} bytes")
 
     def forget(self, exchange: Exchange) -> None:
         """No budget is shared between requests."""
@@ -129,6 +139,14 @@ class Monitor:
             if connection in self._connections:
                 connection.respond(status, self._always + headers, body)
 
+        async def call(api: Api) -> None:
+            status, body = await api.answer(exchange)
+            respond(status, JSON + CHALLENGE * (status == 401), body)
+
+        if self._api and exchange.target.startswith(API):
+            self._calls.add(task := asyncio.create_task(call(self._api)))
+            task.add_done_callback(self._calls.discard)
+            return
         path, _, query = exchange.target.partition(b"?")
         scheme, _, offered = exchange.headers.get(b"authorization", b"").partition(b" ")
         if scheme.lower() != b"bearer":
@@ -170,7 +188,7 @@ class Monitor:
             return 200, METRICS_TYPE, page
         if status is None:
             return 503, TEXT, b"No leading loader answers here. Rings can serve without one.\n"
-        return 200, b"Content-Type: application/json\r\n", msgspec.json.encode(status)
+        return 200, JSON, msgspec.json.encode(status)
 
 
 def _secure(listener: socket.socket, certificate: Path | None) -> ssl.SSLContext | None:

@@ -7,8 +7,11 @@ import json
 import re
 from collections.abc import Iterator, Sequence
 
+from msgspec import toml
+from msgspec.structs import asdict
+
 from ringserve.protocol.plan.parse import MAX_STAGES
-from ringserve.protocol.plan.schema import Ring, Stage
+from ringserve.protocol.plan.schema import Plan, Ring, Stage
 from ringserve.protocol.plan.values import (
     MAX_LAYER,
     PlanError,
@@ -77,6 +80,15 @@ def expand(hosts: dict[str, list[Slot]], splits: Sequence[list[int]]) -> Iterato
             first = stages[-1].last_layer + 1 if stages else 0
             stages.append(Stage(host, first, first + size - 1, device))
         yield Ring(name, tuple(stages))
+
+
+def plan_toml(plan: Plan, settings_table: str) -> str:
+    """Every setting is written out, so the file means the same whatever the defaults become."""
+    tables = {"reload": asdict(plan.reload), "limits": asdict(plan.limits)}
+    tables = {name: {k: v for k, v in t.items() if v is not None} for name, t in tables.items()}
+    tables |= {settings_table: plan.settings} if plan.settings else {}
+    top = toml.encode({"name": plan.name, "model": plan.model, **tables}).decode()
+    return "\n\n".join([top.rstrip(), *map(ring_toml, plan.rings)]) + "\n"
 
 
 def ring_toml(ring: Ring) -> str:

@@ -1,0 +1,214 @@
+"""An operator's link to the leading loader, and to its ledger.
+
+Every request is safe to repeat, so a lost link is dialled again and the request resent. A change
+that may have reached a loader is always seen through, since its outcome would be unknown otherwise.
+"""
+
+import asyncio
+import getpass
+import os
+import secrets
+import socket
+from contextlib import suppress
+from typing import TypeVar
+
+import msgspec
+
+from ringserve.backends.interface import Pin
+from ringserve.backends.inventory import Inventory
+from ringserve.protocol import usage
+from ringserve.protocol.control import SILENT_S
+from ringserve.protocol.handshake import Identity, LinkError
+from ringserve.protocol.link import REDIAL_S, Link
+from ringserve.protocol.operator import (
+    Change,
+    Failure,
+    Fetched,
+    GetLoad,
+    LoaderToOperator,
+    LoadProgress,
+    OperatorToLoader,
+    Progress,
+    Save,
+    Saved,
+    Status,
+)
+from ringserve.protocol.plan.schema import Plan
+from ringserve.protocol.redial import dial_loader
+from ringserve.system import clock
+from ringserve.system.errors import OptionError, RingserveError
+from ringserve.system.files import write_durably
+
+PATIENCE_S = 6.0
+"""How long a command that does not wait gives the loader: enough for a standby to take over."""
+QUIET_S = 1.0
+"""A shorter wait is not worth a mention."""
+LEDGER_TRIES = 3
+INCURABLE = ("wire version", "another cluster", "credential", "certificate")
+"""Words of the handshake's refusals that no amount of waiting will change."""
+
+T = TypeVar("T")
+_DECODER = msgspec.msgpack.Decoder(LoaderToOperator)
+_FROM_LEDGER = msgspec.msgpack.Decoder(usage.LedgerToOperator)
+
+
+class RefusedError(RingserveError):
+    """The loader has answered with a failure."""
+
+    def __init__(self, message: str, restores: int = 0) -> None:
+        super().__init__(message)
+        self.restores = restores
+
+
+class NoLoaderError(RingserveError):
+    """No loader answered in time."""
+
+
+def whoami() -> str:
+    try:
+        user = os.environ.get("SUDO_USER") or getpass.getuser()
+    except (KeyError, OSError):
+        user = f"uid {os.getuid()}"
+    return f"{user}@{socket.gethostname()}"
+
+
+def _explained(cause: str) -> str:
+    # In TLS 1.3 the dialler finishes first, so all that it sees of a refusal is the link closing.
+    if cause.startswith("the link closed"):
+        return "the loader hung up on seeing the operator's credential, which may be rotated out"
+    return cause
+
+
+class LoaderLink:
+    def __init__(
+        self, identity: Identity, *, patient: bool = False, by: str = "", change_id: int = 0
+    ) -> None:
+        """A patient link waits for a loader for as long as it takes.
+
+        A `change_id` makes its change a repeat of any other with that id.
+        """
+        self.identity = identity
+        self.cluster = identity.cluster
+        self.change_id = change_id
+        self._by = by or identity.name
+        self._patient = patient
+        self._highest = self.cluster.folder / "highest-generation"
+
+    def report(self, text: str, load: LoadProgress | None = None) -> None:
+        """Hears what a request waits for, about once a second. It may raise to stop waiting."""
+
+    def new_id(self) -> int:
+        return self.change_id or 1 + secrets.randbelow(2**63 - 1)
+
+    def new_save(self, plan: Plan, pin: Pin) -> Save:
+        return Save(self.new_id(), plan, pin, at_least=self.highest_generation + 1)
+
+    def last_read(self, source: str) -> Inventory | None:
+        """What the cluster last loaded from this folder or URL."""
+        load = self.call(GetLoad("read", source), Fetched).load
+        return (load.pin.inventory or None) if load else None
+
+    @property
+    def highest_generation(self) -> int:
+        """The highest that this folder has seen. It outlives a journal that is lost or restored."""
+        try:
+            return int(self._highest.read_text())
+        except (OSError, ValueError):
+            return 0
+
+    def call(self, request: OperatorToLoader, answer: type[T]) -> T:
+        try:
+            return asyncio.run(self.ask(request, answer))
+        except asyncio.CancelledError:
+            # asyncio forgets a Ctrl-C that comes just as it starts, but still cancels the task.
+            raise KeyboardInterrupt from None
+
+    async def ask(self, request: OperatorToLoader, answer: type[T]) -> T:
+        give_up_at = clock.now() + PATIENCE_S
+        if isinstance(request, Change):
+            request = msgspec.structs.replace(request, by=self._by, change_id=self.new_id())
+        while True:
+            link = await self.connect(give_up_at)
+            self._patient |= isinstance(request, Change)
+            try:
+                link.send(request)
+                while isinstance(reply := await link.receive(_DECODER, SILENT_S), Progress):
+                    self.report(reply.text, reply.load)
+                break
+            except LinkError as error:
+                if not self._patient and clock.now() >= give_up_at:
+                    raise NoLoaderError(f"no loader answers: {error}") from error
+                self.report(f"waiting for a loader: {error}")
+            finally:
+                link.abort()
+            await asyncio.sleep(REDIAL_S)
+            if self._patient:
+                give_up_at = clock.now() + PATIENCE_S
+        if isinstance(reply, Failure):
+            raise RefusedError(reply.message, reply.restores)
+        if isinstance(reply, Saved | Status):
+            self._note(reply.generation if isinstance(reply, Saved) else reply.highest_generation)
+        if not isinstance(reply, answer):
+            raise RingserveError(f"the loader gave an unexpected answer: {type(reply).__name__}")
+        return reply
+
+    async def connect(self, give_up_at: float) -> Link:
+        causes: set[str] = set()
+        dialling = asyncio.create_task(dial_loader(self.identity, "operator", causes.add))
+        why = f"no answer from {', '.join(self.cluster.settings.loaders)}"
+        try:
+            while not (await asyncio.wait([dialling], timeout=QUIET_S))[0]:
+                why = "; ".join(sorted(set(map(_explained, causes)))) or why
+                incurable = causes and any(word in why.lower() for word in INCURABLE)
+                causes.clear()
+                if self._patient and not incurable:
+                    give_up_at = clock.now() + PATIENCE_S
+                    self.report(f"waiting for a loader: {why}")
+                elif clock.now() >= give_up_at:
+                    raise NoLoaderError(f"no loader answers: {why}")
+            return dialling.result()
+        finally:
+            dialling.cancel()
+
+    def call_ledger(
+        self, query: usage.OperatorToLedger, most_lines: float = float("inf")
+    ) -> tuple[list[usage.Line], usage.Answer]:
+        return asyncio.run(ask_ledger(self.identity, query, most_lines))
+
+    def _note(self, generation: int) -> None:
+        if generation > self.highest_generation:
+            with suppress(OSError):
+                write_durably(self._highest, b"%d\n" % generation)
+
+
+async def dial_ledger(identity: Identity) -> Link:
+    causes: dict[str, None] = {}
+    try:
+        return await asyncio.wait_for(dial_loader(identity, "usage", causes.setdefault), PATIENCE_S)
+    except TimeoutError:
+        raise NoLoaderError(f"no loader answers: {'; '.join(causes) or 'it is silent'}") from None
+
+
+async def ask_ledger(
+    identity: Identity, query: usage.OperatorToLedger, most_lines: float = float("inf")
+) -> tuple[list[usage.Line], usage.Answer]:
+    for _ in range(LEDGER_TRIES):
+        link = await dial_ledger(identity)
+        lines: list[usage.Line] = []
+        try:
+            link.send(query)
+            while True:
+                reply = await link.receive(_FROM_LEDGER, PATIENCE_S)
+                if isinstance(reply, usage.Unanswerable):
+                    raise RefusedError(reply.reason)
+                if isinstance(reply, usage.Answer):
+                    return lines, reply
+                lines += reply.lines
+                if len(lines) > most_lines:
+                    raise OptionError(f"the report has over {most_lines:,} lines; ask for less")
+        except LinkError as error:
+            cause = error
+        finally:
+            link.abort()
+        await asyncio.sleep(REDIAL_S)
+    raise NoLoaderError(f"the ledger gave no answer: {cause}")
