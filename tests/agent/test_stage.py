@@ -2,7 +2,7 @@
 
 import pytest
 
-from ringserve.host.stage.core import StepError
+from ringserve.host.stage.work import StepError
 from ringserve.host.stage.messages import Done, NotStarted
 from ringserve.protocol.fence import RingId
 from tests.agent.supervised import Stage

@@ -62,7 +62,8 @@ class Shape:
     handover_ms: float = 0.25
     flag_ms: float = 0.1
     pause_ms: float = 0
-    """Each host is stopped for this long, twice a second on average."""
+    """Each host is stopped for this long, `pauses_per_s` times a second on average."""
+    pauses_per_s: float = 2
     tick_ms: float = 0
     """After each tick, the head's agent hears nothing for this long."""
     token_us: float = 0
@@ -111,6 +112,23 @@ class Request:
         return whole and not self.late and self.gap <= 0.2 and self.longest_gap <= 2
 
 
+@dataclass(eq=False)
+class Turn:
+    """A step on the device, until it ends or pauses."""
+
+    host: str
+    order: do.RunStep
+    done: Done
+    """Its answer, with the seconds of its earlier turns."""
+    layers_s: list
+    """The layers that it has left."""
+    times: list
+    """When it starts, and when each of those layers ends."""
+    flag: int
+    later: list = field(default_factory=list)
+    """Orders that wait behind it."""
+
+
 class ModelRing:
     def __init__(self, shape, seed=0):
         self.shape, self.now, self.rng = shape, 0.0, random.Random(seed)
@@ -125,6 +143,7 @@ class ModelRing:
         self._stage_free, self._heard, self._opens = defaultdict(float), defaultdict(float), {0: 0}
         self._prefill, self._prefill_ends = defaultdict(deque), {}
         self._pauses, self._paused = {}, {}
+        self._turns, self._unfinished = {}, {}
         self._spilled = defaultdict(lambda: np.zeros(shape.limits.tier_blocks, bool))
         ends = list(itertools.accumulate(shape.layers))
         stages = tuple(
@@ -210,7 +229,7 @@ class ModelRing:
             return time
         starts = self._pauses.setdefault(host, [-1])
         while starts[-1] < time:
-            starts.append(starts[-1] + self.rng.expovariate(2))
+            starts.append(starts[-1] + self.rng.expovariate(self.shape.pauses_per_s))
         return max(time, starts[bisect.bisect(starts, time) - 1] + self.shape.pause_ms / 1000)
 
     def _row_s(self, to):
@@ -285,8 +304,13 @@ class ModelRing:
         core = self.cores[host]
         orders = core.out[:]
         core.out.clear()
-        for order in orders:
-            match order:
+        while orders:
+            match order := orders.pop(0):
+                case do.PauseStep(ring, index):
+                    if turn := self._turns.get((ring, index)):
+                        orders[:0] = self._end_turn(turn, self.now)
+                case do.MoveBlocks() | do.ResizeCache() if (order.ring, order.index) in self._turns:
+                    self._turns[order.ring, order.index].later.append(order)
                 case do.Free() | do.ToPeer(_, Pulse()):
                     pass
                 case Transmit():
@@ -332,7 +356,8 @@ class ModelRing:
         held[places] = order.direction is not Direction.DROP
         return Moved(len(places), (), np.count_nonzero(held))
 
-    def _run_step(self, host, order):
+    def _work(self, order):
+        """A step's answer, and its time on the device."""
         shape, index, tokens, sampling_s = self.shape, order.index, [], 0.0
         batches = [buffer.batch for buffer in order.buffers]
         rows, last = sum(batch.rows for batch in batches), index == len(shape.layers) - 1
@@ -356,16 +381,51 @@ class ModelRing:
             self.steps[batches[0].lane] += 1
         seconds = shape.layers[index] * layer_s * self.slowdown[index] + self._jitter_s() / 2
         seconds += sampling_s + self.stalls.pop(index, 0)
-        stage, flag_s = (order.ring, index), min(shape.flag_ms, shape.handover_ms) / 1000
+        return Done(0, tokens, sampling_s=sampling_s), seconds
+
+    def _run_step(self, host, order):
+        """The end of each layer at which a step can pause needs the host to be awake."""
+        shape, stage = self.shape, (order.ring, order.index)
+        if order.resumes:
+            done, layers_s = self._unfinished.pop((order.buffers[0].batch.ring, order.index))
+        else:
+            done, seconds = self._work(order)
+            layers_s = [seconds / shape.layers[order.index]] * shape.layers[order.index]
+        layers_s = layers_s if order.may_pause else [sum(layers_s)]
+        flag_s = min(shape.flag_ms, shape.handover_ms) / 1000
         waits = self._stage_free[stage], *(self._opens[flag] for flag in order.after)
-        start = self._awake(host, max(self.now + self._wake_s(), max(waits) + flag_s))
-        assert start >= self._stage_free[index], "two generations ran at once"
-        end = self._stage_free[stage] = self._stage_free[index] = self._awake(host, start + seconds)
-        said = stage, host, "stage_said", *stage
-        if 0 < order.notice_s < seconds:
-            notice = NearlyDone(self._flag(end))
-            self._call_at(start + order.notice_s + self._wake_s(), *said, notice)
-        self._call_at(end + self._wake_s(), *said, Done(end - start, tokens, sampling_s=sampling_s))
+        times = [self._awake(host, max(self.now + self._wake_s(), max(waits) + flag_s))]
+        assert times[0] >= self._stage_free[order.index], "two generations ran at once"
+        for layer_s in layers_s:
+            times.append(self._awake(host, times[-1] + layer_s))
+        turn = Turn(host, order, done, layers_s, times, self._flag(times[-1]))
+        if order.may_pause or 0 < order.notice_s < layers_s[0]:
+            at = times[0] + order.notice_s * (not order.may_pause) + self._wake_s()
+            self._call_at(at, stage, host, "stage_said", *stage, NearlyDone(turn.flag))
+        if order.may_pause:
+            self._turns[stage] = turn
+            self.after(times[-1] - self.now, self._turn_is_over, turn)
+        else:
+            self._end_turn(turn, math.inf)
+
+    def _turn_is_over(self, turn):
+        if self._turns.get((turn.order.ring, turn.order.index)) is turn:
+            self.cores[turn.host].out += self._end_turn(turn, math.inf)
+            self._carry_out(turn.host)
+
+    def _end_turn(self, turn, stop_at):
+        order, done = turn.order, turn.done
+        stage = order.ring, order.index
+        self._turns.pop(stage, None)
+        ran = min(max(1, bisect.bisect(turn.times, stop_at)), len(turn.layers_s))
+        end = self._opens[turn.flag] = turn.times[ran]
+        self._stage_free[stage] = self._stage_free[order.index] = end
+        done = msgspec.structs.replace(done, seconds=done.seconds + end - turn.times[0])
+        if left := turn.layers_s[ran:]:
+            self._unfinished[order.buffers[0].batch.ring, order.index] = done, left
+            done = Done(done.seconds, [], paused=True)
+        self._call_at(end + self._wake_s(), stage, turn.host, "stage_said", *stage, done)
+        return turn.later
 
     def _flag(self, set_at):
         self._opens[flag := len(self._opens) + 1] = set_at

@@ -76,6 +76,7 @@ MUST_BE_REACHED = [
     "agent fenced by a peer",
     "output held for want of a lease",
     "step announced",
+    "step resumed",
     "results recorded by a second host",
     "batch not started at an unset flag",
     "epoch closed",

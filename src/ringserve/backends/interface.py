@@ -6,7 +6,7 @@ block, and nothing but that block's own rows writes there.
 """
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Generator, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Protocol
 
@@ -32,9 +32,21 @@ Plane = npt.NDArray[np.uint8]
 """One part of every block of a KV cache, such as one layer's, of shape (blocks, bytes)."""
 Numbers = npt.NDArray[np.integer]
 """Of blocks."""
+ByLayer = Generator[bytes | memoryview, None, list[list[Token]]]
+"""A run that can pause between layers. See `Slice`."""
 Parts = Mapping[str, Mapping[str, Sequence[int]]]
 """Each file that nodes read. For a safetensors file, each tensor in use and the layers that need
 it. Any other file has no tensors, and every node gets it whole."""
+
+
+def completed(run: ByLayer) -> list[list[Token]]:
+    """Run all the layers that are left."""
+    try:
+        while True:
+            next(run)
+    except StopIteration as end:
+        tokens: list[list[Token]] = end.value
+        return tokens
 
 
 class ModelError(RingserveError):
@@ -213,6 +225,11 @@ class Slice(Protocol):
     whole blocks have come back under other numbers, with the block before each, or 0 for a
     sequence's first. It must mend any block numbers that the slice keeps in their bytes.
 
+    Prefill can pause for decode only if the slice has `run_by_layer(batches)`. That is `run` as a
+    generator, which yields between two layers and returns the tokens. The stage calls `wait` after
+    each layer. At any yield it may run other batches, on other blocks, or drop the generator. The
+    value yielded is the host memory, if any, in which the slice keeps the rows meanwhile.
+
     The stage's checks read the memory a second time. A slice that sets `checks_memory` needs
     none: its `run` raises `DamagedError` unless all the weights and cache that it read were sound.
     Likewise `row_sums` saves two passes over the rows. For each batch of the last `run`, it has the
@@ -231,9 +248,9 @@ class Slice(Protocol):
         """
 
     def wait(self, started: float, rows: int, slowdown: float) -> None:
-        """Return once the last `run`'s output may leave. Only a simulated device has to wait.
+        """Return once the last run, or layer, has had its time. Only a simulated device waits.
 
-        The stage took the batches at `started`, by `clock.now`, and has since recorded them.
+        The stage began that work at `started`, by `clock.now`.
         """
 
 

@@ -56,7 +56,9 @@ class Scheduler:
         """When to ask again, if nothing else happens first."""
         return min(self._timetable.wake_at, self._aside.wake_at)
 
-    def next_step(self, heads: Sequence[Head], now: float) -> list[NewBatch]:
+    def next_step(
+        self, heads: Sequence[Head], now: float, may_prefill: bool = True
+    ) -> list[NewBatch]:
         """Take one step's batches from one of `heads`, whose first stages can all run now."""
         for head in heads:
             if head.epoch and head.epoch.has_probe_due:

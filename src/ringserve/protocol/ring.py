@@ -99,6 +99,8 @@ class Batch(Struct, frozen=True, array_like=True):
     """What it costs by, besides its rows. See `schedule.costs.Size`."""
     shared_context: int = 0
     """The part of the last batch's `context` that this one's repeats, if they run in one step."""
+    step_rows: float = 0
+    """A stage joins prefill steps that have caught up with each other, up to so many plain rows."""
 
     @property
     def opens_epoch(self) -> bool:

@@ -26,6 +26,7 @@ from ringserve.backends.llama.tensors import Layer, Tensor
 from ringserve.rows import BLOCK_ROWS, ENTRY, Table, TokenIds
 
 CHOICE = "RINGSERVE_LLAMA_ENGINE"
+ALL_LAYERS = slice(None)
 
 Weights = dict[str, Tensor]
 """A layer's or the head's tensors, as one engine has arranged them."""
@@ -102,7 +103,7 @@ class Cache:
 
 class Engine(Protocol):
     stored: list[Floats] | None
-    """For each layer, the keys and then the values that the last `forward` put in the cache.
+    """For each layer of the last `forward`, the keys and then the values that it put in the cache.
 
     None if the engine checks all that it reads by itself, and raises `DamagedError`.
     """
@@ -131,7 +132,7 @@ class Engine(Protocol):
     @staticmethod
     def arrange_head(head: Head) -> Weights: ...
 
-    def forward(self, table: Table, x: Floats) -> Floats:
+    def forward(self, table: Table, x: Floats, layers: slice = ALL_LAYERS) -> Floats:
         """Run at most `MAX_BATCH_ROWS` rows through the layers. The next call reuses the result."""
 
     def logits(self, x: Floats) -> Floats: ...

@@ -16,7 +16,7 @@ import numpy.typing as npt
 from ringserve.backends.interface import DAMAGED_CACHE, DAMAGED_WEIGHTS, DamagedError, Floats
 from ringserve.backends.llama import _kernel
 from ringserve.backends.llama.config import Config, Experts
-from ringserve.backends.llama.engine import Cache, Head, Weights, sums_of
+from ringserve.backends.llama.engine import ALL_LAYERS, Cache, Head, Weights, sums_of
 from ringserve.backends.llama.tensors import Layer, Mlp, Tensor
 from ringserve.backends.memory import aligned_copy, aligned_empty
 from ringserve.rows import MAX_BATCH_ROWS, Table
@@ -94,12 +94,9 @@ class NativeEngine:
             ],
             np.int64,
         )
-        self._layers = np.concatenate(
-            [
-                self._layer(*each)
-                for each in zip(layers, cache.entries, cache.entry_sums, strict=True)
-            ]
-        )
+        self._layers = [
+            self._layer(*each) for each in zip(layers, cache.entries, cache.entry_sums, strict=True)
+        ]
         if head:
             self._head = np.array(
                 [
@@ -138,8 +135,8 @@ class NativeEngine:
     def arrange_head(head: Head) -> Weights:
         return _with_sums({"norm": _floats(head.norm), "output": _pack(head.output)})
 
-    def forward(self, table: Table, x: Floats) -> Floats:
-        self._run(self._layers, x, _kernel.take(self._model, table))
+    def forward(self, table: Table, x: Floats, layers: slice = ALL_LAYERS) -> Floats:
+        self._run(np.concatenate(self._layers[layers]), x, _kernel.take(self._model, table))
         return self._x[: len(x)]
 
     def logits(self, x: Floats) -> Floats:

@@ -5,10 +5,19 @@ from collections.abc import Iterator, Mapping, Sequence
 
 import numpy as np
 
-from ringserve.backends.interface import DAMAGED_WEIGHTS, Array, DamagedError, Floats, Plane, Token
+from ringserve.backends.interface import (
+    DAMAGED_WEIGHTS,
+    Array,
+    ByLayer,
+    DamagedError,
+    Floats,
+    Plane,
+    Token,
+    completed,
+)
 from ringserve.backends.llama.checkpoint import Checkpoint
 from ringserve.backends.llama.config import rotary_table
-from ringserve.backends.llama.engine import Cache, Weights, engine_class, sums_of
+from ringserve.backends.llama.engine import ALL_LAYERS, Cache, Weights, engine_class, sums_of
 from ringserve.backends.sampling.sampler import Sampler
 from ringserve.backends.text.vocabulary import Vocabulary
 from ringserve.rows import BLOCK_ROWS, MAX_BATCH_ROWS, SAMPLE, Rows, Table, joined
@@ -26,7 +35,8 @@ class LlamaSlice:
     ) -> None:
         config = checkpoint.config
         self.sampling_s = self.stopped_s = 0.0
-        self._attach_s = 0.0
+        self._attachments: list[bytes] = []
+        self._each_layer = [slice(index, index + 1) for index in range(len(layers))]
         self._embedding = part_of(weights, "embedding")
         self._cache = Cache(config, cache)
         self.relink = self._cache.relink
@@ -44,12 +54,16 @@ class LlamaSlice:
             self.holds_last_run = self._holds_last_run
 
     def attach(self, data: bytes) -> None:
-        if self._sampler:
-            started = clock.now()
-            self._sampler.attach(data)
-            self._attach_s += clock.now() - started
+        self._attachments.append(data)
 
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
+        return completed(self._run(batches, [ALL_LAYERS]))
+
+    def run_by_layer(self, batches: Sequence[tuple[Table, Rows]]) -> ByLayer:
+        return self._run(batches, self._each_layer)
+
+    def _run(self, batches: Sequence[tuple[Table, Rows]], groups: Sequence[slice]) -> ByLayer:
+        """Other runs may come between two groups of layers, so its state is all in this frame."""
         # Joined batches share one pass over the weights, which is most of a small batch's cost.
         table = joined(table for table, _ in batches)
         if self._embedding:
@@ -57,25 +71,33 @@ class LlamaSlice:
         else:
             x = np.concatenate([rows.view(np.float32) for _, rows in batches])
         tokens: list[Token] = []
-        self._stored = []
-        self.stopped_s = 0
-        started, layers_s = clock.now(), 0.0
+        stored: list[tuple[Table, list[Floats]]] = []
+        attachments, self._attachments = self._attachments, []
+        started, layers_s, stopped_s = clock.now(), 0.0, 0.0
+        self._attach(attachments)  # A grammar is compiled while the layers run.
         for part in _passes(table):
-            entered, ran_s = clock.now(), self._processor_s()
             self._cache.link(table[part])
-            x[part] = self._engine.forward(table[part], x[part])
-            if self._engine.stored:
-                self._stored.append((table[part], self._engine.stored))
-            layers_s += clock.now() - entered - self._engine.experts_s
-            self.stopped_s += max(0, clock.now() - entered - (self._processor_s() - ran_s))
+            stored.append((table[part], []))
+            for layers in groups:
+                if layers is not ALL_LAYERS and (part.start or layers.start):
+                    started -= clock.now()
+                    yield x.data
+                    started += clock.now()
+                entered, ran_s = clock.now(), self._processor_s()
+                x[part] = self._engine.forward(table[part], x[part], layers)
+                stored[-1][1].extend(self._engine.stored or ())
+                layers_s += clock.now() - entered - self._engine.experts_s
+                stopped_s += max(0, clock.now() - entered - (self._processor_s() - ran_s))
             chosen = part.start + np.flatnonzero(table["flags"][part] & SAMPLE)
             if self._sampler and len(chosen):
+                if ALL_LAYERS not in groups:  # A step in between has made the sampler forget them.
+                    self._attach(attachments)
                 tokens += self._sampler.sample(table[chosen], self.logits(x[chosen]))
             self._cache.check_links(table[part])
         if self._sampler:
             self._sampler.end_step()
-        self.sampling_s = self._attach_s + clock.now() - started - layers_s
-        self._attach_s = 0
+        self._stored, self.stopped_s = stored, stopped_s
+        self.sampling_s = clock.now() - started - layers_s
         results = []
         for entries, rows in batches:
             rows.view(np.float32)[:] = x[: len(rows)]
@@ -84,6 +106,11 @@ class LlamaSlice:
             results.append(tokens[:count])
             del tokens[:count]
         return results
+
+    def _attach(self, attachments: Sequence[bytes]) -> None:
+        if self._sampler:
+            for data in attachments:
+                self._sampler.attach(data)
 
     def _processor_s(self) -> float:
         return time.clock_gettime(self._engine.processor_clock)

@@ -23,7 +23,7 @@ from torch.nn import functional
 
 from ringserve.backends.interface import Floats, ModelError
 from ringserve.backends.llama.config import Config
-from ringserve.backends.llama.engine import CHOICE, Cache, Head, Weights
+from ringserve.backends.llama.engine import ALL_LAYERS, CHOICE, Cache, Head, Weights
 from ringserve.backends.llama.fp8 import widened
 from ringserve.backends.llama.tensors import Layer, Mlp, Tensor
 from ringserve.backends.memory import aligned_copy
@@ -86,7 +86,7 @@ class TorchEngine:
     def arrange_head(head: Head) -> Weights:
         return _widen(asdict(head))
 
-    def forward(self, table: Table, x: Floats) -> Floats:
+    def forward(self, table: Table, x: Floats, layers: slice = ALL_LAYERS) -> Floats:
         count = len(table)
         slots = torch.from_numpy(table["slot"].astype(np.int64))
         blocks = slots // BLOCK_ROWS
@@ -97,7 +97,7 @@ class TorchEngine:
         tiles = _tiles(torch.tensor(x))
         self.stored = []
         self.experts_s = 0
-        for layer, cache in zip(self._layers, self._cache, strict=True):
+        for layer, cache in zip(self._layers[layers], self._cache[layers], strict=True):
             projected = self._pool.map(functools.partial(self._project, layer), tiles, rotations)
             queries, keys, values = torch.split(torch.cat(list(projected))[:count], heads, dim=1)
             # Masking multiplies by zero, which would let an earlier owner's NaN through.

@@ -1,5 +1,6 @@
 """The stand-in behind the back-end interface, with its compute delay."""
 
+import math
 import os
 import time
 from collections.abc import Iterable, Mapping, Sequence
@@ -13,6 +14,7 @@ from ringserve.backends import folder as files
 from ringserve.backends.interface import (
     Array,
     Backend,
+    ByLayer,
     Charges,
     Layout,
     Numbers,
@@ -53,6 +55,9 @@ YIELD_FROM_S = 0.006
 """A GPU would leave the core to the stage or agent that has just been woken on it. So does a step
 whose fixed delay is this long, since it has time to spare."""
 
+_Result = tuple[tuple[bytes, bytes], list[Token]]
+"""One batch's `row_sums` and tokens."""
+
 
 class Config(Struct, frozen=True):
     num_hidden_layers: Annotated[int, Meta(ge=1, le=MAX_LAYERS)]
@@ -76,12 +81,12 @@ class StandInSlice:
         self._weights = tensors[-count:]
         self._memory = cache.view(np.uint32)
         self._last = last
-        self._batch_s = count * delay.batch_ms / 1e3
-        self._row_s = count * delay.row_us / 1e6
-        self._read_s = count * delay.read_ns / 1e9
-        self._attend_s = count * delay.attend_ns / 1e9
+        self._delay = delay
+        self._yields = count * delay.batch_ms / 1e3 >= YIELD_FROM_S
+        self.owed_layers = count
+        """How many layers the next `wait` is for."""
         self._attention_s = 0.0
-        """What attention costs in the last `run`."""
+        """What attention costs in each of them."""
         self._oversleep_s = 0.0
         self.row_sums: list[tuple[bytes, bytes]] = []
 
@@ -92,20 +97,42 @@ class StandInSlice:
         """The stand-in's blocks hold no block numbers."""
 
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
-        tokens, self.row_sums = [], []
-        for table, rows in batches:
-            if self._batch_s >= YIELD_FROM_S:
-                os.sched_yield()
-            self.row_sums.append(run_layers(table, rows, self._embed, self._weights, self._memory))
-            tokens.append(next_tokens(table, rows) if self._last else [])
-        if self._read_s or self._attend_s:
-            newest, positions = attention([table for table, _ in batches])
-            self._attention_s = newest * self._read_s + positions * self._attend_s
-        return tokens
+        self.owed_layers, self._attention_s = len(self._weights), self._attention_cost(batches)
+        return self._finish([self._compute(*batch) for batch in batches])
+
+    def run_by_layer(self, batches: Sequence[tuple[Table, Rows]]) -> ByLayer:
+        """The delay goes layer by layer. The arithmetic is spread over it batch by batch, since a
+        row passes all layers fastest while it is in the processor's cache."""
+        layers, attention_s = len(self._weights), self._attention_cost(batches)
+        results: list[_Result] = []
+        for layer in range(layers):
+            if layer:
+                yield b""
+            due = batches[len(results) : math.ceil(len(batches) * (layer + 1) / layers)]
+            results += (self._compute(*batch) for batch in due)
+            self.owed_layers, self._attention_s = 1, attention_s
+        return self._finish(results)
+
+    def _compute(self, table: Table, rows: Rows) -> _Result:
+        if self._yields:
+            os.sched_yield()
+        sums = run_layers(table, rows, self._embed, self._weights, self._memory)
+        return sums, next_tokens(table, rows) if self._last else []
+
+    def _finish(self, results: list[_Result]) -> list[list[Token]]:
+        self.row_sums = [sums for sums, _ in results]
+        return [tokens for _, tokens in results]
+
+    def _attention_cost(self, batches: Sequence[tuple[Table, Rows]]) -> float:
+        if not (self._delay.read_ns or self._delay.attend_ns):
+            return 0
+        newest, positions = attention([table for table, _ in batches])
+        return (newest * self._delay.read_ns + positions * self._delay.attend_ns) / 1e9
 
     def wait(self, started: float, rows: int, slowdown: float) -> None:
         """Ask to wake early by the median oversleep, and spin for whatever is then left."""
-        delay = (self._batch_s + rows * self._row_s + self._attention_s) * slowdown
+        layer_s = self._delay.batch_ms / 1e3 + rows * self._delay.row_us / 1e6 + self._attention_s
+        delay = self.owed_layers * layer_s * slowdown
         deadline = started + delay
         wake = deadline - min(self._oversleep_s, delay * MAX_SPIN_SHARE)
         if _sleep_until(wake):

@@ -1,4 +1,4 @@
 """The arithmetic of scheduling: what steps cost, how a round is laid out, and what a ring carries.
 
-`head.timetable` follows it in a ring's first device slot, and `agent.policy` in the others.
+`head.timetable` follows it in a ring's first device slot.
 """

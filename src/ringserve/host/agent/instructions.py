@@ -124,6 +124,8 @@ class RunStep(Struct):
     """The ready flags that the stage must wait for."""
     notice_s: float
     """How far into the step the stage is to say `NearlyDone`, or 0 for never."""
+    may_pause: bool = False
+    resumes: bool = False
 
     def for_stage(self, new_flag: Callable[[], int]) -> Run:
         first = self.buffers[0].batch
@@ -138,7 +140,16 @@ class RunStep(Struct):
             flag,
             self.notice_s,
             is_first=self.index == 0,
+            stop=new_flag() if self.may_pause else 0,
+            resumes=self.resumes,
         )
+
+
+class PauseStep(Struct):
+    """Set the `stop` flag of the last step that this stage was given and that may pause."""
+
+    ring: RingId
+    index: int
 
 
 class VoidFlag(Struct):
@@ -184,6 +195,7 @@ Instruction = (
     | Fill
     | Free
     | RunStep
+    | PauseStep
     | VoidFlag
     | RecordReturned
     | WakeAt

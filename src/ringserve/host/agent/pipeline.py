@@ -88,7 +88,7 @@ class Pipeline:
         self.transfers.end_epoch()
         for queue in self.queues.values():
             self._buffers.release(*queue.waiting)
-            queue.handed_back = []
+            queue.handed_back, queue.paused = [], []
             for lane in Lane:
                 queue.lanes[lane].clear()
                 queue.expected[lane] = 0
@@ -105,15 +105,14 @@ class Pipeline:
 
     # Into a queue
 
-    def fill(self, new: list[NewBatch], now: float) -> list[Buffer]:
-        """Give buffers to the batches of a step that the head has made."""
+    def fill(self, new: list[NewBatch], now: float) -> None:
+        """Give buffers to the batches of a step that the head has made, and queue them."""
         self._open_epoch_with(new[0][0])
-        buffers = []
-        for batch, table in new:
-            buffers.append(Buffer(batch, index=-1, queued_at=now))
-            self._out.append(Fill(batch.ring.unplaced, buffers[-1], table))
-        self._buffers.held.update(buffers)
-        return buffers
+        for place, (batch, table) in enumerate(new, 1):
+            buffer = Buffer(replace(batch, follows=len(new) - place), index=-1, queued_at=now)
+            self._out.append(Fill(batch.ring.unplaced, buffer, table))
+            self._buffers.held.add(buffer)
+            self.queues[0].lanes[batch.lane].append(buffer)
 
     def expects(self, host: str, batch: Batch) -> bool:
         if batch.stage == 0 or batch.stage not in self.queues:
@@ -156,19 +155,29 @@ class Pipeline:
         if isinstance(answer, NearlyDone):
             stage.happen(Event.NEARLY_DONE)
             self._nearly_done(stage, step, answer.flag, now)
-        elif isinstance(answer, Done):
-            stage.happen(Event.DONE)
-            self._done(stage, stage.steps.popleft(), answer, now)
-        else:
+        elif isinstance(answer, NotStarted):
             stage.happen(Event.NOT_STARTED)
-            self._not_started(stage.steps.popleft())
+            self._put_back(stage.steps.popleft(), is_paused=step.resumes)
+        else:
+            stage.happen(Event.DONE)
+            if step.is_prefill:
+                self.slots[stage.index].prefill_ran_at = now
+            if answer.paused:
+                self._put_back(stage.steps.popleft(), is_paused=True)
+            else:
+                self._done(stage, stage.steps.popleft(), answer, now)
         self.slots[stage.index].dispatch(now)
 
-    def _not_started(self, step: Step) -> None:
-        if self.in_epoch(step.buffers[0].batch):
-            self.queues[step.buffers[0].batch.stage].handed_back = step.buffers
-        else:
+    def _put_back(self, step: Step, is_paused: bool) -> None:
+        first = step.buffers[0].batch
+        if not self.in_epoch(first):
             self._buffers.release(*step.buffers)
+        elif is_paused:
+            self.queues[first.stage].paused = step.buffers
+            for buffer in step.buffers:
+                buffer.flag = 0  # The stage has begun on them, so their writer had finished.
+        else:
+            self.queues[first.stage].handed_back = step.buffers
 
     def _nearly_done(self, stage: Supervisor, step: Step, flag: int, now: float) -> None:
         step.flag = flag

@@ -1,10 +1,7 @@
 """The batches that wait for one stage, under one placement."""
 
-import math
 from collections import deque
-from collections.abc import Iterator
-from dataclasses import dataclass
-from itertools import takewhile
+from itertools import islice
 from typing import Protocol
 
 from ringserve.head.epoch import NewBatch
@@ -20,23 +17,11 @@ class QueueOwner(StepOwner, Protocol):
 
     member: Membership
 
-    def fill(self, new: list[NewBatch], now: float) -> list[Buffer]: ...
-
-
-@dataclass(slots=True)
-class RoundClock:
-    """What `agent.policy` remembers of the decode rounds that have passed one stage."""
-
-    round: int = 0
-    began_at: float = 0
-    due_at: float = -math.inf
-    """When the ring's next decode step is expected."""
-    overdue_at: float = -math.inf
-    prefill_ran_at: float = -math.inf
+    def fill(self, new: list[NewBatch], now: float) -> None: ...
 
 
 class StageQueue:
-    """One queue for each lane, and a step that was handed back."""
+    """One queue for each lane, and any step that was handed back or paused."""
 
     def __init__(self, stage: Supervisor, pipeline: QueueOwner) -> None:
         self.stage = stage
@@ -49,12 +34,13 @@ class StageQueue:
         """The number of the next batch in each lane."""
         self.handed_back: list[Buffer] = []
         """A step that the stage could not start. It runs next."""
-        self.forecast = RoundClock()
-        self.route = pipeline.member.ring.stage_hosts
+        self.paused: list[Buffer] = []
+        """A prefill step that has passed some of the stage's layers."""
 
     @property
     def waiting(self) -> list[Buffer]:
-        return [*self.handed_back, *self.lanes[Lane.DECODE], *self.lanes[Lane.PREFILL]]
+        lanes = self.lanes
+        return [*self.handed_back, *self.paused, *lanes[Lane.DECODE], *lanes[Lane.PREFILL]]
 
     def can_run(self, now: float) -> bool:
         if self.stage.state not in FREE or self.stage.overdue_s:
@@ -74,12 +60,19 @@ class StageQueue:
         queue = self.lanes[lane]
         return [queue.popleft() for _ in range(queue[0].batch.follows + 1)]
 
-    def plain_rows(self) -> Iterator[float]:
-        """Of a step of the first prefill batch, then of one of the first two, and so on."""
-        batches = (buffer.batch for buffer in self.lanes[Lane.PREFILL])
-        return map(self.stage.cost.plain_rows, growing_sizes(batches))
+    def first(self, lane: Lane) -> Buffer | None:
+        """The first batch of the lane's next step, if that step can run."""
+        if lane is Lane.PREFILL and self.paused:
+            return self.paused[0]
+        return self.lanes[lane][0] if self.has_step(lane) else None
 
-    def take_prefill(self, rows: float) -> list[Buffer]:
-        """Take as many whole batches as fit in so many plain rows, and one at least."""
-        count = sum(1 for _ in takewhile(lambda each: each <= rows, self.plain_rows()))
-        return [self.lanes[Lane.PREFILL].popleft() for _ in range(max(1, count))]
+    def take_prefill(self) -> list[Buffer]:
+        """Take a step, with any that have caught up with it and fit in the head's size for one."""
+        lane, buffers = self.lanes[Lane.PREFILL], self.take_step(Lane.PREFILL)
+        while self.has_step(Lane.PREFILL):
+            joined = *buffers, *islice(lane, lane[0].batch.follows + 1)
+            *_, size = growing_sizes(buffer.batch for buffer in joined)
+            if self.stage.cost.plain_rows(size) > lane[0].batch.step_rows:
+                break
+            buffers += self.take_step(Lane.PREFILL)
+        return buffers

@@ -11,7 +11,13 @@ from msgspec.structs import replace
 from ringserve.host.agent.children import Child
 from ringserve.host.agent.core import AgentCore
 from ringserve.host.agent.data_plane import DataPlane
-from ringserve.host.agent.instructions import MoveBlocks, ResizeCache, RunStep, StartStage
+from ringserve.host.agent.instructions import (
+    MoveBlocks,
+    PauseStep,
+    ResizeCache,
+    RunStep,
+    StartStage,
+)
 from ringserve.host.agent.keeping import Keeping, Memory
 from ringserve.host.agent.pool import Pool
 from ringserve.host.agent.supervisor import wanted
@@ -53,6 +59,8 @@ class _Started:
     record: Path | None = None
     """Until it has one, it has no job."""
     blocks: Blocks | None = None
+    stop: int = 0
+    """The flag that pauses its prefill step."""
 
 
 class Stages:
@@ -144,7 +152,12 @@ class Stages:
 
     def run(self, order: RunStep) -> None:
         step = replace(order.for_stage(self._flags.new), sent_at=clock.now())
-        self._started[order.ring, order.index].process.send(step)
+        started = self._started[order.ring, order.index]
+        started.stop = step.stop or started.stop
+        started.process.send(step)
+
+    def pause(self, order: PauseStep) -> None:
+        self._flags.set(self._started[order.ring, order.index].stop)
 
     def tell(self, order: ResizeCache | MoveBlocks) -> None:
         self._started[order.ring, order.index].process.send(order.order)

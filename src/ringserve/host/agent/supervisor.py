@@ -68,7 +68,7 @@ class State(Enum):
     IDLE = auto()
     RUNNING = auto()
     FINISHING = auto()
-    """Its step is nearly done, so its device slot may hand out the next one."""
+    """Its step is nearly done, or can pause, so its device slot may hand out the next one."""
     RUNNING_AHEAD = auto()
     """It is finishing one step, and has been given the next."""
     HELD = auto()
@@ -159,6 +159,12 @@ class Step:
     """When it left its device slot free."""
     passed_on: bool = False
     """Its buffers have gone to their next owner, ahead of their rows."""
+    may_pause: bool = False
+    resumes: bool = False
+
+    @property
+    def is_prefill(self) -> bool:
+        return self.buffers[0].batch.lane is Lane.PREFILL
 
 
 class Supervisor:

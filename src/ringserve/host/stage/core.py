@@ -10,20 +10,22 @@
 - No output leaves, and no block is sealed, unless all that the step read has passed its checksum.
   What a step overwrites is checked before it. The rest is checked after it, which covers damage in
   mid-step too. What it wrote is summed first, or damage during those checks would pass as sound.
+- A paused step may never be resumed, so its blocks have no seals meanwhile (see `work`). A resumed
+  step passes the same checks as a new one.
 
 This loop decides, and C modules make each pass over a table or its rows in one call.
 The loop reaches the world only through `StageIO`. In a real stage those calls block, and in the
 simulator they wait for simulated time.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Generator
 from itertools import starmap
 from typing import Protocol
 
 import numpy as np
 from msgspec.structs import replace
 
-from ringserve.backends.interface import DAMAGED_CACHE, DamagedError, Slice, Token
+from ringserve.backends.interface import DAMAGED_CACHE, ByLayer, DamagedError, Slice
 from ringserve.host.stage import sums
 from ringserve.host.stage.blocks import Blocks, Touched
 from ringserve.host.stage.messages import (
@@ -42,15 +44,11 @@ from ringserve.host.stage.messages import (
 )
 from ringserve.host.stage.seals import PROBE_BLOCKS
 from ringserve.host.stage.tier import Tier
+from ringserve.host.stage.work import StepError, Work
 from ringserve.protocol.fence import RingId, admits
 from ringserve.rows import Rows, Table, joined
-from ringserve.system.errors import RingserveError
 
-_DAMAGED_BATCH = "a batch was damaged on its way to this stage"
-
-
-class StepError(RingserveError):
-    """The agent has handed over a step that must not run. The stage computes nothing and stops."""
+DAMAGED_BATCH = "a batch was damaged on its way to this stage"
 
 
 def leased(until: float, now: float) -> bool:
@@ -65,6 +63,7 @@ class StageIO(Protocol):
     def attachment(self, buffer: int, rows: int, size: int) -> bytes: ...
     def record(self, table: Table) -> None: ...
     def set_flag(self, flag: int) -> None: ...
+    def is_set(self, flag: int) -> bool: ...
 
     def announce(self, flag: int, at: float) -> None:
         """Say `NearlyDone` at that time, even if the back end is busy then."""
@@ -101,6 +100,7 @@ class StageCore:
         self._word_rows = getattr(layers, "word_rows", ())
         self._holds_last_run = getattr(layers, "holds_last_run", None)
         self._earlier_blocks = getattr(layers, "earlier_blocks", None)
+        self._run_by_layer: Callable[..., ByLayer] | None = getattr(layers, "run_by_layer", None)
         self._checks_bytes = not getattr(layers, "checks_memory", False)
         """Whether the slice leaves the checks of its weights and its blocks' bytes to the stage."""
         self._check_weights = check_weights
@@ -109,6 +109,8 @@ class StageCore:
         self._tier = tier
         self._epochs: dict[int, int] = {}
         """The newest of each placement."""
+        self._paused: dict[int, Work] = {}
+        """By placement."""
         self._free_at = 0.0
         self._lost_device = False
         """It was held after an announcement, so another generation may have taken the device."""
@@ -121,10 +123,13 @@ class StageCore:
         if self._tier:
             ready = replace(ready, tier=(self._tier.size, self._tier.state))
         self._io.say(ready)
-        while step := await self._io.next_step():
-            answer = await self.run(step) if isinstance(step, Run) else await self._arrange(step)
-            self._free_at = self._io.now()
-            self._io.say(answer)
+        try:
+            while step := await self._io.next_step():
+                answer = await (self.run(step) if isinstance(step, Run) else self._arrange(step))
+                self._free_at = self._io.now()
+                self._io.say(answer)
+        finally:
+            self._paused.clear()  # They hold the memory of an agent that has gone.
 
     async def _arrange(self, order: Resize | Move | Trim) -> Resized | Moved:
         if isinstance(order, Trim):
@@ -151,16 +156,15 @@ class StageCore:
         # Safeguard: the lease, before a step
         if not self._leased():
             return NotStarted()
+        may_pause = bool(step.stop and self._run_by_layer)
+        work = self._resumed(step) if step.resumes else self._begun(step, may_pause)
         if step.flag:
-            io.announce(step.flag, started + step.notice_s)
+            io.announce(step.flag, started + (0 if may_pause else step.notice_s))
         try:
-            tokens, checking_s = self._compute(step)
-            # Sampling and checks depend on the requests, and so say nothing of the device's speed.
-            aside_s = getattr(self._layers, "sampling_s", 0) + checking_s
-            await io.wait_for_device(started, sum(each[1] for each in step.batches), step.slowdown)
+            await self._take_turn(work, step, started)
         finally:
             io.cancel_announcement()
-        seconds = io.now() - started
+        work.seconds += io.now() - started
         # Safeguard: the lease, before output leaves
         if not self._leased():
             self._lost_device = bool(step.flag)
@@ -169,7 +173,38 @@ class StageCore:
                 await io.sleep()
         if step.flag:
             io.set_flag(step.flag)
-        return Done(seconds, tokens, aside_s, late_s, getattr(self._layers, "stopped_s", 0))
+        if work.tokens is None:
+            return Done(work.seconds, [], paused=True)
+        # Sampling and checks depend on the requests, and so say nothing of the device's speed.
+        aside_s = getattr(self._layers, "sampling_s", 0) + work.checking_s
+        stopped_s = getattr(self._layers, "stopped_s", 0)
+        return Done(work.seconds, work.tokens, aside_s, late_s, stopped_s)
+
+    def _begun(self, step: Run, by_layer: bool) -> Work:
+        work = Work(step, self._blocks.seals)
+        work.layers = self._compute(work, by_layer)
+        return work
+
+    def _resumed(self, step: Run) -> Work:
+        work = self._paused.pop(step.ring.placement, None)
+        if not work or work.step.batches != step.batches:
+            raise StepError("a stage was told to resume a step that it had not paused")
+        work.resume()
+        return work
+
+    async def _take_turn(self, work: Work, step: Run, started: float) -> None:
+        """Run at least one layer, and go on until the last or until the step is told to stop."""
+        io, rows = self._io, sum(count for _, count, _ in step.batches)
+        while True:
+            held = next(work.layers, None)
+            await io.wait_for_device(started, rows, step.slowdown)
+            if held is None:
+                return
+            if step.stop and io.is_set(step.stop):
+                work.pause(held)
+                self._paused[step.ring.placement] = work
+                return
+            started = io.now()
 
     def _leased(self) -> bool:
         # The lease is read first, so that a pause between the two readings errs on the safe side.
@@ -182,18 +217,19 @@ class StageCore:
         # Safeguard: a step's epoch
         if step.epoch < self._epochs.get(step.ring.placement, 0):
             raise StepError("a stage was handed a batch of an earlier epoch")
-        self._epochs[step.ring.placement] = step.epoch
+        if step.epoch > self._epochs.get(step.ring.placement, 0):
+            self._epochs[step.ring.placement] = step.epoch
+            self._paused.pop(step.ring.placement, None)
 
-    def _compute(self, step: Run) -> tuple[list[list[Token]], float]:
-        """Return the tokens, and how long the checks after the step took."""
-        io = self._io
+    def _compute(self, work: Work, by_layer: bool) -> Generator[bytes | memoryview, None, None]:
+        io, step = self._io, work.step
         blocks, with_bytes = self._blocks, self._checks_bytes
         batches, tables, attachments = [], [], []
         for buffer, count, attached in step.batches:
             table, rows = io.batch(buffer, count)
             attachment = io.attachment(buffer, count, attached) if attached else b""
             if not sums.table_is_sound(table, attachment):
-                raise DamagedError(_DAMAGED_BATCH)
+                raise DamagedError(DAMAGED_BATCH)
             batches.append((table, rows))
             tables.append(table)
             attachments.append(attachment)
@@ -205,7 +241,8 @@ class StageCore:
             raise StepError("a stage was handed a row at the wrong position")
         for attachment in filter(None, attachments):
             self._layers.attach(attachment)
-        tokens = self._run_layers(batches, step.is_first)
+        work.tables, work.written = tables, touched.written
+        tokens = yield from self._run_layers(batches, step.is_first, by_layer)
         blocks.note(touched.written, with_bytes)
         if not with_bytes:
             blocks.note(touched.filled)  # Whoever verifies a kept block has no slice to ask.
@@ -215,25 +252,30 @@ class StageCore:
         ran_at = io.now()
         blocks.compare(earlier_rows)
         self._check_what_was_read(whole, touched)
-        checking_s = io.now() - ran_at
+        work.checking_s = io.now() - ran_at
         blocks.seal(touched.filled)
-        return tokens, checking_s
+        work.tokens = tokens
 
-    def _run_layers(self, batches: list[tuple[Table, Rows]], is_first: bool) -> list[list[Token]]:
+    def _run_layers(
+        self, batches: list[tuple[Table, Rows]], is_first: bool, by_layer: bool
+    ) -> ByLayer:
         """Check the rows that come in, and sum those that go out."""
         layers = self._layers
-        if hasattr(layers, "row_sums"):
+        is_checked = is_first or hasattr(layers, "row_sums")
+        if not (is_checked or all(starmap(sums.rows_are_sound, batches))):
+            raise DamagedError(DAMAGED_BATCH)
+        if by_layer and self._run_by_layer:
+            tokens = yield from self._run_by_layer(batches)
+        else:
             tokens = layers.run(batches)
+        if hasattr(layers, "row_sums"):
             for (table, _), (read, written) in zip(batches, layers.row_sums, strict=True):
                 if read and read != sums.carried(table):
-                    raise DamagedError(_DAMAGED_BATCH)
+                    raise DamagedError(DAMAGED_BATCH)
                 sums.carry(table, written)
-            return tokens
-        if not is_first and not all(starmap(sums.rows_are_sound, batches)):
-            raise DamagedError(_DAMAGED_BATCH)
-        tokens = layers.run(batches)
-        for table, rows in batches:
-            sums.carry(table, sums.of_rows(rows, len(table)))
+        else:
+            for table, rows in batches:
+                sums.carry(table, sums.of_rows(rows, len(table)))
         return tokens
 
     def _check_what_was_read(self, whole: Table, touched: Touched) -> None:

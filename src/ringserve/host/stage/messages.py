@@ -3,8 +3,9 @@
 A stage reports `Ready`, and then answers each `Run` with `Done`. Without a lease it answers
 `NotStarted`, or, if the lease lapsed while it ran, `Held` and later `Done`. It also answers
 `NotStarted` when a ready flag is not set in time. A step that has started may be announced as
-`NearlyDone`, after which the agent may send the next. `Failed` is a stage's last word.
-`agent.supervisor.LIFE` has every order in which these can come.
+`NearlyDone`, after which the agent may send the next. A step that can pause is announced as it
+starts, since it is never more than a layer from giving up the device. `Failed` is a stage's last
+word. `agent.supervisor.LIFE` has every order in which these can come.
 """
 
 from collections.abc import Sequence
@@ -108,6 +109,10 @@ class Run(Struct, frozen=True, tag=0, array_like=True):
     """By the machine's clock, or 0 if that is unknown."""
     is_first: bool = False
     """This is the ring's first stage, so the batches have no rows yet."""
+    stop: int = 0
+    """If not 0, the step may pause: it does so after the layer in which this flag is set."""
+    resumes: bool = False
+    """The step was paused, and goes on with its next layer."""
 
 
 class Resize(Struct, frozen=True, tag=1, array_like=True):
@@ -189,6 +194,8 @@ class Done(Struct, frozen=True, tag=True, array_like=True):
     """Before that time: for how long the stage was free, and had not yet woken to the step."""
     stopped_s: float = 0
     """See `backends.interface.Slice`."""
+    paused: bool = False
+    """It has layers left. Its last `Done` has the times of all its turns."""
 
 
 class Failed(Struct, frozen=True, tag=True, array_like=True):

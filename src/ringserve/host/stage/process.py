@@ -223,6 +223,9 @@ class _BlockingIO:
     def set_flag(self, flag: int) -> None:
         self._flags.set(flag)
 
+    def is_set(self, flag: int) -> bool:
+        return self._flags.peek(flag) is Outcome.SET
+
     def announce(self, flag: int, at: float) -> None:
         self._flags.expect(flag, at + LEAD_S)
         self._announcer.send_at(frame(NearlyDone(flag)), at)

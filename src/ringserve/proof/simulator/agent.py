@@ -362,6 +362,9 @@ class Agent(Process):
             case do.RunStep():
                 if stage := self.stages.get((order.ring, order.index)):
                     stage.take(order.for_stage(self._flags.new))
+            case do.PauseStep():
+                if stage := self.stages.get((order.ring, order.index)):
+                    self._flags.set(stage.stop)
             case do.ResizeCache() | do.MoveBlocks():
                 if stage := self.stages.get((order.ring, order.index)):
                     stage.take(order.order)

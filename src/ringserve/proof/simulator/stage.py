@@ -12,7 +12,7 @@ from ringserve.backends.registry import backend_named
 from ringserve.host.agent.instructions import SetLease, StartStage
 from ringserve.host.stage import weights
 from ringserve.host.stage.blocks import Blocks, Touched
-from ringserve.host.stage.core import StageCore, StepError
+from ringserve.host.stage.core import StageCore
 from ringserve.host.stage.flags import PATIENCE_S, Outcome
 from ringserve.host.stage.messages import (
     Done,
@@ -23,11 +23,13 @@ from ringserve.host.stage.messages import (
     NearlyDone,
     NotStarted,
     Order,
+    Run,
     Source,
     StageMessage,
     TierSize,
 )
 from ringserve.host.stage.tier import Tier
+from ringserve.host.stage.work import StepError
 from ringserve.proof.history import StageProcess
 from ringserve.proof.simulator.data_plane import SimPool
 from ringserve.proof.simulator.devices import PLACE_BYTES, scribble
@@ -94,7 +96,9 @@ class Stage(Process):
         self._packed = packed
         self._steps: deque[Order] = deque()
         self._unannounced = 0
-        self._unreleased: list[tuple[Rows, Rows]] = []
+        self.stop = 0
+        self._step: Order | None = None
+        self._unreleased: dict[int, tuple[Rows, Rows]] = {}
         """Rows reach their buffer only with the release, so whoever looks early is caught."""
         self._id = order.stage_id.ring
         self._placed = order.ring.stages[order.index]
@@ -184,6 +188,9 @@ class Stage(Process):
 
     def take(self, step: Order) -> None:
         self._steps.append(step)
+        if isinstance(step, Run):
+            self.stop = step.stop or self.stop
+            self.world.reached["step resumed"] += step.resumes
         if isinstance(step, Move) and step.direction is Direction.FETCH:
             tell = partial(self._site.on_fetch, self._placed.host, (self._id, self.listed.index))
             self.after(self.world.random.choice([0, 0.0002]), tell)
@@ -205,7 +212,8 @@ class Stage(Process):
     async def next_step(self) -> Order:
         while not self._steps:
             await _until_woken()
-        return self._steps.popleft()
+        self._step = self._steps.popleft()
+        return self._step
 
     async def hold_blocks(self, count: int) -> None:
         self.world.reached["cache resized"] += 1
@@ -227,7 +235,8 @@ class Stage(Process):
 
     async def wait_for_device(self, started: float, rows: int, slowdown: float) -> None:
         self._require_unfenced("started a batch")
-        seconds = len(self._placed.layers) * self._site.layer_s * (1 + rows / 100) * slowdown
+        layers = getattr(self._layers, "owed_layers", len(self._placed.layers))
+        seconds = layers * self._site.layer_s * (1 + rows / 100) * slowdown
         # A busy machine makes some steps far longer than others, which the costs must survive.
         seconds += self.world.random.expovariate(self.world.random.choice([1e4] * 9 + [1e2]))
         await self._wait(seconds)
@@ -243,8 +252,8 @@ class Stage(Process):
 
     def batch(self, buffer: int, rows: int) -> tuple[Table, Rows]:
         shared = self._employer.pool.rows(buffer, rows)
-        self._unreleased.append((shared, shared.copy()))
-        return self._employer.pool.table(buffer, rows), self._unreleased[-1][1]
+        self._unreleased[buffer] = shared, shared.copy()
+        return self._employer.pool.table(buffer, rows), self._unreleased[buffer][1]
 
     def attachment(self, buffer: int, rows: int, size: int) -> bytes:
         return self._employer.pool.attachment(buffer, rows, size)
@@ -275,6 +284,9 @@ class Stage(Process):
         self._release()
         self._employer.flags.set(flag)
 
+    def is_set(self, flag: int) -> bool:
+        return self._employer.flags.peek(flag) is Outcome.SET
+
     def say(self, message: StageMessage) -> None:
         if isinstance(message, Done):
             self._release()
@@ -288,8 +300,9 @@ class Stage(Process):
 
     def _release(self) -> None:
         self._require_unfenced("released its output")
-        while self._unreleased:
-            shared, result = self._unreleased.pop()
+        assert isinstance(self._step, Run)
+        for buffer, _, _ in self._step.batches:
+            shared, result = self._unreleased[buffer]
             shared[:] = result
 
     def _require_unfenced(self, did: str) -> None:

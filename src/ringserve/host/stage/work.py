@@ -1,0 +1,57 @@
+"""A step inside its stage, from its first layer to its last, with any pauses between.
+
+- If the epoch ends during a pause, the step is never resumed, and its blocks are half written. So a
+  pause takes their seals away, and the next epoch's survey finds them empty.
+- A pause may be long, so the step's tables and rows have a checksum while it lasts.
+"""
+
+from collections.abc import Iterator
+
+from xxhash import xxh3_64
+
+from ringserve.backends.interface import DamagedError, Token
+from ringserve.host.stage.blocks import Listed
+from ringserve.host.stage.messages import Run
+from ringserve.host.stage.seals import BLANK, Seals
+from ringserve.rows import Table
+from ringserve.system.errors import RingserveError
+
+
+class StepError(RingserveError):
+    """The agent has handed over a step that must not run. The stage computes nothing and stops."""
+
+
+class Work:
+    layers: Iterator[bytes | memoryview]
+    """Each `next` runs one layer, or all of them if the step cannot pause."""
+    tables: list[Table]
+    written: Listed
+
+    def __init__(self, step: Run, seals: Seals) -> None:
+        self.step = step
+        self.tokens: list[list[Token]] | None = None
+        """Once it has passed its last layer and every check."""
+        self.seconds = 0.0
+        """On the device, and so without its pauses."""
+        self.checking_s = 0.0
+        self._records = seals.records
+
+    def pause(self, held: bytes | memoryview) -> None:
+        """`held` is where the back end keeps the rows."""
+        self._held = held
+        self._seals = self._records[self.written]
+        self._records[self.written] = BLANK
+        self._checksum = self._summed()
+
+    def resume(self) -> None:
+        if self._records["next_position"][self.written].any():
+            raise StepError("a paused step's blocks were given to another")
+        if self._summed() != self._checksum:
+            raise DamagedError("a batch was damaged while its step was paused")
+        self._records[self.written] = self._seals
+
+    def _summed(self) -> int:
+        total = xxh3_64(self._held)
+        for part in (self._seals, *self.tables):
+            total.update(part.tobytes())
+        return total.intdigest()
