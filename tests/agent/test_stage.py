@@ -2,8 +2,8 @@
 
 import pytest
 
-from ringserve.host.stage.work import StepError
 from ringserve.host.stage.messages import Done, NotStarted
+from ringserve.host.stage.work import StepError
 from ringserve.protocol.fence import RingId
 from tests.agent.supervised import Stage
 

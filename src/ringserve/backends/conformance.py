@@ -26,7 +26,15 @@ from msgspec.structs import replace
 from ringserve.backends.answer import Options
 from ringserve.backends.attachments import attachment
 from ringserve.backends.features import Sampling
-from ringserve.backends.interface import ModelError, Pin, Plane, PromptError, Slice, Token
+from ringserve.backends.interface import (
+    ModelError,
+    Pin,
+    Plane,
+    PromptError,
+    Slice,
+    Token,
+    completed,
+)
 from ringserve.backends.memory import aligned_copy, empty_cache
 from ringserve.backends.reference import Reference, sequence_table
 from ringserve.backends.registry import backend_named
@@ -88,7 +96,8 @@ class _Stage:
     def run(self, batches: Sequence[tuple[Table, Rows]]) -> list[list[Token]]:
         own = np.concatenate([table["slot"] for table, _ in batches]) // BLOCK_ROWS
         others = [np.delete(plane, own, axis=0) for plane in self.cache]
-        tokens = self.slice.run(batches)
+        by_layer = getattr(self.slice, "run_by_layer", None) if len(own) % 2 else None
+        tokens = completed(by_layer(batches)) if by_layer else self.slice.run(batches)
         for plane, before in zip(self.cache, others, strict=True):
             unchanged = np.array_equal(np.delete(plane, own, axis=0), before)
             _require(unchanged, "a row writes outside its own block")

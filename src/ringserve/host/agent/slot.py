@@ -105,7 +105,7 @@ class DeviceSlot:
                 after.add(other.steps[0].flag)
         # A short step is not announced or paused, since that would cost more than it saves.
         expected_s = stage.cost.of(size) if stage.cost.row_s else 0
-        notice_s = expected_s - LEAD_S if expected_s > 2 * LEAD_S else 0
+        notice_s = expected_s - LEAD_S if expected_s > (1 if may_pause else 2) * LEAD_S else 0
         may_pause &= notice_s > 0
         stage.happen(Event.STEP)
         stage.steps.append(
