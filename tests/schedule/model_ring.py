@@ -307,10 +307,14 @@ class ModelRing:
         while orders:
             match order := orders.pop(0):
                 case do.PauseStep(ring, index):
-                    if turn := self._turns.get((ring, index)):
+                    if turn := self._turns.get((host, ring, index)):
                         orders[:0] = self._end_turn(turn, self.now)
-                case do.MoveBlocks() | do.ResizeCache() if (order.ring, order.index) in self._turns:
-                    self._turns[order.ring, order.index].later.append(order)
+                case do.MoveBlocks() | do.ResizeCache() if (
+                    host,
+                    order.ring,
+                    order.index,
+                ) in self._turns:
+                    self._turns[host, order.ring, order.index].later.append(order)
                 case do.Free() | do.ToPeer(_, Pulse()):
                     pass
                 case Transmit():
@@ -403,20 +407,20 @@ class ModelRing:
             at = times[0] + order.notice_s * (not order.may_pause) + self._wake_s()
             self._call_at(at, stage, host, "stage_said", *stage, NearlyDone(turn.flag))
         if order.may_pause:
-            self._turns[stage] = turn
+            self._turns[host, *stage] = turn
             self.after(times[-1] - self.now, self._turn_is_over, turn)
         else:
             self._end_turn(turn, math.inf)
 
     def _turn_is_over(self, turn):
-        if self._turns.get((turn.order.ring, turn.order.index)) is turn:
+        if self._turns.get((turn.host, turn.order.ring, turn.order.index)) is turn:
             self.cores[turn.host].out += self._end_turn(turn, math.inf)
             self._carry_out(turn.host)
 
     def _end_turn(self, turn, stop_at):
         order, done = turn.order, turn.done
         stage = order.ring, order.index
-        self._turns.pop(stage, None)
+        self._turns.pop((turn.host, *stage), None)
         ran = min(max(1, bisect.bisect(turn.times, stop_at)), len(turn.layers_s))
         end = self._opens[turn.flag] = turn.times[ran]
         self._stage_free[stage] = self._stage_free[order.index] = end

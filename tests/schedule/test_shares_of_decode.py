@@ -58,7 +58,6 @@ def a_third():
     return chat, long
 
 
-@pytest.mark.xfail(strict=True, reason="its prompts alternate between microbatches and prefill")
 def test_a_tenant_that_asks_for_a_third_of_the_ring_is_on_time_beside_long_contexts(a_third):
     chat, _ = a_third
     assert not any(each.late for each in chat)
