@@ -184,7 +184,7 @@ def test_the_hash_stays_as_released():
         ({"reasoning_effort": "vast"}, "reasoning_effort"),
         ({"regex": "a+"}, "regex"),
         ({"lora_path": "a"}, "lora_path"),
-        ({"return_token_ids": True}, "return_token_ids"),
+        ({"return_token_offsets": True}, "return_token_offsets"),
         ({"repetition_detection": {"min_count": 2}}, "repetition_detection"),
         ({"max_token": 5}, "max_token"),
         ({"maxTokens": 5}, "maxTokens"),

@@ -86,5 +86,6 @@ def answer(
         raise failed_answer(str(error)) from None
     text = prompt.answer_text()
     pieces = [text.add(piece, finish) for _, piece, finish in tokens]
-    writer = writer_for(prompt.heading(name, ask.model or model, 0), int(time.time()), ask)
+    heading = prompt.heading(name, ask.model or model, 0, [token for token, _, _ in tokens])
+    writer = writer_for(heading, int(time.time()), ask)
     return writer.whole(Text(0, "".join(pieces), len(tokens), tokens[-1][2], text.take_notes()))[0]

@@ -345,7 +345,7 @@ class Answers:
             draft.completion_id = str(name := request.completion_id(load))
             # Safeguard: the first token fixes the generation
             request.fixed = load.generation
-            heading = draft.prompt.heading(name, load.plan.name, cached)
+            heading = draft.prompt.heading(name, load.plan.name, cached, draft.tokens)
             if not draft.finish:
                 self._out.append(usage_of(request, draft, "unknown", is_last=False))
             self._out.append(Begin(client, heading, draft.known))

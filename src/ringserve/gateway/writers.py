@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from itertools import chain
 
+import numpy as np
 from msgspec.structs import replace
 
 from ringserve.gateway.api.choices import Line, Several, lines_of
@@ -62,10 +63,14 @@ class ChoicesWriter:
 
     def __init__(self, heading: Heading, created: int, ask: Ask, several: Several) -> None:
         self._choices = several.choices
-        self._writers = [
-            Writer(replace(heading, style=style, choice=choice), created, ask)
-            for choice, style in enumerate(several.styles)
-        ]
+        self._entries, self._next_entry = heading.answer_ids, several.choices.uncounted
+        self._ids: list[list[int]] = [[] for _ in several.styles]
+        assert heading.prompt_ids is not None
+        prompts = np.split(heading.prompt_ids, np.cumsum(several.choices.lengths))
+        self._writers = []
+        for choice, (style, ids) in enumerate(zip(several.styles, self._ids, strict=True)):
+            own = replace(heading, prompt_ids=prompts[choice // several.choices.n], answer_ids=ids)
+            self._writers.append(Writer(replace(own, style=style, choice=choice), created, ask))
 
     @property
     def endings(self) -> list[tuple[str, str]]:
@@ -95,6 +100,8 @@ class ChoicesWriter:
         by_choice: dict[int, list[Line]] = {}
         for line in lines_of(text):
             by_choice.setdefault(line.choice, []).append(line)
+            self._ids[line.choice] += self._entries[self._next_entry : self._next_entry + 1]
+            self._next_entry += 1
         for choice, lines in sorted(by_choice.items()):
             texts = tuple(line.text for line in lines)
             notes = "".join([line.notes for line in lines]).encode()

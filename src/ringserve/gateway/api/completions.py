@@ -19,12 +19,15 @@ class ChoiceEncoder(Encoder):
 
     CHUNK: ClassVar[str]
     WHOLE: ClassVar[str]
+    HAS_PROMPT_IN_CHOICE: ClassVar[bool]
+    """Where `prompt_token_ids` goes, as in vLLM."""
 
     def __init__(self, heading: Heading, created: int, ask: Ask) -> None:
         self._heading = heading
         self._created = created
         self._ask = ask
         self._begun = False
+        self._ids_sent = 0
         # All that a stream's chunks have in common is encoded once.
         self._chunk_opening = b"data: " + self._opening(self.CHUNK)
         self._no_usage = b',"usage":null' if ask.include_usage else b""
@@ -38,15 +41,20 @@ class ChoiceEncoder(Encoder):
         """The fields of a whole answer's choice that say its events."""
 
     def chunk(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
-        if self._begun and not (events or notes):
+        return self._chunk(events, tokens, notes, tokens)
+
+    def _chunk(self, events: list[Event], tokens: int, notes: bytes, ids_end: int) -> bytes:
+        has_ids = self._ask.token_ids and self._heading.answer_ids[self._ids_sent : ids_end]
+        if self._begun and not (events or notes or has_ids):
             return b""
         ask, end = self._ask, _end(events)
         usage = b"," + self._usage(tokens) if ask.continuous_usage else self._no_usage
-        data = b'%b"choices":[{"index":%d,%b%b]%b}\n\n' % (
+        data = b'%b%b"choices":[{"index":%d,%b%b]%b}\n\n' % (
             self._chunk_opening,
+            self._prompt_ids(is_in_choice=False),
             self._heading.choice,
             self._delta(events),
-            self._closing(end, notes),
+            self._closing(end, notes, ids_end),
             usage,
         )
         self._begun = True
@@ -64,13 +72,14 @@ class ChoiceEncoder(Encoder):
             self._heading.choice,
             self._heading.several,
         )
-        before = b"," if choice else b'%b"choices":[' % self._opening(self.WHOLE)
+        opening = self._opening(self.WHOLE) + self._prompt_ids(is_in_choice=False)
+        before = b"," if choice else opening + b'"choices":['
         is_last = not several or choice == several.choices.count - 1
         after = b"],%b}" % self._usage(tokens) if is_last else b""
         return Body(
             b'%b{"index":%d,%b' % (before, choice, message.before),
             message.said,
-            message.after + self._closing(_end(events), notes) + after,
+            message.after + self._closing(_end(events), notes, tokens) + after,
         )
 
     def _opening(self, kind: str) -> bytes:
@@ -87,10 +96,22 @@ class ChoiceEncoder(Encoder):
             fields["seed"] = heading.drawn_seed
         return b"{%b," % _fields(fields)
 
-    def _closing(self, end: End | None, notes: bytes) -> bytes:
+    def _prompt_ids(self, *, is_in_choice: bool) -> bytes:
+        """A stream has them only in each choice's first chunk."""
+        ids = self._heading.prompt_ids if self._ask.token_ids and not self._begun else None
+        if ids is None or is_in_choice != self.HAS_PROMPT_IN_CHOICE:
+            return b""
+        return b'"prompt_token_ids":%b,' % encode(ids.tolist())
+
+    def _closing(self, end: End | None, notes: bytes, ids_end: int) -> bytes:
         logprobs = self.NOTES.splice(notes) if self._heading.style.logprobs else b"null"
         reason = encode(end.reason) if end else b"null"
-        return b',"logprobs":%b,"finish_reason":%b}' % (logprobs, reason)
+        ids = b""
+        if self._ask.token_ids:
+            new = list(self._heading.answer_ids[self._ids_sent : ids_end])
+            self._ids_sent += len(new)
+            ids = b'%b"token_ids":%b,' % (self._prompt_ids(is_in_choice=True), encode(new))
+        return b',%b"logprobs":%b,"finish_reason":%b}' % (ids, logprobs, reason)
 
     def _usage(self, tokens: int) -> bytes:
         prompt = self._heading.prompt_tokens
@@ -102,6 +123,7 @@ class ChoiceEncoder(Encoder):
 class CompletionEncoder(ChoiceEncoder):
     NOTES = CompletionNotes
     CHUNK = WHOLE = "text_completion"
+    HAS_PROMPT_IN_CHOICE = True
 
     def _delta(self, events: list[Event]) -> bytes:
         return b'"text":' + encode(_text(events, Content))
@@ -116,11 +138,11 @@ class ChatEncoder(ChoiceEncoder):
     NOTES = ChatNotes
     CHUNK = "chat.completion.chunk"
     WHOLE = "chat.completion"
-    _has_calls = False
+    HAS_PROMPT_IN_CHOICE = _has_calls = False
 
     def chunk(self, events: list[Event], tokens: int, notes: bytes) -> bytes:
         # OpenAI's stream helpers count the log probabilities of a choice's first chunk twice.
-        role = super().chunk([], tokens, b"") if notes and not self._begun else b""
+        role = self._chunk([], tokens, b"", 0) if notes and not self._begun else b""
         return role + super().chunk(events, tokens, notes)
 
     def _delta(self, events: list[Event]) -> bytes:

@@ -3,7 +3,7 @@
 What the generation's model cannot do is refused here, by the name of the field that asks for it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from functools import partial
 
@@ -66,9 +66,21 @@ class Prompt(Struct, frozen=True):
     several: Several | None = None
     """With these, `tokens` has all the prompts, and the other fields are the first one's."""
 
-    def heading(self, name: CompletionId, model: str, cached: int | None) -> Heading:
+    def heading(
+        self, name: CompletionId, model: str, cached: int | None, answer_ids: Sequence[int] = ()
+    ) -> Heading:
         counts = len(self.tokens), cached
-        return Heading(name, model, *counts, self.drawn_seed, self.style, self.several)
+        return Heading(
+            name,
+            model,
+            *counts,
+            self.drawn_seed,
+            self.style,
+            self.several,
+            0,
+            self.tokens,
+            answer_ids,
+        )
 
     def answer_text(self) -> AnswerText:
         encoder = APIS[self.endpoint].encoder

@@ -145,6 +145,7 @@ class Ask(Struct, frozen=True):
     stream: bool = False
     include_usage: bool = False
     continuous_usage: bool = False
+    token_ids: bool = False
     event_ids: bool = False
     """It is a stream that can be resumed."""
     cache_salt: bytes = b""
@@ -246,6 +247,7 @@ class ChatBody(Settings):
     include_reasoning: bool | None = None
     logprobs: bool | _Logprobs | None = None
     top_logprobs: _Logprobs | None = None
+    return_token_ids: bool | None = None
 
 
 _decode = msgspec.json.Decoder(ChatBody).decode
@@ -325,6 +327,7 @@ def ask_of(body: ChatBody, is_chat: bool, fields: dict[str, Raw]) -> Ask:
         stream=bool(body.stream),
         include_usage=bool(usage.include_usage),
         continuous_usage=bool(usage.continuous_usage_stats),
+        token_ids=bool(body.return_token_ids),
         event_ids=bool(body.stream) and usage.include_event_ids is not False,
         cache_salt=digest(msgspec.json.encode(salts)) if any(salts) else b"",
         extras=PLAIN if plain else extras,

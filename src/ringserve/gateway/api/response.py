@@ -5,6 +5,7 @@ take a stream that merely ends for a complete answer.
 """
 
 from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from typing import ClassVar
 
 from msgspec import Struct
@@ -17,6 +18,7 @@ from ringserve.gateway.api.ids import CompletionId
 from ringserve.gateway.api.logprobs import Notes
 from ringserve.gateway.api.reading import Style
 from ringserve.gateway.api.request import Ask
+from ringserve.rows import TokenIds
 
 
 class Heading(Struct, frozen=True):
@@ -32,6 +34,9 @@ class Heading(Struct, frozen=True):
     several: Several | None = None
     choice: int = 0
     """Which of those this encoder writes."""
+    prompt_ids: TokenIds | None = None
+    answer_ids: Sequence[int] = ()
+    """It grows as the answer does."""
 
     def names(self) -> bytes:
         """The fields by which an answer names itself, its model and its generation."""
