@@ -13,11 +13,13 @@ from ringserve.backends.registry import backend_named
 from ringserve.backends.stand_in.weights import write_model
 from ringserve.host.agent.instructions import ToLoader
 from ringserve.host.agent.pool import Pool
+from ringserve.host.health import watch
 from ringserve.host.stage import weights
 from ringserve.host.stage.blocks import Blocks, cache_bytes
 from ringserve.host.stage.core import StageCore
-from ringserve.host.stage.messages import Done, Run
+from ringserve.host.stage.messages import Done, Failed, Run
 from ringserve.protocol.fence import RingId
+from ringserve.protocol.health import Intake, Pulse
 from tests.safeguards import rig
 
 RING = RingId(7, 1234, "east")
@@ -223,9 +225,27 @@ def test_a_sender_can_tell_that_its_own_memory_has_changed_a_batch(tmp_path, at)
     assert not first.pool.is_sound(0, 3, 7)
 
 
-@pytest.mark.parametrize(("sound", "lost", "count"), [(1, 0, 0), (0, 0, 1), (0, 1, 0)])
-def test_an_agent_reports_the_damaged_batches_that_it_sent(sound, lost, count):
+def test_a_host_doubts_the_rows_that_come_for_a_time_after_its_stage_has_failed(monkeypatch):
+    def doubts():
+        agent.out.clear()
+        while not (pulses := agent.take(Pulse)):
+            agent.tick()
+        return pulses[0].doubts_rows
+
+    monkeypatch.setattr(watch, "DOUBT_ROWS_S", 3)
     agent = rig.Follower()
+    assert not doubts()
+    agent.say(Failed("a batch was damaged on its way to this stage"))
+    assert doubts()
+    assert not [doubts() for _ in range(20)][-1]
+
+
+@pytest.mark.parametrize(
+    ("doubted", "sound", "lost", "count"), [(1, 1, 0, 0), (1, 0, 0, 1), (1, 0, 1, 0), (0, 0, 0, 0)]
+)
+def test_an_agent_reports_the_damaged_batches_that_it_sent(doubted, sound, lost, count):
+    agent = rig.Follower()
+    agent.call("pulsed", "h3", Pulse(1, doubted), Intake())
     agent.arrive(1)
     agent.finish()
     agent.core.links.on_the_wire = lambda host, ticket: agent.sent[0]

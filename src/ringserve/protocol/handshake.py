@@ -16,7 +16,7 @@ from ringserve import __version__
 from ringserve.protocol.cluster import Cluster, Role
 from ringserve.system.errors import RingserveError
 
-WIRE_VERSION = 7
+WIRE_VERSION = 8
 """Raise it whenever a message changes. No cluster mixes versions, so no code allows for one."""
 MESSAGES, ROWS, WEIGHTS, USAGE = b"M", b"R", b"W", b"U"
 HANDSHAKE_S = 10.0

@@ -20,6 +20,8 @@ class Pulse(Struct, frozen=True, tag=True):
 
     next_s: float
     """The next one is due within this long."""
+    doubts_rows: bool = False
+    """A stage here has failed lately, perhaps because the rows that came were damaged."""
     padding: bytes = bytes(FULL_SIZE_BYTES)
 
 

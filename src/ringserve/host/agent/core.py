@@ -32,7 +32,7 @@ from ringserve.host.health.watch import Watch
 from ringserve.host.memory.device import Usable
 from ringserve.host.memory.tiers import HostMemory, held_bytes
 from ringserve.host.mirror.feed import Standby
-from ringserve.host.stage.messages import Done, Moved, NearlyDone, NotStarted, Resized, StageMessage
+from ringserve.host.stage import messages as says
 from ringserve.host.stage.seals import Seals
 from ringserve.protocol import signing
 from ringserve.protocol.control import (
@@ -430,7 +430,7 @@ class AgentCore:
     def check_sent(self, host: str, ticket: int, is_sound: Callable[[Buffer], bool]) -> None:
         """A batch has left, and is still here. If it arrives damaged, only this tells whose fault
         that is: the next stage sees the same whichever host's memory has changed it."""
-        buffer = self.links.on_the_wire(host, ticket)
+        buffer = self._watch.is_doubted_by(host) and self.links.on_the_wire(host, ticket)
         if not buffer or buffer.void:
             return
         pipeline = self._pipeline(buffer.batch.ring)
@@ -449,20 +449,22 @@ class AgentCore:
         stage.pid = pid
         stage.seals = seals
 
-    def stage_said(self, ring: RingId, index: int, message: StageMessage, now: float) -> None:
+    def stage_said(self, ring: RingId, index: int, message: says.StageMessage, now: float) -> None:
         stage = self.rings[ring].stages[index]
         if stage.state in KILLED:
             return
-        if isinstance(message, Done | NearlyDone | NotStarted):
+        if isinstance(message, says.Done | says.NearlyDone | says.NotStarted):
             step = stage.steps[0]
             self._worked |= not step.buffers[0].batch.probe
             step.owner.step_answered(stage, message, now)
             if pipeline := self._pipeline(step.buffers[0].batch.ring):
                 self._flush(pipeline, now)
         else:
+            if isinstance(message, says.Failed):
+                self._watch.stage_failed()
             self.rings[ring].stage_said(index, message, now)
             self._flush_all(now)
-            if not isinstance(message, Resized | Moved):
+            if not isinstance(message, says.Resized | says.Moved):
                 self.send_status(now)
 
     def stage_exited(self, ring: RingId, index: int, now: float) -> None:

@@ -6,6 +6,8 @@
   and rows do not, the neighbour is unheard too, and the link is made afresh. That alone mends a
   stuck sender, or one bad path through a network that has several.
 - A neighbour that closes its link is on a machine that answers. It has time to start again.
+- A host sums the rows that it has sent only while their receiver doubts them. That sum does nothing
+  but place blame, and it costs a microsecond a row.
 - Time is counted in ticks that came on time, so this host's own pause is held against nobody.
 """
 
@@ -25,6 +27,8 @@ STUCK_ROWS_S = 1.5
 REDIAL_ROWS_S = 3.0
 """How often a link for rows that stays stuck is made afresh."""
 BUSY_MEMORY_S = 2.0
+DOUBT_ROWS_S = 3600.0
+"""For how long after a stage has failed its host doubts the rows that come."""
 
 
 @dataclass(slots=True)
@@ -47,6 +51,7 @@ class _Peer:
     busy: float = 0
     usual: Usual = field(default_factory=Usual)
     damaged: int = 0
+    doubts_rows: bool = False
 
 
 class Watch:
@@ -59,6 +64,7 @@ class Watch:
         self._peers: dict[str, _Peer] = {}
         self._alert_s = 0.0
         self._pulse_in_s = 0.0
+        self._doubt_rows_s = 0.0
 
     @property
     def hosts(self) -> Collection[str]:
@@ -83,6 +89,7 @@ class Watch:
         if peer is None:
             return False
         peer.pulsed = True
+        peer.doubts_rows = pulse.doubts_rows
         peer.due_s = min(pulse.next_s, IDLE_PULSE_S) + self._tick_s / 2
         if not peer.sends_rows or intake.records not in (0, peer.intake.records):
             peer.rows_quiet_s = 0
@@ -101,6 +108,12 @@ class Watch:
         if (peer := self._peers.get(host)) and peer.state == "heard":
             peer.grace_s = RESTART_S
             self._say(peer, "awaited")
+
+    def stage_failed(self) -> None:
+        self._doubt_rows_s = DOUBT_ROWS_S
+
+    def is_doubted_by(self, host: str) -> bool:
+        return host in self._peers and self._peers[host].doubts_rows
 
     def sent_damaged(self, host: str) -> None:
         if peer := self._peers.get(host):
@@ -121,10 +134,11 @@ class Watch:
         doubts = any(peer.state != "heard" for peer in self._peers.values())
         self._alert_s = ALERT_S if working or doubts else self._alert_s - elapsed_s
         self._pulse_in_s -= elapsed_s
+        self._doubt_rows_s -= elapsed_s
         if self._alert_s <= 0 and self._pulse_in_s > self._tick_s / 2:
             return None
         self._pulse_in_s = self._tick_s if self._alert_s > 0 else IDLE_PULSE_S
-        return Pulse(self._pulse_in_s)
+        return Pulse(self._pulse_in_s, self._doubt_rows_s > 0)
 
     def measured(self, elapsed_s: float, byte_s: Mapping[str, float]) -> None:
         for host, peer in self._peers.items():
