@@ -13,6 +13,7 @@ import uvloop
 from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.data_plane import DataPlane
 from ringserve.host.agent.link import Links
+from ringserve.host.agent.mail import Mail
 from ringserve.host.net import sender_main
 from ringserve.host.stage.flags import ReadyFlags
 from ringserve.protocol import credentials
@@ -49,7 +50,8 @@ class Host:
         self.loop, self._main = asyncio.get_running_loop(), asyncio.current_task()
         with contextlib.suppress(asyncio.CancelledError), self.listener:
             async with asyncio.TaskGroup() as tasks:
-                plane = DataPlane(self.identity, self, self.drain, self.flags, tasks, self)
+                (mail := Mail()).listen(True)
+                plane = DataPlane(self.identity, self, self.drain, self.flags, tasks, self, mail)
                 self.plane = plane
                 self.pool = plane.open(RING, ROW_BYTES)
                 self._started.set()

@@ -67,7 +67,7 @@ def received(data, secret):
     with near:
         near.sendall(data)
     flags, core, pool, reasons = Flags(), Mock(), SimPool(Mock(), ROW_BYTES), []
-    inbox = Inbox(flags, Arrivals("h1", core, {RING: pool}, lambda event, **_: event(0)))
+    inbox = Inbox(flags, Arrivals("h1", core, {RING: pool}, lambda event, _: event(0)))
     receiver = Receiver([far], secret, inbox, lambda why: (reasons.append(why), receiver.stop()))
     receiver.run()
     buffers = [call.args[1] for call in core.batch_arrived.call_args_list]

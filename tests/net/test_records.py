@@ -31,7 +31,7 @@ class Ends:
         self.flags.due_at = lambda flag: 0
         self.pools = {RING: self.pool, OTHER: self.pool}
         self.outbox = Outbox(self.flags)
-        self.arrivals = Arrivals("h1", self.core, self.pools, lambda event: event(0))
+        self.arrivals = Arrivals("h1", self.core, self.pools, lambda event, _: event(0))
         self.inbox = Inbox(self.flags, self.arrivals)
         self.frames = {}
 

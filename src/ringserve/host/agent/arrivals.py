@@ -21,9 +21,12 @@ class Arrivals(Generic[P]):
         host: str,
         core: AgentCore,
         pools: Mapping[RingId, P],
-        feed: Callable[[Callable[[float], None]], None],
+        feed: Callable[[Callable[[float], None], bool], None],
     ) -> None:
-        """`feed` runs an event in the core's thread, in order, and gives it the time."""
+        """`feed` runs an event in the core's thread, in order, and gives it the time.
+
+        It is told whether the event is urgent (see `mail`).
+        """
         self.is_current = True
         self._host = host
         self._core = core
@@ -35,13 +38,13 @@ class Arrivals(Generic[P]):
         return self._pools.get(ring.unplaced)
 
     def arrived(self, arrival: Arrival[P]) -> None:
-        self._feed(lambda now: self._deliver(arrival, now))
+        self._feed(lambda now: self._deliver(arrival, now), True)
 
     def finished(self, arrival: Arrival[P], whole: bool) -> None:
-        self._feed(lambda now: self._finish(arrival, whole, now))
+        self._feed(lambda now: self._finish(arrival, whole, now), not whole)
 
     def refused(self, ring: RingId) -> None:
-        self._feed(lambda now: self._core.batch_refused(self._host, ring))
+        self._feed(lambda now: self._core.batch_refused(self._host, ring), True)
 
     def _deliver(self, arrival: Arrival[P], now: float) -> None:
         if self.is_current and self.pool_of(arrival.batch.ring) is arrival.pool:

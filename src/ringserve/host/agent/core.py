@@ -100,6 +100,11 @@ class AgentCore:
     def members(self) -> list[Membership]:
         return [pipeline.member for pipeline in self.pipelines]
 
+    @property
+    def awaits_news(self) -> bool:
+        """Whether any work waits for news that is otherwise not urgent (see `mail`)."""
+        return self.links.has_queue or any(slot.awaits_news for slot in self._host.slots.values())
+
     def use_kept(self, usable: Usable) -> None:
         """Learn of the host's kept memory, before the first assignment."""
         self._host.usable = usable

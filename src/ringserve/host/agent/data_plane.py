@@ -19,6 +19,7 @@ from ringserve.host.agent.buffer import Buffer
 from ringserve.host.agent.children import Children
 from ringserve.host.agent.core import AgentCore
 from ringserve.host.agent.link import LinkOrder
+from ringserve.host.agent.mail import Mail
 from ringserve.host.agent.pool import Pool
 from ringserve.host.agent.sender_process import SenderProcess
 from ringserve.host.health.links import goes_back
@@ -53,7 +54,9 @@ class DataPlane:
         flags: ReadyFlags,
         tasks: asyncio.TaskGroup,
         children: Children,
+        mail: Mail,
     ) -> None:
+        self._mail = mail
         self._children = children
         self._identity = identity
         self._core = core
@@ -78,8 +81,8 @@ class DataPlane:
         event(clock.now())
         self._drain()
 
-    def _feed_from_thread(self, event: Callable[[float], None]) -> None:
-        self._loop.call_soon_threadsafe(self._feed, event)
+    def _feed_from_thread(self, event: Callable[[float], None], is_urgent: bool) -> None:
+        self._mail.post(partial(self._feed, event), is_urgent)
 
     # Shared memory
 
@@ -281,11 +284,11 @@ class DataPlane:
             self._drain()
 
         if secret:
-            start = Start(secret, path)
-            return SenderProcess(self._children, sockets, start, self._flags, sent, ended)
+            helpers = self._children, self._mail, self._flags
+            return SenderProcess(*helpers, sockets, Start(secret, path), sent, ended)
 
         def sent_soon(ticket: int, byte_s: float) -> None:
-            self._loop.call_soon_threadsafe(sent, ticket, byte_s)
+            self._mail.post(partial(sent, ticket, byte_s), False)
 
         sender = Sender(sockets, None, self._flags, Meter(path), sent_soon, ended)
         sender.start()

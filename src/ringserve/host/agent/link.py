@@ -62,6 +62,10 @@ class Links:
         """To each host, since its reader last cleared this."""
         self._tickets = itertools.count(1)
 
+    @property
+    def has_queue(self) -> bool:
+        return any(lane.queue for lane in self._lanes())
+
     def opened(self, host: str) -> None:
         self._up[host] = {lane: _Lane() for lane in Lane}
 

@@ -11,7 +11,6 @@ interpreter at each step, so as a thread the sender would wait for a busy head
   padding. Either way the link is dialled again.
 """
 
-import asyncio
 import socket
 from collections.abc import Callable, Sequence
 
@@ -19,12 +18,14 @@ import msgspec
 
 from ringserve.host.agent.children import Children
 from ringserve.host.agent.link import Transmit
+from ringserve.host.agent.mail import Mail
 from ringserve.host.agent.pool import Pool
 from ringserve.host.net import sender_main as wire
 from ringserve.host.net.wire import shut_down
 from ringserve.host.stage.flags import ReadyFlags
 from ringserve.host.stage.messages import SendRows
 from ringserve.protocol.fence import RingId
+from ringserve.system.linux import is_readable
 
 _encode = msgspec.msgpack.Encoder().encode
 _REPORT = msgspec.msgpack.Decoder(wire.Sent | wire.Ended)
@@ -34,22 +35,25 @@ class SenderProcess:
     def __init__(
         self,
         children: Children,
+        mail: Mail,
+        flags: ReadyFlags,
         sockets: Sequence[socket.socket],
         start: wire.Start,
-        flags: ReadyFlags,
         sent: Callable[[int, float], None],
         ended: Callable[[str], None],
     ) -> None:
+        self._mail = mail
         self._sockets = sockets
+        self._is_live = True
         self._sent = sent
         self._ended = ended
         self._mapped: set[RingId] = set()
         self._channel, theirs = socket.socketpair(type=socket.SOCK_SEQPACKET)
         with theirs:
             shared = theirs.fileno(), flags.descriptor
-            self._child = children.spawn(SendRows(), shared, _ignore, _ignore, _ignore)
+            self._child = children.spawn(SendRows(), shared, _ignore, _ignore, self._hear)
         self._channel.setblocking(False)
-        asyncio.get_running_loop().add_reader(self._channel.fileno(), self._hear)
+        mail.add_reader(self._channel.fileno(), self._hear)
         self._tell(start, *(sock.fileno() for sock in sockets))
 
     def transmit(self, order: Transmit, pool: Pool) -> None:
@@ -68,7 +72,7 @@ class SenderProcess:
     def stop(self) -> None:
         shut_down(self._sockets)
         self._child.kill()
-        asyncio.get_running_loop().remove_reader(self._channel.fileno())
+        self._stop_hearing()
         for sock in (self._channel, *self._sockets):
             sock.close()
 
@@ -83,17 +87,20 @@ class SenderProcess:
             self._ended(f"its process takes no orders: {error}")
 
     def _hear(self) -> None:
-        try:
-            report = _REPORT.decode(self._channel.recv(wire.MAX_MESSAGE_BYTES))
-        except BlockingIOError:
-            return
-        except (OSError, msgspec.DecodeError):
-            report = wire.Ended("its process has ended")
-        if isinstance(report, wire.Sent):
-            self._sent(report.ticket, report.byte_s)
-        else:
-            asyncio.get_running_loop().remove_reader(self._channel.fileno())
-            self._ended(report.why)
+        while self._is_live and is_readable(self._channel.fileno()):
+            try:
+                report = _REPORT.decode(self._channel.recv(wire.MAX_MESSAGE_BYTES))
+            except (OSError, msgspec.DecodeError):
+                report = wire.Ended("its process has ended")
+            if isinstance(report, wire.Sent):
+                self._sent(report.ticket, report.byte_s)
+            else:
+                self._stop_hearing()
+                self._ended(report.why)
+
+    def _stop_hearing(self) -> None:
+        self._is_live = False
+        self._mail.remove_reader(self._channel.fileno())
 
 
 def _ignore(*_: object) -> None:

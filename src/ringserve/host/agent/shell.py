@@ -24,6 +24,7 @@ from ringserve.host.agent.core import TICK_S, AgentCore
 from ringserve.host.agent.data_plane import DataPlane
 from ringserve.host.agent.keeping import Keeping
 from ringserve.host.agent.link import Transmit
+from ringserve.host.agent.mail import Mail
 from ringserve.host.agent.stages import Stages
 from ringserve.host.agent.verify import verify
 from ringserve.host.health.starvation import Starvation
@@ -145,7 +146,8 @@ class Shell:
         self._address = address
         self._core = core
         self._flags = ReadyFlags(memory_file("ringserve-flags"))
-        self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, children)
+        self._mail = mail = Mail()
+        self.data_plane = DataPlane(identity, core, self._drain, self._flags, tasks, children, mail)
         self._reporter = reporter
         self._children = children
         self._courier = courier
@@ -187,6 +189,7 @@ class Shell:
 
     async def tick(self) -> None:
         while True:
+            self._mail.collect()
             self._note_waits()
             self._core.tick(clock.now())
             self._drain()
@@ -320,6 +323,7 @@ class Shell:
         self._core.out.clear()
         for order in orders:
             self._carry_out(order)
+        self._mail.listen(self._core.awaits_news)
 
     def _carry_out(self, order: do.Instruction) -> None:
         match order:

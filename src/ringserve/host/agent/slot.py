@@ -41,6 +41,10 @@ class DeviceSlot:
         self._out = out
         self._wake_at = math.inf
 
+    @property
+    def awaits_news(self) -> bool:
+        return any(queue.handed_back for queue in self.queues)
+
     def start_stages(self, now: float) -> None:
         """Those with kept memory go first, since only then does the device know what is free."""
         for stage in sorted(self.stages, key=lambda each: not self.device.keeps(each.memory)):

@@ -258,7 +258,7 @@ class SimDataPlane:
         if not self._core.accepts_rows(host, end.other.process.machine):
             return False
         self._stop_receiving(host)
-        arrivals = Arrivals(host, self._core, self.pools, self._feed)
+        arrivals = Arrivals(host, self._core, self.pools, lambda event, _: self._feed(event))
         inbox = Inbox(self._flags, arrivals)
         self._receivers[host] = end, arrivals, inbox
         self._records[host] = 0
