@@ -21,7 +21,7 @@ from ringserve.host.net._pump import (
     Writer,
     backlog_bytes,
 )
-from ringserve.host.net.cipher import encrypting
+from ringserve.host.net.cipher import decrypting, encrypting
 from ringserve.host.net.records import Inbox
 from ringserve.host.net.wire import Receiver
 from ringserve.host.stage.arena import frame_bytes
@@ -162,3 +162,24 @@ def test_a_wait_counts_only_if_the_record_was_due(pair, steady):
 def test_a_backlog_that_the_kernel_does_not_report_counts_as_none():
     with open(os.devnull) as refuses_like_gvisor:
         assert backlog_bytes(refuses_like_gvisor) == 0
+
+
+def test_a_lent_record_stays_as_it_was_until_it_has_been_read():
+    """One kernel hands the writer's own pages to the reader, however late that reads them."""
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+        near = [socket.create_connection(listener.getsockname()) for _ in range(MAX_SOCKETS)]
+        far = [listener.accept()[0] for _ in near]
+    writer, reader = (
+        Writer(tuple(near), encrypting(SECRET)),
+        Reader(tuple(far), decrypting(SECRET), 1),
+    )
+    draw = random.Random(0)
+    for burst in [64, 1, 7, 30, 9, 64, 23, 24]:
+        bodies = [draw.randbytes(draw.choice([100, 33_000, 33_000, 40_000])) for _ in range(burst)]
+        for body in bodies:
+            writer.write((LAST_ROWS, False, 1, body))
+        for body in bodies:
+            assert reader.read(lambda *_: memoryview(bytearray(40_000)), None, None)[3] == body
+    for sock in near + far:
+        sock.close()

@@ -8,6 +8,7 @@
 
 import asyncio
 import logging
+import select
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from functools import partial
@@ -245,12 +246,11 @@ class DataPlane:
     async def _send_rows(self, link: Link, linked: Callable[[], None]) -> None:
         host = link.peer.name
         joined = await joining.join(link, self._addresses.get(self._identity.name, ""))
-        numbers = [sock.fileno() for sock in joined.sockets]
+        endings = select.epoll()  # The sockets are readable at every receipt.
         try:
-            # Nothing comes this way but the end of a connection. This makes the sockets
-            # non-blocking, which the sender undoes when it starts.
-            for number in numbers:
-                self._loop.add_reader(number, link.abort)
+            self._loop.add_reader(endings.fileno(), link.abort)
+            for sock in joined.sockets:
+                endings.register(sock, select.EPOLLRDHUP)
             self._senders[host] = self._start_sender(link, joined)
             linked()
             self._core.links.opened(host)
@@ -258,8 +258,8 @@ class DataPlane:
             with suppress(LinkError):
                 await link.receive(_ANYTHING)
         finally:
-            for number in numbers:
-                self._loop.remove_reader(number)
+            self._loop.remove_reader(endings.fileno())
+            endings.close()
             if sender := self._senders.pop(host, None):
                 sender.stop()
                 self._core.links.closed(host)

@@ -2,6 +2,11 @@
  *
  * Only the cipher's call holds the interpreter, and it lets go while it works. The cipher is that
  * of the `cryptography` package, which is several times as fast as many systems' OpenSSL.
+ *
+ * A large encrypted record is lent to the kernel, which then need not clear pages and copy it. The
+ * kernel may refer to those pages until the record has been read, if the reader shares that kernel.
+ * So the reader sends receipts, and a record is lent only from a slot whose last one has a receipt.
+ * Any other is copied. A forged receipt can only spoil a record, which then fails its tag.
  */
 
 #define Py_LIMITED_API 0x030B0000
@@ -9,9 +14,12 @@
 #include <Python.h>
 #include <endian.h>
 #include <errno.h>
+#include <fcntl.h>
 #include <poll.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 
 #include "classes.h"
@@ -25,6 +33,14 @@
 #define MAX_SOCKETS 16
 #define TAG_BYTES 16
 #define MAX_READINGS 64
+#define LARGE_BYTES (32 << 10)
+/* A slot has a line for the prefix, the body, and a line for the tag. */
+#define SLOT_BYTES (MAX_RECORD_BYTES + 2 * LINE_BYTES)
+#define HUGE_PAGE_BYTES (2 << 20)
+#define LENT_BYTES (3 * HUGE_PAGE_BYTES)
+#define SLOTS (LENT_BYTES / SLOT_BYTES)
+/* A receipt is one byte on the first socket, and stands for so many large records. */
+#define RECEIPT_RECORDS 8
 /* The longest sleep between two readings of the backlog. */
 #define POLL_S 0.005
 /* A write returns after this long, so that a slow link's meter hears of it. */
@@ -48,6 +64,7 @@ typedef struct {
     PyObject *cipher; /* Gives a call and a nonce for each record. NULL on a Unix socket. */
     char *sealed;     /* Room for one encrypted body. */
     Prefix prefix;
+    long long large_records;
 } End;
 
 static void end_dealloc(End *end) {
@@ -131,7 +148,58 @@ typedef struct {
     long long unread;  /* Bytes written since the last reading of the backlog. */
     Reading readings[MAX_READINGS];
     int reading_count;
+    char *lent; /* The slots, or NULL if this writer cannot lend. */
+    int pipe[2];
+    long long receipts;
 } Writer;
+
+static void stop_lending(Writer *self) {
+    if (!self->lent) return;
+    munmap(self->lent, LENT_BYTES);
+    close(self->pipe[0]);
+    close(self->pipe[1]);
+    self->lent = NULL;
+}
+
+static void writer_dealloc(Writer *self) {
+    stop_lending(self);
+    end_dealloc(&self->end);
+}
+
+static void start_lending(Writer *self) {
+    if (pipe2(self->pipe, O_CLOEXEC)) return;
+    self->lent = mmap(NULL, LENT_BYTES, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    madvise(self->lent, LENT_BYTES, MADV_HUGEPAGE);
+    fcntl(self->pipe[1], F_SETPIPE_SZ, 2 * MAX_RECORD_BYTES);
+    if (self->lent == MAP_FAILED) stop_lending(self);
+}
+
+/* Where the next record's body is to be encrypted. */
+static char *place_for(Writer *self, size_t size) {
+    End *end = &self->end;
+    if (size < LARGE_BYTES) return end->sealed;
+    long long number = end->large_records++;
+    if (number >= self->receipts * RECEIPT_RECORDS + SLOTS) {
+        char receipts[256];
+        ssize_t count = recv(end->sockets[0], receipts, sizeof receipts, MSG_DONTWAIT);
+        self->receipts += Py_MAX(count, 0);
+    }
+    if (!self->lent || number >= self->receipts * RECEIPT_RECORDS + SLOTS) return end->sealed;
+    return self->lent + number % SLOTS * SLOT_BYTES + LINE_BYTES;
+}
+
+/* Returns as `move_all` does. What a sandbox will not let it lend, it copies. */
+static int lend(Writer *self, char *from, size_t size) {
+    int sock = self->end.sockets[self->end.turn];
+    for (ssize_t piped; size; from += piped, size -= piped) {
+        if ((piped = vmsplice(self->pipe[1], &(struct iovec){from, size}, 1, 0)) < 0) break;
+        for (ssize_t left = piped, moved; left; left -= Py_MAX(moved, 0)) {
+            moved = splice(self->pipe[0], NULL, sock, NULL, left, 0);
+            if (!moved || (moved < 0 && errno != EINTR)) return moved ? errno : -1;
+        }
+    }
+    return move_all(&self->end, &(struct iovec){from, size}, 1, 1);
+}
 
 static PyObject *writer_new(PyTypeObject *type, PyObject *args, PyObject *keywords) {
     PyObject *sockets, *cipher;
@@ -143,6 +211,7 @@ static PyObject *writer_new(PyTypeObject *type, PyObject *args, PyObject *keywor
     self->record_bytes = MAX_RECORD_BYTES;
     self->window_bytes = LLONG_MAX;
     self->rate = 1;
+    if (self->end.cipher) start_lending(self);
     return (PyObject *)self;
 }
 
@@ -189,7 +258,11 @@ static int drain(Writer *self, long long bytes, int has_work, double deadline) {
 
 static int send_record(Writer *self, char *body, size_t size) {
     End *end = &self->end;
-    int error = move_all(end, (struct iovec[]){{&end->prefix, sizeof(Prefix)}, {body, size}}, 2, 1);
+    struct iovec parts[] = {{&end->prefix, sizeof(Prefix)}, {body, size}};
+    int error = end->cipher && body != end->sealed
+                    ? lend(self, memcpy(body - sizeof(Prefix), &end->prefix, sizeof(Prefix)),
+                           sizeof(Prefix) + size)
+                    : move_all(end, parts, 2, 1);
     end->turn = (end->turn + 1) % end->count;
     check_time_slice();
     size += sizeof(Prefix);
@@ -234,8 +307,9 @@ static PyObject *writer_write(Writer *self, PyObject *args) {
         end->prefix = (Prefix){left && kind == LAST_ROWS ? ROWS : kind, announces && !left, steady,
                                0, htole32(size), htole64(ticket)};
         if (end->cipher) {
-            if (!apply_cipher(end, from, size, end->sealed, size + TAG_BYTES)) break;
-            from = end->sealed;
+            char *sealed = place_for(self, size);
+            if (!apply_cipher(end, from, size, sealed, size + TAG_BYTES)) break;
+            from = sealed;
             size += TAG_BYTES;
         }
         Py_BEGIN_ALLOW_THREADS
@@ -330,7 +404,10 @@ static int receive_prefix(Reader *self) {
     if (!end->cipher) return 0;
     if (size > PACKET_BYTES) await_bytes(end->sockets[end->turn], size + TAG_BYTES);
     /* An encrypted body needs no destination yet, and so no turn at the interpreter. */
-    return move_all(end, &(struct iovec){end->sealed, size + TAG_BYTES}, 1, 0);
+    error = move_all(end, &(struct iovec){end->sealed, size + TAG_BYTES}, 1, 0);
+    if (!error && size >= LARGE_BYTES && ++end->large_records % RECEIPT_RECORDS == 0)
+        send(end->sockets[0], "", 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+    return error;
 }
 
 /* Takes the result of a call. In this and the next two, false means that an exception is set. */
@@ -424,7 +501,8 @@ PyMODINIT_FUNC PyInit__pump(void) {
     if (!module || CONSTANT(MAX_RECORD_BYTES) || CONSTANT(MIN_WINDOW_BYTES) ||
         CONSTANT(MAX_SOCKETS) || CONSTANT(HEADER) || CONSTANT(ROWS) || CONSTANT(LAST_ROWS) ||
         CONSTANT(ABORT) || CONSTANT(PADDING) ||
-        add_type(module, "_pump.Writer", sizeof(Writer), writer_new, end_dealloc, writer_methods) ||
+        add_type(module, "_pump.Writer", sizeof(Writer), writer_new, writer_dealloc,
+                 writer_methods) ||
         add_type(module, "_pump.Reader", sizeof(Reader), reader_new, end_dealloc, reader_methods))
         Py_CLEAR(module);
     return module;
