@@ -10,12 +10,13 @@ from contextlib import closing
 import psutil
 import pytest
 
-from ringserve.loader.journal import stored
+from ringserve.loader.journal import head_memo, stored
 from ringserve.log.etcd import folders, member
 from ringserve.proof.bench.control_plane import leaders
 from ringserve.proof.local import RINGSERVE, wait_for
 from ringserve.proof.plans import ring
 from ringserve.proof.processes import alive, send_signal
+from ringserve.protocol.cluster import Cluster
 from ringserve.system.errors import RingserveError
 from tests.cli.clients import answered_by, unharmed_traffic
 from tests.postgres import need_replicated_store
@@ -141,6 +142,32 @@ def test_a_standby_hands_the_leader_an_unload_that_no_surviving_node_has_heard(c
     assert first not in leaders(cluster)
     events = cluster.json("history")["events"]
     assert [each["reason"] for each in events if each["action"] == "unload"] == ["bad weights"]
+
+
+def test_no_number_is_reused_after_a_restore_beside_a_host_that_was_cut_off(cluster):
+    def load(seed):
+        (cluster.folder / "highest-generation").unlink(missing_ok=True)
+        wait_for(lambda: not cluster.run("history", check=False).returncode, "a leader")
+        return cluster.load(cluster.plan(EAST, model=cluster.model(seed))).generation
+
+    need_replicated_store()
+    cluster.up(cluster.plan(EAST), "--replicated", "--spare-hosts", "h2")
+    cluster.pause("h2")
+    wait_for(lambda: not cluster.all_joined(), "the loader to drop h2")
+    disks = [(node, cluster.copy_disk(node)) for node in cluster.nodes if node.name != "h2"]
+    assert load(2) == 2
+    for node, disk in disks:
+        cluster.wipe(node, disk)
+        shutil.rmtree(disk)
+    for lost in cluster.root.glob("lost-*"):
+        shutil.rmtree(lost)
+    head_memo.path_of(Cluster(cluster.folder).id).unlink()
+    cluster.resume("h2")
+    for node, _ in disks:
+        cluster.restart(node)
+    assert (jumped := load(3)) > 2
+    cluster.restart(leaders(cluster)[0])
+    assert load(4) == jumped + 1
 
 
 def test_recover_fills_a_lost_etcd_from_the_loaders(cluster):

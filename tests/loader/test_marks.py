@@ -168,6 +168,32 @@ def test_no_number_is_reused_though_another_loader_led_before_every_disk_went_ba
     assert world.load(plan("c")).generation > 2
 
 
+def test_no_number_is_reused_though_the_only_node_that_ran_on_was_cut_off(world):
+    world.is_shared = True
+    copy = world.backup()
+    disks = [(node, node.known, node.mark) for name, node in world.nodes.items() if name != "h4"]
+    world["h4"].up = False
+    assert world.load(plan("b", {"east": "h1 h2"})).generation == 2
+    for node, assignment, mark in disks:
+        node.known, node.mark, node.incarnation = assignment, mark, node.incarnation + 100
+    world["h4"].up, world.memo = True, None
+    world.cold_at = int(world.core.unix_time(world.now))
+    world.put_back(copy)
+    assert (jumped := world.load(plan("c")).generation) > 2
+    world.run(10)
+    world.restart()
+    assert world.load(plan("d")).generation == jumped + 1
+
+
+@pytest.mark.parametrize(("doubted", "skips"), [("h1", False), ("h1 h2", True)])
+def test_a_holder_whose_disk_went_back_under_it_vouches_for_no_number(world, doubted, skips):
+    world.memo = None
+    world.restart()
+    world.core.fleet.holders = ("agent h1", "agent h2", "gateway g1")
+    world.core.fleet.doubted_holders = {f"agent {name}" for name in doubted.split()}
+    assert (world.load(plan("b")).generation > 2) == skips
+
+
 @pytest.mark.parametrize(
     ("restarted", "skips"), [("h1", False), ("h1 h2", True), ("h1 h2 h3 g1", True)]
 )

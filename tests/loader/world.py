@@ -160,6 +160,7 @@ class World:
         self.confirmed = 0
         """How many entries the copy holders have."""
         self.is_shared = False
+        self.cold_at = 0
         self.memo, self.pending, self.destroyed = None, [], set()
         self.observers = []
         self.progress = []
@@ -182,7 +183,7 @@ class World:
         self.core = self.loader_class(
             "l", self.signer, self.replayed(), inherited, *times, chance=self._chance
         )
-        self.core.marks.recall(self.memo, shared=self.is_shared)
+        self.core.marks.recall(self.memo, self.cold_at, shared=self.is_shared)
         self.core.repeat(self.pending)
         self._commit = None
         for node in self.nodes.values():

@@ -66,6 +66,24 @@ async def test_a_loader_on_an_empty_disk_gets_all_that_is_not_released(net):
 
 
 @scene
+async def test_running_holders_say_that_their_disks_went_back_though_every_copy_agrees(net):
+    (await with_history(net, "a", "b", "c"))()
+    async with net.leader() as (store, writer):
+        await until(lambda: not store.doubted())
+        await writer.prove()
+    restores = [net.snapshot(name) for name in ("loader", "a", "b", "c")]
+    async with net.leader() as (store, writer):
+        await writer.append("journal", b"lost")
+    for put_back in restores:
+        put_back()
+    for _ in range(2):
+        async with net.leader() as (store, writer):
+            await until(lambda: not store.problems())
+            assert await payloads(store) == [b"first", b"second"]
+            assert len(store.doubted()) >= 2
+
+
+@scene
 async def test_a_small_cluster_waits_for_every_node(net):
     put_back = await with_history(net, "a", "b")
     put_back()

@@ -229,8 +229,9 @@ class Fleet:
         self.times_given_up: Counter[str] = Counter()
         self.store_problems: tuple[Problem, ...] = ()
         self.holders: tuple[str, ...] = ()
+        self.doubted_holders: set[str] = set()
         self.awaited_copies: tuple[str, ...] = ()
-        """These three are as the shell last found them."""
+        """These four are as the shell last found them."""
 
     def joined(self) -> list[Node]:
         return [*self.agents.values(), *self.gateways.values()]

@@ -149,7 +149,7 @@ class Leadership:
             self.core.key_problems = self._keys.problems() if self._keys else []
             fleet, store = self.core.fleet, self._store
             fleet.store_problems, fleet.holders = tuple(store.problems()), store.holders()
-            fleet.awaited_copies = store.awaited()
+            fleet.awaited_copies, fleet.doubted_holders = store.awaited(), store.doubted()
             self.core.tick(clock.now())
             self._obey()
             rest_s = min(REST_FACTOR * (time.thread_time() - began), MAX_REST_S)
@@ -364,7 +364,8 @@ class LoaderNode:
         is_empty = not replay.state.sequence
         core = self._new_core(replay, writer.inherited)
         memo = head_memo.read(self._identity.cluster.id)
-        core.marks.recall(memo, lost_copies=writer.lost, shared=isinstance(self._location, str))
+        is_shared = isinstance(self._location, str)
+        core.marks.recall(memo, writer.cold_at, lost_copies=writer.lost, shared=is_shared)
         is_sole_backup = is_backup and self._store.holders() == (LOADER,)
         if is_sole_backup or (writer.lost and (self._has_given_up or is_backup or is_empty)):
             core.halt(f"most copies of its log were lost{', and it has a backup' * is_backup}")

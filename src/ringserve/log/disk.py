@@ -9,6 +9,7 @@ from contextlib import AbstractContextManager
 from typing import Protocol
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from ringserve.log.records import ZEROS, Indexes, Row, Stream
 from ringserve.protocol.position import Position
@@ -82,6 +83,7 @@ class Holding(Struct, frozen=True, tag=True):
     own: list[Row]
     """All rows of the stream `log`."""
     room: Room
+    went_back: bool = False
 
 
 class Stored(Struct, frozen=True, tag=True):
@@ -116,6 +118,22 @@ def answer(disk: Disk, request: Request) -> Answer:
             disk.trim(request.extent.floors, 2 * len(request.rows))
             return Stored(disk.room())
         return Holding(extent, every_row(disk, "log", extent.last), disk.room())
+
+
+class Memory:
+    """What a holder's process remembers of its disk. Restoring the disk cannot undo that."""
+
+    def __init__(self) -> None:
+        self._stored, self._went_back = (0, 0), False
+
+    def tell(self, request: Request, said: Answer) -> Answer:
+        """Add to an answer whether the disk has ever gone back under this process."""
+        if isinstance(said, Holding):
+            self._went_back |= (said.extent.promised, said.extent.last) < self._stored
+            return replace(said, went_back=self._went_back)
+        if isinstance(request, Write) and isinstance(said, Stored):
+            self._stored = request.extent.promised, request.extent.last
+        return said
 
 
 def every_row(disk: Disk, stream: Stream, upto: int) -> list[Row]:

@@ -13,7 +13,7 @@ from typing import TYPE_CHECKING, NoReturn
 
 from msgspec.msgpack import Decoder
 
-from ringserve.log.disk import Answer, Extent, Failed, Holding, Request, Room, Write, answer
+from ringserve.log.disk import Answer, Extent, Failed, Holding, Memory, Request, Room, Write, answer
 from ringserve.log.messages import MAX_MESSAGE_BYTES, Idle, Leaving, Machine
 from ringserve.protocol.handshake import Identity
 from ringserve.protocol.link import Link
@@ -42,6 +42,7 @@ class Holder:
         self._machine = Machine.here()
         self._worker = Worker(lambda: None)
         self._copy: Copy | None = None
+        self._memory = Memory()
         self._was_chosen = self._folder.exists()
         self._holds = False
         self._link: Link | None = None
@@ -83,10 +84,11 @@ class Holder:
     def _answer(self, request: Request) -> Answer:
         try:
             if not (isinstance(request, Write) or self._folder.exists()):
-                return Holding(Extent(), [], Room(0, shutil.disk_usage(self._folder.parent).free))
+                room = Room(0, shutil.disk_usage(self._folder.parent).free)
+                return self._memory.tell(request, Holding(Extent(), [], room))
             make_folder(self._folder)
             copy = self._open()
-            said = answer(copy, request)
+            said = self._memory.tell(request, answer(copy, request))
             if isinstance(request, Write):
                 self._holds = bool(request.extent.last)
                 if request.expected.last and not request.extent.last:

@@ -107,6 +107,9 @@ class LoneStore(Store):
     def holders(self) -> tuple[str, ...]:
         return tuple(sorted(self._lead.holders.named)) if self._lead else ()
 
+    def doubted(self) -> set[str]:
+        return self._peers.doubted(self.holders())
+
     def problems(self) -> list[Problem]:
         found = [Problem("disk_full", self._shortage)] if self._shortage else []
         if self._start:

@@ -4,7 +4,7 @@ Each disk has at most one request under way, so commits gather while it syncs.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -56,6 +56,8 @@ class Peer:
     failed_at: float = -math.inf
     is_leaving: bool = False
     is_damaged: bool = False
+    is_unbroken: bool = False
+    """It has said that its disk never went back under its present process."""
 
     def is_prompt(self, now: float) -> bool:
         return self.said is not None and now < self.due_at
@@ -73,6 +75,9 @@ class Peers(dict[str, Peer]):
         self.forgotten: set[str] = set()
         self.enrolled: frozenset[str] | None = None
         """The nodes that may become holders. None stands for all."""
+
+    def doubted(self, holders: Iterable[str]) -> set[str]:
+        return {name for name in holders if not (name in self and self[name].is_unbroken)}
 
     def link(self, name: str, machine: str, now: float) -> None:
         self[name] = Peer(name, machine)
@@ -119,7 +124,7 @@ class Peers(dict[str, Peer]):
     def _hear(self, peer: Peer, holding: Holding) -> None:
         is_still_damaged = peer.is_damaged and peer.said == holding.extent
         peer.said = peer.extent = holding.extent
-        peer.room, peer.is_damaged = holding.room, False
+        peer.room, peer.is_damaged, peer.is_unbroken = holding.room, False, not holding.went_back
         try:
             if peer.name != LOADER:
                 self.seals.check(holding.extent)

@@ -72,6 +72,10 @@ class Store(ABC):
     def holders(self) -> tuple[str, ...]:
         return ()
 
+    def doubted(self) -> set[str]:
+        """The holders whose disks may have gone back while they ran."""
+        return set()
+
     def offer(self, *, is_offered: bool) -> None:
         """While the lead is on offer, a standby may take it."""
         return

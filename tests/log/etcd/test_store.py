@@ -3,6 +3,7 @@
 import asyncio
 import shutil
 import signal
+import time
 from contextlib import AsyncExitStack, suppress
 from functools import wraps
 
@@ -130,6 +131,31 @@ def scene(test):
 
     del wrapper.__wrapped__
     return wrapper
+
+
+@scene
+async def test_a_leader_learns_when_the_members_last_started_cold(loaders, _):
+    async def cold_at():
+        for each in loaders.all:
+            await each.stop()
+        for each in loaders.all:
+            each.start()
+        return (await loaders.leader()).writer.cold_at
+
+    members = loaders.members
+    members.kill(leader := members.leader())
+    members.start(leader)
+    members.assert_whole()
+    assert await cold_at() == 0
+    members.kill(*ALL)
+    stopped_at = int(time.time())
+    members.start(*ALL)
+    members.assert_whole()
+    assert stopped_at <= (first := await cold_at()) <= time.time()
+    members.kill(leader := members.leader())
+    members.start(leader)
+    members.assert_whole()
+    assert await cold_at() == first
 
 
 @scene

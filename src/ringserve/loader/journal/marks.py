@@ -59,16 +59,19 @@ class Marks:
             halt(self._journal, f"{LACKS} {who} has seen")
             self.may_be_old = not self._has_lost_copies
 
-    def recall(self, memo: Mark | None, *, lost_copies: bool = False, shared: bool = False) -> None:
+    def recall(
+        self, memo: Mark | None, cold_at: int, *, lost_copies: bool = False, shared: bool = False
+    ) -> None:
         """Take the last mark in this machine's memory, which no old disk can bring back.
 
         On a `shared` store, another loader may have led since. The mark then vouches for nothing.
+        Nor do the nodes, if the replicated store has started cold since the numbers last jumped.
         """
         is_behind = memo is not None and lacks(self._journal.state, memo)
         self._is_vouched |= memo is not None and not (is_behind or shared)
         self._has_lost_copies = lost_copies
-        if lost_copies or is_behind:  # Nodes that ran on may have missed what was lost.
-            self._earlier_runs = set()
+        if lost_copies or is_behind or cold_at >= self._journal.state.next_generation:
+            self._earlier_runs = set()  # Nodes that ran on may have missed what was lost.
 
     def awaits_holders(self, fleet: Fleet) -> bool:
         """A log that is on no node started without asking the holders, who may only be late."""
@@ -79,10 +82,12 @@ class Marks:
         """False if every copy may have gone back together, which no mark could show.
 
         A node that ran on may have missed a commit, but most of the copy holders cannot have.
+        The replicated store has none, and its members must have run on instead: see `recall`.
         """
         ran_on = {f"{node.role} {node.name}" for node in filter(self._has_run_on, fleet.joined())}
         holders = set(fleet.holders) - {LOADER}
-        are_enough = 2 * len(holders & ran_on) > len(holders) if holders else bool(ran_on)
+        witnesses = holders & ran_on - fleet.doubted_holders
+        are_enough = 2 * len(witnesses) > len(holders) if holders else bool(ran_on)
         return self._is_vouched or are_enough
 
     def _has_run_on(self, node: Node) -> bool:

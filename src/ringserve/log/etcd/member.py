@@ -109,7 +109,7 @@ class Member:
         if new_store:
             self._empty_folder()
         elif term:
-            wal.raise_term(self._data, term)
+            wal.raise_term(self._data, max(term, int(time.time()) * start_rule.TERMS_PER_S))
         log.info("starting cold, with one other member")
         self._start(new_store)
         return True

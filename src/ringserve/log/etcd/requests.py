@@ -11,6 +11,7 @@ import msgspec
 from ringserve.log.errors import DeposedError
 from ringserve.log.etcd import folders, tail
 from ringserve.log.etcd.client import ANSWER_S, Client, Credential, NoAnswerError
+from ringserve.log.etcd.start_rule import TERMS_PER_S
 from ringserve.log.etcd.tail import Change, Head, Point
 from ringserve.log.records import PAGE_BYTES, Record
 from ringserve.system import clock
@@ -34,6 +35,7 @@ class Etcd:
         self._cluster_id = cluster_id
         self.head: Head | None = None
         """As this loader last read or wrote it. None if etcd has no log."""
+        self.cold_at = 0
 
     def read_head(self) -> Head | None:
         found = _pairs(self._client.ask("kv/range", QUICK_S, key=HEAD))
@@ -78,7 +80,7 @@ class Etcd:
             answer["responses"][0]["response_range"]
         ):
             raise DeposedError("another loader has taken over")
-        self.head = change.head
+        self.head, self.cold_at = change.head, int(answer["header"]["raft_term"]) // TERMS_PER_S
 
     def _insist(self, path: str, **request: object) -> Any:
         began, within_s = clock.now(), QUICK_S

@@ -15,6 +15,8 @@ from msgspec import Struct
 
 BOOTSTRAP_TERM = 1
 """The term of the entries that etcd writes into a new folder, before any election."""
+TERMS_PER_S = 1 << 16
+"""A cold start raises the term to this many times the Unix time, so the term dates that start."""
 STUCK_S = 30.0
 """Two running members that commit nothing for this long are stopped, and the store starts cold."""
 

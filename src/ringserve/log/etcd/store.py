@@ -232,6 +232,7 @@ class EtcdStore(Store):
         await self._apply(changes, [first])
         self._stuck, self._is_waiting, self._is_offered = "", False, False
         writer = Writer(await self.reader.outline(), self._prove)
+        writer.cold_at = self._etcd.cold_at
         self._term = writer, asyncio.create_task(self._lead(writer))
         return writer
 

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from contextlib import AbstractContextManager, nullcontext
 
-from ringserve.log.disk import Answer, Extent, Failed, Request, Room, Write, answer
+from ringserve.log.disk import Answer, Extent, Failed, Memory, Request, Room, Write, answer
 from ringserve.log.messages import Idle
 from ringserve.log.records import STREAMS, Indexes, Record, Row, Stream
 from ringserve.proof.simulator.network import Dialler, Network
@@ -69,8 +69,9 @@ def hold(network: Network, node: Process, loaders: list[str], hello: Hello, copy
     """Answer the leading loader for as long as the node lives."""
 
     def heard(request: Request | Idle) -> None:
-        if dialler.link and not isinstance(request, Idle):
-            copy.ask(node, request, dialler.link.send)
+        if (link := dialler.link) and not isinstance(request, Idle):
+            copy.ask(node, request, lambda said: link.send(memory.tell(request, said)))
 
+    memory = Memory()
     dialler: Dialler = Dialler(network, node, loaders, hello, on_message=heard)
     node.every(0.5, lambda: dialler.look_around_if_silent(SILENT_S))

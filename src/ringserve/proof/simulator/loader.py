@@ -110,7 +110,7 @@ class Loader(Process):
         self.world.reached["start without most holders"] += is_lost
         leader = self._new_core(log.lead.first - 1)
         leader.marks.recall(
-            store.memos.get(self.machine), lost_copies=is_lost, shared=self._is_shared
+            store.memos.get(self.machine), 0, lost_copies=is_lost, shared=self._is_shared
         )
         is_sole_backup = store.is_backup and log.lead.holders.named == {LOADER}
         if is_sole_backup or (is_lost and (self._has_given_up or store.is_backup or is_empty)):
@@ -186,6 +186,7 @@ class Loader(Process):
                 names = (f"{role} {name}" for role, name in heard if not is_in_doubt)
                 self.log.peers.enrolled = frozenset(names)
                 leader.fleet.holders = tuple(sorted(self.log.lead.holders.named))
+                leader.fleet.doubted_holders = self.log.peers.doubted(leader.fleet.holders)
             leader.fleet.awaited_copies = self.log.awaited()
             audits = leader.audits
             leader.tick(self.clock)
