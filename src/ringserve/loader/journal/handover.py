@@ -12,7 +12,7 @@ from msgspec.msgpack import Decoder
 from ringserve.loader.journal import stored
 from ringserve.protocol.control import SILENT_S
 from ringserve.protocol.handshake import Identity, LinkError
-from ringserve.protocol.operator import LoaderToOperator, Progress, Unload, Unloaded
+from ringserve.protocol.operator import Event, LoaderToOperator, Progress, Unload, Unloaded
 from ringserve.protocol.redial import dial_loader
 from ringserve.system.worker import Worker
 
@@ -22,22 +22,28 @@ _REPLY: Decoder[LoaderToOperator] = Decoder(LoaderToOperator)
 log = logging.getLogger(__name__)
 
 
+def due(pending: list[Event]) -> dict[Event, Unload]:
+    return {e: Unload(e.generation, by=e.by, reason=e.reason) for e in pending if e.generation}
+
+
+def confirms(reply: LoaderToOperator) -> bool:
+    return isinstance(reply, Unloaded) and reply.has_copy
+
+
 async def hand_over(identity: Identity, folder: Path, files: Worker) -> NoReturn:
     """Run it only while this loader stands by, since a leader writes the same file."""
     pending = await files.call(partial(stored.read_pending, folder))
-    while unloads := [(event, event.generation) for event in pending if event.generation]:
-        for event, generation in unloads:
+    while True:
+        for event, unload in due(pending).items():
             with suppress(LinkError, OSError):
-                if await _confirmed(identity, Unload(generation, by=event.by, reason=event.reason)):
-                    log.info("the leader has confirmed an unload", extra={"generation": generation})
+                if confirms(await _ask(identity, unload)):
+                    log.info("the leader has an unload", extra={"generation": event.generation})
                     pending = [each for each in pending if each != event]
                     await files.call(partial(stored.write_pending, folder, pending))
         await asyncio.sleep(AGAIN_S)
-    while True:
-        await asyncio.Future()
 
 
-async def _confirmed(identity: Identity, request: Unload) -> bool:
+async def _ask(identity: Identity, request: Unload) -> LoaderToOperator:
     link = await dial_loader(identity, "operator")
     try:
         link.send(request)
@@ -45,4 +51,4 @@ async def _confirmed(identity: Identity, request: Unload) -> bool:
             pass
     finally:
         link.abort()
-    return isinstance(reply, Unloaded) and reply.has_copy
+    return reply

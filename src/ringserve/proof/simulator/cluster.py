@@ -3,6 +3,7 @@
 from pathlib import Path
 from random import Random
 
+from ringserve.loader.journal import handover
 from ringserve.loader.journal.records import Noted, Record
 from ringserve.loader.journal.state import State
 from ringserve.log.holders import LOADER
@@ -155,6 +156,8 @@ class Cluster:
             return "most copy holders are away"
         if self.operator.open:
             return f"commands are unanswered: {list(self.operator.open.values())}"
+        if any(map(handover.due, self.store.pending.values())):
+            return f"the leader lacks unloads that a loader has taken: {dict(self.store.pending)}"
         if self.operator.put_off:
             return "operators have commands yet to give"
         if any(gateway.calls for gateway in self.gateways.values()):

@@ -8,7 +8,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from ringserve.idempotency.rules import Batch
 from ringserve.loader import core
 from ringserve.loader.instructions import Destroyed, GiveUp
-from ringserve.loader.journal import stored
+from ringserve.loader.journal import handover, stored
 from ringserve.loader.journal.records import MoveBegan
 from ringserve.loader.journal.state import State
 from ringserve.loader.shell import HOLDERS_S
@@ -17,13 +17,13 @@ from ringserve.log.holders import LOADER
 from ringserve.log.records import Record, Stream
 from ringserve.proof.simulator.audit import AuditedLoader
 from ringserve.proof.simulator.lone import Append, Lone, Task
-from ringserve.proof.simulator.network import End
+from ringserve.proof.simulator.network import Dialler, End
 from ringserve.proof.simulator.site import Site
 from ringserve.proof.simulator.store import Store
 from ringserve.proof.simulator.world import EPOCH_S, Process
 from ringserve.protocol.control import SILENT_S, Assignment, Bind, Join
 from ringserve.protocol.handshake import Hello
-from ringserve.protocol.operator import Saved, Unloaded
+from ringserve.protocol.operator import LoaderToOperator, Progress, Saved, Unloaded
 from ringserve.protocol.signing import Signer
 
 TICK_S = core.REVIEW_S
@@ -49,6 +49,35 @@ class Loader(Process):
         self.on_death[lambda silently: silently and store.memos.pop(name, None)] = None
         self.every(TICK_S, self._tick)
         self.every(POLL_S, lambda: store.disk.after(0.001, self._poll))
+        self._handing: Dialler | None = None
+        self.every(handover.AGAIN_S, self._hand_over)
+
+    def _hand_over(self) -> None:
+        """As in `handover.hand_over`, which runs only while this loader stands by."""
+        site, pending = self._site, self._store.pending[self.machine]
+
+        def heard(reply: LoaderToOperator) -> None:
+            if self._handing and not isinstance(reply, Progress):
+                self._stop_handing()
+                if handover.confirms(reply) and event in self._store.pending[self.machine]:
+                    self.world.reached["unload handed to the leader"] += 1
+                    self._store.pending[self.machine].remove(event)
+
+        if self._handing:
+            self._handing.give_up_if_silent(SILENT_S)
+        elif not self._turn and (due := handover.due(pending)):
+            event, unload = next(iter(due.items()))
+            hello = site.hello("loader", self.machine, 0, "operator")
+            dialler: Dialler = Dialler(
+                site.network, self, site.loaders, hello,
+                on_open=lambda: dialler.send(unload), on_message=heard,
+            )  # fmt: skip
+            self._handing = dialler
+
+    def _stop_handing(self) -> None:
+        if self._handing:
+            self._handing.stop()
+        self._handing = None
 
     def _poll(self) -> None:
         """Beat, or claim the turn. A lone loader's file lock shows that the last one is gone."""
@@ -62,6 +91,7 @@ class Loader(Process):
         elif not self._is_shared or self._standby.should_claim(self.clock, lead):
             self._turn = lead.term + 1
             store.turn = Lead(self._turn, 0, self.machine)
+            self._stop_handing()
             self.log.begin()
             self.log.spawn(self._start())
         else:
