@@ -40,7 +40,7 @@ class Handler(BaseHTTPRequestHandler):
             body = files[path.partition(f"/resolve/{commit}/")[2]]
             headers = {"X-Repo-Commit": commit, "ETag": f'"{sha(body)}"'}
         else:
-            siblings = [{"rfilename": name} for name in files]
+            siblings = [{"rfilename": name, "size": len(data)} for name, data in files.items()]
             body = json.dumps({"id": "a/b", "sha": commit, "siblings": siblings}).encode()
         self.send_response(status or 200)
         for name, value in (headers | {"Content-Length": len(body)}).items():

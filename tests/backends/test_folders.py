@@ -193,7 +193,7 @@ def test_a_folder_may_hold_the_same_model_again_and_a_trainers_state(tmp_path):
     plain = Reference(tiny_model(tmp_path)).pin
     for file in "model.fp16.safetensors", "tiny-llama.safetensors":
         shutil.copy(tmp_path / "model.safetensors", tmp_path / file)
-    renamed = {"layers.0.attention.wq.weight": np.ones(8, np.float32)}
+    renamed = {"layers.0.attention.wq.weight": np.ones(100_000, np.float32)}
     for file in (
         *("consolidated.safetensors", "consolidated-00001-of-00002.safetensors"),
         *("original/model.safetensors", "optimizer.safetensors"),

@@ -128,6 +128,38 @@ def test_a_commit_with_a_head_in_a_file_of_its_own_is_refused(hub, tmp_path, fil
         pin(fetched(tmp_path))
 
 
+@pytest.mark.parametrize(
+    "file",
+    [
+        *("value_head/model.safetensors", "heads/reward/pytorch_model.bin", "pytorch_model.bin"),
+        *("consolidated.01.safetensors", "model-00002-of-00002.safetensors"),
+    ],
+)
+def test_a_head_is_refused_at_any_depth_and_under_a_whole_models_name(hub, tmp_path, file):
+    hub.folder = tiny_model(tmp_path / "repository")
+    (hub.folder / file).parent.mkdir(parents=True, exist_ok=True)
+    head = {"v_head.weight": safetensors.numpy.load_file(hub.folder / WEIGHTS)["model.norm.weight"]}
+    safetensors.numpy.save_file(head, hub.folder / file)
+    for folder in hub.folder, fetched(tmp_path):
+        with pytest.raises(ModelError, match=f"{file} holds .*, which would not be used"):
+            pin(folder)
+
+
+def with_copies_and_earlier_checkpoints(folder):
+    whole = (folder / WEIGHTS).read_bytes()
+    for name, data in {
+        "original/consolidated.00.pth": whole[: len(whole) // 8],
+        "pytorch_model-00001-of-00002.bin": whole,
+        "pytorch_model-00002-of-00002.bin": whole[:500],
+        "global_step9/zero_pp_rank_0_mp_rank_00_model_states.pt": whole[:500],
+        "checkpoint-9/pytorch_model.bin": whole[:500],
+        "lora/adapter_model.safetensors": whole[:500],
+        "openvino/openvino_tokenizer.bin": whole[:500],
+    }.items():
+        (folder / name).parent.mkdir(exist_ok=True)
+        (folder / name).write_bytes(data)
+
+
 LAYOUTS = {
     "shards of any name": [with_shards_named("tuned[{}].safetensors"), without_single_file],
     "shards in a folder": [with_shards_named("weights/{}.safetensors"), without_single_file],
@@ -136,6 +168,7 @@ LAYOUTS = {
     "no prefix in shards": [with_bare_names, with_shards_named("{}.st"), without_single_file],
     "stale tensors with no prefix": [with_stale_bare_copies],
     "other formats too": [with_unused_weights],
+    "copies and checkpoints": [with_copies_and_earlier_checkpoints],
 }
 
 

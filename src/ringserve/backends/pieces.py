@@ -3,6 +3,7 @@
 import hashlib
 import os
 import re
+from collections import defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
@@ -34,11 +35,17 @@ TRAINER_STATE = re.compile(
     r"[^/]*\.(pt|pth|bin|pkl|safetensors)$"
 )
 """The files that trainers save beside a checkpoint. They are no part of the model."""
+_NO_PART = re.compile(
+    r"(.*/)?(openvino_|ggml-|tokenizer|sampler|dl_state|recipe_state).*|.*\.(gguf|onnx)"
+    r"|(.*/)?(checkpoint-|global_step)\d+/.*|.*/adapter_model\.\w+"
+)
 USUAL_SPARE = re.compile(
-    r"((pytorch_)?model|consolidated)(_fsdp|[-._](\d+|of|[bf]p?\d+))*\.\w+"
-    r"|(openvino_|ggml-|tokenizer|sampler|dl_state|recipe_state).*|.*\.(gguf|onnx)"
+    rf"((pytorch_)?model|consolidated)(_fsdp|[-._](\d+|of|[bf]p?\d+))*\.\w+|{_NO_PART.pattern}"
 )
 """The names of a whole model in another format, and of other files that hold no part of one."""
+SMALLEST_COPY = 1 / 16
+"""Of a model's size. That is 2 bits for each weight of 32."""
+LFS_POINTER_BYTES = 140
 
 _Run = tuple[int, int, Sequence[int], str]
 """A start and an end within a file, the layers that need those bytes, and the tensor's name."""
@@ -99,9 +106,32 @@ def names_read(folder: Path) -> set[str]:
 
 
 def weight_files(names: Iterable[str]) -> list[str]:
-    """Those at the top of a folder. A subfolder is another model, or another format of this one."""
+    """Those at the top of a folder. For subfolders, see `loose_parts`."""
     found = (name for name in names if name.endswith(WEIGHT_SUFFIXES) and name.isprintable())
     return sorted(n for n in found if "/" not in n and n[0] != "." and not TRAINER_STATE.search(n))
+
+
+def loose_parts(sizes: Mapping[str, int], read: Collection[str]) -> set[str]:
+    """Unread weight files, at any depth, that are too small to be the model again, such as a head.
+
+    The files of one folder that have one suffix count together, since they may be shards.
+    """
+    kinds: dict[tuple[Path, str], set[str]] = defaultdict(set)
+    for name in sizes.keys() - read:
+        path = Path(name)
+        if weight_files([path.name]) and sizes[name] > LFS_POINTER_BYTES:
+            kinds[path.parent, path.suffix].add(name)
+    least = SMALLEST_COPY * sum(sizes.get(name, 0) for name in read)
+    small = (names for names in kinds.values() if sum(sizes[name] for name in names) < least)
+    return {name for names in small for name in names if not _NO_PART.fullmatch(name)}
+
+
+def sizes_in(folder: Path) -> dict[str, int]:
+    sizes = {}
+    for name in stamps_in(folder):
+        with suppress(OSError, ValueError):  # A trainer may be deleting its old checkpoints.
+            sizes[name] = (folder / name).stat().st_size
+    return sizes
 
 
 def stamps_in(folder: Path) -> dict[str, object]:

@@ -31,7 +31,14 @@ from ringserve.backends.folder import (
     read_index,
 )
 from ringserve.backends.interface import ModelError
-from ringserve.backends.pieces import HASHING_THREADS, USUAL_SPARE, names_read, walk, weight_files
+from ringserve.backends.pieces import (
+    HASHING_THREADS,
+    USUAL_SPARE,
+    loose_parts,
+    names_read,
+    walk,
+    weight_files,
+)
 from ringserve.backends.registry import NEEDS_EXTRA, is_built_in
 from ringserve.weights.remote import PROBE_S
 
@@ -140,10 +147,11 @@ def _snapshot(name: str, revision: str, config_only: bool) -> Path:
                 raise ModelError(f"{folder / damaged[0]} does not have the hash that the hub gives")
 
     if offline := constants.HF_HUB_OFFLINE:
-        commit = _recorded(name, revision)
+        commit, sizes = _recorded(name, revision), {}
     else:
         found = model_info(name, revision=revision, files_metadata=True)
         hashes = {e.rfilename: e.lfs.sha256 if e.lfs else e.blob_id for e in found.siblings or ()}
+        sizes = {each.rfilename: each.size or 0 for each in found.siblings or ()}
         commit = _Commit(str(found.sha), hashes)
     folder, listed = _cache(name) / "snapshots" / commit.sha, set(commit.hashes)
     if config_only:
@@ -156,7 +164,8 @@ def _snapshot(name: str, revision: str, config_only: bool) -> Path:
     for stray in sorted({*(names_read(folder) if is_known else walk(folder))} - listed):
         if is_present(folder / stray):
             raise ModelError(f"{folder / stray} is not a file of that commit; move it away")
-    odd = filterfalse(USUAL_SPARE.fullmatch, weight_files(listed))  # The back end judges these.
+    odd = loose_parts(sizes, names_read(folder))  # The back end judges these.
+    odd.update(filterfalse(USUAL_SPARE.fullmatch, weight_files(listed)))
     ensure(listed & {WEIGHTS, *read_index(folder).values(), *(odd if is_known else ())})
     if not offline:
         _record(name, revision, commit)

@@ -32,7 +32,7 @@ from ringserve.backends.llama.tensors import (
     slice_shapes,
 )
 from ringserve.backends.memory import dtype_named
-from ringserve.backends.pieces import USUAL_SPARE, names_read, weight_files
+from ringserve.backends.pieces import USUAL_SPARE, loose_parts, names_read, sizes_in, weight_files
 from ringserve.backends.text.files import GENERATION_CONFIG, TOKENIZER
 
 ADAPTER = "adapter_config.json"
@@ -203,8 +203,9 @@ class Checkpoint:
                 )
             if not name.endswith(_UNREAD):
                 raise ModelError(f"{folder} holds {name}, for which {files.CONFIG} has no place")
-        for spare in weight_files({p.name for p in folder.glob("*")} - names_read(folder)):
-            _check_spare(folder / spare, stored, {*used, *stored})
+        loose = loose_parts(sizes_in(folder), read := names_read(folder))
+        for spare in sorted({*weight_files({p.name for p in folder.glob("*")} - read), *loose}):
+            _check_spare(folder / spare, stored, {*used, *stored}, is_loose=spare in loose)
         if self.config.tie_word_embeddings and {EMBEDDING, OUTPUT} <= stored:
             embedding = self.tensor(EMBEDDING, used[EMBEDDING])
             if np.array_equal(embedding, self.tensor(OUTPUT, used[OUTPUT])):
@@ -225,14 +226,14 @@ class Checkpoint:
         self.digests[name] = digest
 
 
-def _check_spare(path: Path, stored: set[str], known: set[str]) -> None:
+def _check_spare(path: Path, stored: set[str], known: set[str], *, is_loose: bool) -> None:
     """Refuse a weight file that is not read, unless it is the same model again."""
     held: set[str] = set()
     if not path.name.startswith("consolidated"):  # Mistral's format has other names for tensors.
         with suppress(ModelError):  # Only its name can speak for a pickle or a Git LFS pointer.
             held = {name for name in _places(path) if not name.endswith(_UNREAD)}
     is_whole = all(name in held or name.endswith(_UNREAD) for name in stored)
-    if held - known or not (is_whole or USUAL_SPARE.fullmatch(path.name)):
+    if is_loose or held - known or not (is_whole or USUAL_SPARE.fullmatch(path.name)):
         raise ModelError(
             f"{path} holds {min(held - known or held, default='weights')}, which would not be "
             "used; if the model is whole without that file, load a folder that lacks it"
