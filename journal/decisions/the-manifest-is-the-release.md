@@ -62,3 +62,21 @@ A load that joins a generation writes nothing to the journal. So a file whose va
 by each command until the next generation. `recover --plan` has no journal to compare with.
 
 Credentials in a URL still reach the hosts. Ending that needs signed URLs for each range, or the loader on the path of all weights.
+
+## A head under any name
+
+0.11.0 judged an unread weight file by its name, and by its tensors' names if it was a `.safetensors` file at the top. It missed a
+reward head in a subfolder, in a `pytorch_model.bin` of its own, in a `consolidated` file, or on the hub under a shard's name.
+
+That gave no wrong answer: the tokens were those of `transformers`, which ignores the same files. But the operator had most likely
+named the wrong checkpoint. Sizes tell a head from a copy in every format, and the hub lists them, so unread weight files with under a
+sixteenth of the model's size are now refused at any depth. Shards count together. Trainers' checkpoint folders are exempt, since
+ZeRO-3 and LoRA leave small weight files there.
+
+| Not chosen | Why |
+|---|---|
+| Refuse every unread weight file | Llama has `original/consolidated.00.pth`, and many models have `pytorch_model.bin` too |
+| Read the tensors' names in pickles and on the hub | It needs a reader of pickles and more requests. It would find only a head inside a whole copy, beside a complete chat model that the publisher put first |
+
+Nodes still make no late copy for the rollback of an unloaded model. If they did, each new host would fetch models that nobody serves, and
+a deleted folder would raise a warning that no command could clear.
