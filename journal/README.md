@@ -83,6 +83,7 @@ A decision that stands in part has a note that says what replaced the rest. The 
 | [The replicated store: commands within 30 s of any one fault](decisions/replicated-store.md) | 2027-01-08 | `loader` | Replaced by [etcd](decisions/etcd.md) |
 | [One log, confirmed by three copy holders](decisions/one-log.md) | 2027-01-10 | `log` | Stands |
 | [The loader on the log](decisions/the-loader-on-the-log.md) | 2027-01-10 | `loader` | Stands |
+| [Generation numbers after every copy goes back](decisions/numbers-after-a-restore.md) | 2027-01-10 | `log` | Stands |
 | [The replicated store on etcd](decisions/etcd.md) | 2027-01-10 | `log` | Stands |
 | [Importing an old journal](decisions/importing-old-journals.md) | 2027-01-08 | `migrate` | In part: It now runs once, in [the conversion](decisions/converting-to-the-log.md) |
 | [A load proves itself](decisions/proving-a-load.md) | 2027-01-06 | `loader` | Stands |

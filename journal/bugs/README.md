@@ -148,6 +148,7 @@ and not all of those have an entry.
 ## The store and its leader
 
 - [Accepting a clock's gap later looked like a restored backup](store/accepted-clock-gap-faked-a-restore.md)
+- [A backup halted again after its recovery](store/recovered-backup-halts-again.md)
 - [The check for an archiver missed one, and refused a safe quorum](store/archiver-check-misjudges.md)
 - [An archiver of the log confirmed commits in the replica's place](store/archiver-confirms-for-the-replica.md)
 - [An archiver of PostgreSQL's log stopped loads and keyed requests](store/archiver-taken-for-a-replica.md)

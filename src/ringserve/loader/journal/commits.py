@@ -21,13 +21,16 @@ class ToLog:
         self._writer = writer
         self._folder = folder
         self._files = files
-        self._has_confirmed = False
+        self._has_saved = self._has_confirmed = False
 
     async def save(self, commit: Commit) -> int | None:
         """Return the newest confirmed index, or None if only the loader's disk has the commit."""
         writer = self._writer
         if commit.entries:
             record = await writer.submit("journal", stored.encode(commit.entries)).saved
+            if not self._has_saved:  # Or a restart would halt again after an unconfirmed recovery.
+                self._has_saved = True
+                await self._files.call(partial(stored.clear_beside, self._folder, stored.BACKUP))
             if commit.snapshot:
                 snapshot = self._folder, record.position, commit.snapshot
                 self._files.begin(partial(stored.write_snapshot, *snapshot))
@@ -44,7 +47,7 @@ class ToLog:
             proof.cancel()
         if not self._has_confirmed:  # The first commit had all that was kept beside the log.
             self._has_confirmed = True
-            await self._files.call(partial(stored.clear_beside, self._folder))
+            await self._files.call(partial(stored.clear_beside, self._folder, stored.PENDING))
         return writer.position.index
 
 

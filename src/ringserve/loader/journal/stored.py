@@ -15,7 +15,7 @@ from ringserve.log import reserve
 from ringserve.protocol.operator import Event
 from ringserve.protocol.position import Position
 from ringserve.system.errors import RingserveError
-from ringserve.system.files import write_durably
+from ringserve.system.files import sync_folder, write_durably
 
 FORMAT = 7
 """A payload's first byte. See `migrate.journal` for earlier formats."""
@@ -90,8 +90,8 @@ def write_pending(folder: Path, events: list[Event]) -> None:
         write_durably(folder / PENDING, data)
 
 
-def clear_beside(folder: Path) -> None:
-    """Whatever stays is taken again by the next leader, to no further effect."""
-    for name in PENDING, BACKUP:
-        with suppress(OSError):
-            (folder / name).unlink()
+def clear_beside(folder: Path, name: str) -> None:
+    """A file that cannot be removed is taken again by the next leader."""
+    with suppress(OSError):
+        (folder / name).unlink()
+        sync_folder(folder)

@@ -231,6 +231,7 @@ class Loader(Process):
             if commit.entries:
                 self._journaled = append = log.submit("journal", stored.encode(commit.entries))
                 yield lambda: append.is_within(lead.saved)
+                store.is_backup = False
             assert self._journaled
             is_confirmed = log.confirming(self._journaled)
             yield lambda: log.away or is_confirmed()
@@ -238,7 +239,7 @@ class Loader(Process):
             log.wake()
             yield lambda: log.away or lead.proved >= proof
             if is_confirmed() and lead.proved >= proof:
-                head, store.pending[self.machine], store.is_backup = lead.confirmed.index, [], False
+                head, store.pending[self.machine] = lead.confirmed.index, []
             else:
                 moves = (each for each in commit.entries if isinstance(each.record, MoveBegan))
                 self.world.reached["move with most holders away"] += any(moves)
