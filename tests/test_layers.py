@@ -41,7 +41,7 @@ SHELLS = {
     "loader/status": "",
     "protocol": "cluster credentials handshake link lobby memo_file node redial state_file tcp "
     "tls_thread trust waiting_room",
-    "weights": "arrival courier comparison depot download fetch hub manifest messages peers "
+    "weights": "arrival courier comparison deltas depot download fetch hub manifest messages peers "
     "pinning pipe process remote supply window",
 }
 """Every other module of these packages is part of a core."""

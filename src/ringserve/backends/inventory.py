@@ -5,13 +5,15 @@ of a large one. Its **audience** is the layers whose hosts need it.
 """
 
 import hashlib
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Sequence
 from typing import Annotated
 
 from msgspec import Meta, Struct, msgpack
 
 MAX_PIECE_BYTES = 128 << 20
 """The most that one wrong byte or one crash makes a transfer repeat."""
+DELTA = "ringserve-delta"
+"""The file beside a manifest that holds its deltas. It is no part of the model."""
 
 _Count = Annotated[int, Meta(ge=0, lt=1 << 50)]
 
@@ -25,6 +27,16 @@ class Piece(Struct, frozen=True, array_like=True):
     audience: _Count
     """An index into `Inventory.audiences`."""
     tensor: str = ""
+
+
+class Delta(Struct, frozen=True, array_like=True):
+    """A run of the file `DELTA` that turns one piece into another: see `weights.deltas`."""
+
+    target: str
+    base: str
+    offset: _Count
+    size: Annotated[int, Meta(ge=1, le=MAX_PIECE_BYTES)]
+    digest: str
 
 
 class WholeFile(Struct, frozen=True, array_like=True):
@@ -58,6 +70,7 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
     """The URL of the commit, if the plan's folder is a download from Hugging Face."""
     whole: tuple[WholeFile, ...] = ()
     """Every file of the model, also one that has no piece. Pins before 0.11.0 have none."""
+    deltas: tuple[Delta, ...] = ()
 
     def __post_init__(self) -> None:
         check_names(self.names())
@@ -96,8 +109,20 @@ class Inventory(Struct, frozen=True, omit_defaults=True):
         audiences = self.audiences_of(layers)
         return [piece for piece in self.pieces if piece.audience in audiences]
 
+    def deltas_for(self, pieces: Iterable[Piece]) -> dict[Piece, tuple[str, Piece]]:
+        """For each that has a delta: its base's digest, and the delta as a piece of `DELTA`."""
+        deltas = {delta.target: delta for delta in self.deltas}
+        return {
+            piece: (d.base, Piece(len(self.files), d.offset, d.size, d.digest, piece.audience))
+            for piece in pieces
+            if (d := deltas.get(piece.digest))
+        }
+
+    def with_deltas(self, pieces: Sequence[Piece]) -> list[Piece]:
+        return [*pieces, *(delta for _, delta in self.deltas_for(pieces).values())]
+
     def path(self, piece: Piece) -> str:
-        return self.files[piece.file][0]
+        return self.files[piece.file][0] if piece.file < len(self.files) else DELTA
 
     def described(self, piece: Piece) -> str:
         return f"tensor {piece.tensor} of {self.path(piece)}" if piece.tensor else self.path(piece)

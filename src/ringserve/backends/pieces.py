@@ -19,7 +19,7 @@ from ringserve.backends.folder import (
     read_index,
 )
 from ringserve.backends.interface import Backend, ModelError, Pin
-from ringserve.backends.inventory import MAX_PIECE_BYTES, Inventory, Piece
+from ringserve.backends.inventory import DELTA, MAX_PIECE_BYTES, Inventory, Piece
 from ringserve.system.files import stamp
 
 MANIFEST = "ringserve-manifest.json"
@@ -198,7 +198,7 @@ def walk(folder: Path, above: frozenset[Path] = frozenset()) -> Iterator[str]:
             continue
         if path.is_dir() and path.resolve() not in above:  # A link may lead back up.
             yield from (f"{name}/{inner}" for inner in walk(path, above))
-        elif path.is_file() and name != MANIFEST and not TRAINER_STATE.search(name):
+        elif path.is_file() and name not in (MANIFEST, DELTA) and not TRAINER_STATE.search(name):
             yield name
 
 

@@ -33,6 +33,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     summary = "print the digests of PLAN's model, with which `load` and `check` need no weights"
     action = actions.add_parser("manifest", help=summary, description=summary)
     action.add_argument("plan", type=Path, metavar="PLAN")
+    action.add_argument(
+        "--base",
+        type=Path,
+        metavar="FOLDER",
+        help="also write a delta against this earlier release, into the model's folder",
+    )
     action.set_defaults(action=_manifest)
     summary = "print the plan that is in force, as a file that `load` accepts"
     action = actions.add_parser("show", help=summary, description=summary)
@@ -46,7 +52,7 @@ def run(args: argparse.Namespace) -> None:
 
 
 def _manifest(args: argparse.Namespace) -> None:
-    print(make_manifest(args.plan).encode())
+    print(make_manifest(args.plan, args.base).encode())
 
 
 def _expand(args: argparse.Namespace) -> None:

@@ -23,7 +23,7 @@ from typing import NamedTuple
 import msgspec
 
 from ringserve.backends.folder import INDEX, digest
-from ringserve.backends.inventory import Inventory, Piece
+from ringserve.backends.inventory import DELTA, Inventory, Piece
 from ringserve.backends.pieces import READ_BYTES, digest_of
 from ringserve.protocol.plan.schema import model_folder
 from ringserve.protocol.weights import Share, Shares
@@ -53,7 +53,7 @@ class Depot:
         self._unfinished: frozenset[str] = frozenset()
         self._places: dict[str, dict[Place, None]] = {}
         """By digest, where a piece may be."""
-        self._listed: set[tuple[Path, str]] = set()
+        self._listed: set[tuple[Path, str, object]] = set()
         self._verdicts: dict[Place, tuple[object, bool]] = {}
         """Each with the file's stamp at the time, or None if this process wrote the piece."""
         self._lock = threading.RLock()
@@ -78,9 +78,9 @@ class Depot:
             self._list(self.own_folder(share), share.inventory)
 
     def _list(self, folder: Path, inventory: Inventory) -> None:
-        if (key := (folder, inventory.digest())) not in self._listed:
-            paths = [folder / name for name, _ in inventory.files]
-            for piece in inventory.pieces:
+        if (key := (folder, inventory.digest(), inventory.deltas)) not in self._listed:
+            paths = [*(folder / name for name, _ in inventory.files), folder / DELTA]
+            for piece in inventory.with_deltas(inventory.pieces):
                 self._places.setdefault(piece.digest, {})[Place(paths[piece.file], piece)] = None
             self._listed.add(key)
 
@@ -120,8 +120,11 @@ class Depot:
             return False
         return verdict
 
-    def find(self, digest: str) -> Place | None:
-        return next(filter(self.holds, list(self._places.get(digest, ()))), None)
+    def find(self, digest: str, *, is_own: bool = False) -> Place | None:
+        """`is_own` leaves out the operator's folders, which may be across a network."""
+        places = list(self._places.get(digest, ()))
+        near = (each for each in places if not is_own or each.path.is_relative_to(self._root))
+        return next(filter(self.holds, near), None)
 
     def wrote(self, place: Place) -> None:
         self._verdicts[place] = None, True
@@ -137,6 +140,8 @@ class Depot:
             self.make_room(sum(piece.size for piece in missing))
             folder.mkdir(parents=True, exist_ok=True)
             (folder.parent / INVENTORY).write_bytes(msgspec.json.encode(inventory))
+            if inventory.deltas:
+                (folder / DELTA).touch()
             used = {piece.file for piece in missing}
             for index, (name, length) in enumerate(inventory.files):
                 if index in used or not length:

@@ -7,7 +7,7 @@ place only while that copy cannot be made.
 import asyncio
 import logging
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -24,6 +24,7 @@ from ringserve.protocol.link import cause_of
 from ringserve.protocol.weights import Again, Chunk, Lack, Share, Supply, Want, Whole, chunk_bytes
 from ringserve.system import clock
 from ringserve.system.errors import RingserveError
+from ringserve.weights import deltas
 from ringserve.weights.arrival import Arrival
 from ringserve.weights.choices import Choices, Miss, Search, Supplier, in_order
 from ringserve.weights.depot import Depot, Place
@@ -52,6 +53,7 @@ class Fetch:
         self._inventory = share.inventory
         self._folder = depot.folder(share.inventory)
         self._pieces = in_order(share.pieces())
+        self._deltas = share.inventory.deltas_for(self._pieces)
         self._arrivals: dict[Piece, Arrival] = {}
         self._found: set[Piece] = set()
         """The pieces that have been seen on this disk, in any folder."""
@@ -76,7 +78,7 @@ class Fetch:
 
     @property
     def report(self) -> Report:
-        arrivals = self._arrivals.items()
+        arrivals = ((piece, self._arrivals[piece]) for piece in self._pieces)
         done = sum(piece.size if piece in self._found else each.written for piece, each in arrivals)
         return Report(self._order, done, self._error, self._final)
 
@@ -84,9 +86,10 @@ class Fetch:
         return Place(folder / self._inventory.path(piece), piece)
 
     def _expect(self) -> None:
-        places = (self._place(self._folder, each) for each in self._pieces)
+        pieces = self._inventory.with_deltas(self._pieces)
+        places = (self._place(self._folder, each) for each in pieces)
         self._arrivals = {place.piece: Arrival(place, self._depot.make_room) for place in places}
-        self.coming = {piece.digest: self._arrivals[piece] for piece in reversed(self._pieces)}
+        self.coming = {piece.digest: self._arrivals[piece] for piece in reversed(pieces)}
 
     def _release_peers(self) -> None:
         self.coming = {}
@@ -181,7 +184,7 @@ class Fetch:
         await asyncio.to_thread(self._depot.list_earlier_models)
         if not self.coming:
             self._expect()
-        for piece in set(self._pieces).difference(missing):
+        for piece in self._arrivals.keys() - self._inventory.with_deltas(missing):
             self._arrivals[piece].end()
         return await self._get_all(missing)
 
@@ -205,8 +208,11 @@ class Fetch:
 
     async def _get(self, search: Search) -> bool:
         arrival = self._arrivals[search.piece]
-        if place := await asyncio.to_thread(self._depot.find, search.piece.digest):
-            await self._copy(place, arrival)
+        if search.piece in self._deltas:
+            await self._patch(arrival, *self._deltas[search.piece])
+        find = partial(self._depot.find, search.piece.digest)
+        if not arrival.is_right and (place := await asyncio.to_thread(find)):
+            await self._copy(read_range(place.path, place.piece.offset, place.piece.size), arrival)
         while not arrival.is_right:
             arrival.restart()
             began = clock.now()
@@ -226,13 +232,20 @@ class Fetch:
                 log.warning("got %s elsewhere: %s", self._inventory.described(search.piece), cause)
         return True
 
-    async def _copy(self, place: Place, arrival: Arrival) -> None:
+    async def _patch(self, arrival: Arrival, base_digest: str, delta: Piece) -> None:
+        """Make a piece from its delta, if this node has the base and lacks the piece itself."""
+        find, target = partial(self._depot.find, is_own=True), arrival.place.piece.digest
+        base = await asyncio.to_thread(lambda: None if find(target) else find(base_digest))
+        if base and await self._get(Search(delta)):
+            await self._copy(deltas.apply(base, self._arrivals[delta].place), arrival)
+        self._arrivals[delta].end()
+
+    async def _copy(self, chunks: Iterator[bytes], arrival: Arrival) -> None:
         def read() -> bytes:
             with suppress(OSError):  # The file has gone meanwhile, and suppliers are asked.
                 return next(chunks, b"")
             return b""
 
-        chunks = read_range(place.path, place.piece.offset, place.piece.size)
         arrival.restart()
         while data := await asyncio.to_thread(read):
             await self._add(arrival, data)

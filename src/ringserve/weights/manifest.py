@@ -11,10 +11,11 @@ from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
+from msgspec.structs import replace
 
 from ringserve.backends.folder import CONFIG, USUAL_FILES, WEIGHTS
 from ringserve.backends.interface import ModelError, Pin
-from ringserve.backends.inventory import Inventory, WholeFile, check_names
+from ringserve.backends.inventory import Delta, Inventory, WholeFile, check_names
 from ringserve.backends.pieces import HASHING_THREADS, MANIFEST
 from ringserve.protocol.plan.file import naming
 from ringserve.protocol.plan.values import PlanError
@@ -59,6 +60,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
         if not self.pin.inventory:
             raise PlanError("the manifest lists no files for hosts to fetch; make it again")
         return self.pin.inventory
+
+    def with_deltas(self, deltas: tuple[Delta, ...]) -> "Manifest":
+        return replace(
+            self, pin=replace(self.pin, inventory=replace(self.inventory, deltas=deltas))
+        )
 
     def etags(self, name: str) -> tuple[str, ...]:
         return traits.etags if (traits := self.traits.get(name)) else ()

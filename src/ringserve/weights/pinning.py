@@ -28,7 +28,7 @@ from ringserve.protocol.plan.parse import check_depth, own_settings, parse_plan,
 from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.plan.url import is_url, public
 from ringserve.protocol.plan.values import PlanError
-from ringserve.weights import hub, manifest
+from ringserve.weights import deltas, hub, manifest
 from ringserve.weights.comparison import Folder, StaleError, compare
 from ringserve.weights.manifest import Manifest, hash_files, take_traits
 from ringserve.weights.remote import MissingError, RefusedError, Source
@@ -46,12 +46,20 @@ def resolve_model(text: str, base: Path) -> Path:
     return (base / Path(text).expanduser()).resolve()
 
 
-def make_manifest(path: Path) -> Manifest:
+def make_manifest(path: Path, base: Path | None = None) -> Manifest:
+    """With a `base`, also write deltas against that folder into the model's."""
     with naming(path):
         written = parse_plan(parse_toml(read_file(path)))
         if is_url(written.model):
             raise PlanError(f"a manifest is not made from a URL: {manifest.HOW_TO_PUBLISH}")
-        return _pin_folder(written, path.absolute().parent, publishes=True)
+        made = _pin_folder(written, path.absolute().parent, publishes=True)
+        if base is None:
+            return made
+        if made.inventory.hub:
+            raise PlanError("a delta cannot be added to a hub's commit; copy it to a folder")
+        backend = backend_for(base)
+        old = take_inventory(backend, base, backend.pin(base, made.settings))
+        return made.with_deltas(deltas.write(Path(made.folder), made.inventory, base, old))
 
 
 def _pin_folder(written: Plan, base: Path, *, publishes: bool = False) -> Manifest:
@@ -86,11 +94,15 @@ def _spare_weights(folder: Path) -> Iterator[str]:
     return (name for name in names if os.access(folder / name, os.R_OK))
 
 
-def _check_own_manifest(folder: Path, now: Inventory) -> None:
+def _with_own_manifest(model: Manifest) -> Manifest:
+    """Refuse a folder that differs from its manifest, and take that one's deltas."""
+    folder, now = Path(model.folder), model.inventory
     if is_present(path := folder / MANIFEST) and (own := _read_manifest(path)).pin.inventory:
         compare(Folder(folder, now.whole), own, path)
         for name in sorted(dict(now.files).keys() - {file.name for file in own.files()}):
             raise StaleError(folder / name, "appeared", path)
+        return model.with_deltas(own.inventory.deltas)
+    return model
 
 
 def refuse_half_replaced(model: str, pin: Pin, earlier: Earlier) -> None:
@@ -199,7 +211,7 @@ def read_plan(
         elif manifest_path:
             model = _pin_by_manifest(written, base, manifest_path)
         elif not (model := _pin_folder(written, base)).inventory.hub:
-            _check_own_manifest(Path(model.folder), model.inventory)
+            model = _with_own_manifest(model)
             refuse_half_replaced(model.folder, model.pin, earlier)
         return _completed(document, written, model), model.pin
 

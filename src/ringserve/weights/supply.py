@@ -105,7 +105,8 @@ class Supplies:
         key = peer.role, peer.name, share.generation, grant
         is_new = key not in self._granted and is_granted(share.signers, peer.role, peer.name, grant)
         if is_new and grant.inventory == share.inventory.digest():
-            self._granted[key] = {piece.digest for piece in share.inventory.needed(grant.layers)}
+            pieces = share.inventory.with_deltas(share.inventory.needed(grant.layers))
+            self._granted[key] = {piece.digest for piece in pieces}
         return self._granted.get(key, set())
 
     async def _supply(self, link: Link, pipe: Pipe, want: Want) -> Whole | Lack:
