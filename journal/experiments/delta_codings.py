@@ -1,16 +1,42 @@
 """Sizes of three codings of a delta. Give it SmolLM2-135M's model.safetensors."""
-import numpy as np, pyzstd, sys, time, ml_dtypes
+
+import sys
+import time
+
+import ml_dtypes  # noqa: F401
+import numpy as np
+import pyzstd
 from safetensors.numpy import load_file
-w=load_file(sys.argv[1])
-old=np.concatenate([w[k].view(np.uint16).ravel() for k in sorted(w) if 'layers.1' in k])[:16<<20]
-r=np.random.default_rng(0)
-for share,kind in ((.01,'ulp'),(.01,'random'),(.001,'ulp'),(.1,'ulp')):
-    m=r.random(len(old))<share; new=old.copy()
-    new[m]=r.integers(1<<16,size=m.sum()) if kind=='random' else old[m]+r.choice([1,2,65535,65534],m.sum()).astype('u2')
-    x=old^new
-    def idx():
-        i=np.flatnonzero(x); g=np.diff(i,prepend=0).astype('u4'); return pyzstd.compress(g.view('u1').reshape(-1,4).T.tobytes()+x[i].view('u1').reshape(-1,2).T.tobytes())
-    def patch():
-        P=pyzstd.CParameter; return pyzstd.compress(new.tobytes(),{P.windowLog:27,P.enableLongDistanceMatching:1},pyzstd.ZstdDict(old.tobytes(),is_raw=True).as_prefix)
-    for n,f in (('xor zstd3',lambda:pyzstd.compress(x.tobytes())),('indices',idx),('patch-from',patch)):
-        t=time.process_time(); s=len(f()); print(share,kind,n,f'{s/x.nbytes:.2%} {x.nbytes/1e6/(time.process_time()-t):.0f} MB/s')
+
+
+def xor(old, new):
+    return pyzstd.compress((old ^ new).tobytes())
+
+
+def gaps(old, new):
+    changed = np.flatnonzero(old != new)
+    columns = np.diff(changed, prepend=0).astype("u4"), (old ^ new)[changed]
+    planes = (each.view("u1").reshape(-1, each.itemsize).T.tobytes() for each in columns)
+    return pyzstd.compress(b"".join(planes))
+
+
+def patch_from(old, new):
+    options = {pyzstd.CParameter.windowLog: 27, pyzstd.CParameter.enableLongDistanceMatching: 1}
+    base = pyzstd.ZstdDict(old.tobytes(), is_raw=True).as_prefix
+    return pyzstd.compress(new.tobytes(), options, base)
+
+
+tensors = load_file(sys.argv[1])
+layers = [tensors[name].view("u2").ravel() for name in sorted(tensors) if "layers.1" in name]
+old, random = np.concatenate(layers)[: 16 << 20], np.random.default_rng(0)
+for share, kind in (0.01, "small"), (0.01, "random"), (0.001, "small"), (0.1, "small"):
+    at, new = random.random(len(old)) < share, old.copy()
+    if kind == "random":
+        new[at] = random.integers(1 << 16, size=at.sum())
+    else:
+        new[at] += random.choice([1, 2, 65535, 65534], at.sum()).astype("u2")
+    for coding in xor, gaps, patch_from:
+        began = time.process_time()
+        ratio = len(coding(old, new)) / old.nbytes
+        speed = old.nbytes / 1e6 / (time.process_time() - began)
+        print(f"{share:.1%} {kind} {coding.__name__}: {ratio:.2%}, {speed:.0f} MB/s")
