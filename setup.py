@@ -46,6 +46,7 @@ setup(
         native("host/stage/_blocks"),
         native("host/stage/_sums"),
         native("usage/_record"),
+        native("proof/bench/_slowed", libraries=["dl"]),
         native("host/net/_pump"),
         native("host/stage/_handover"),
     ],

@@ -130,6 +130,9 @@ class Turn:
 
 
 class ModelRing:
+    name, piece = "ring", b""
+    """The text of every token is `piece`."""
+
     def __init__(self, shape, seed=0):
         self.shape, self.now, self.rng = shape, 0.0, random.Random(seed)
         self.slowdown = [1.0] * len(shape.layers)
@@ -150,7 +153,7 @@ class ModelRing:
             Stage(f"h{index // shape.stages_per_host}", end - count, end - 1)
             for index, (count, end) in enumerate(zip(shape.layers, ends, strict=True))
         )
-        self.ring = Ring("ring", stages)
+        self.ring = Ring(self.name, stages)
         self.cores = {host: AgentCore(host, 1, None) for host in self.ring.hosts}
         self._skew = {host: self.rng.uniform(0, 1000) for host in self.cores}
         self.load(1)
@@ -181,7 +184,7 @@ class ModelRing:
     def load(self, generation):
         plan = Plan("model", "/model", (self.ring,), limits=self.shape.limits)
         self.loads[generation] = Load(generation, generation, plan, self.shape.pin(generation))
-        loads = tuple(AssignedLoad(x, {"ring": RingState.SERVING}) for x in self.loads.values())
+        loads = tuple(AssignedLoad(x, {self.name: RingState.SERVING}) for x in self.loads.values())
         for host in self.cores:
             self._call(
                 host, "assign", Assignment(1, generation, generation, loads, Tombstones(), {})
@@ -335,7 +338,7 @@ class ModelRing:
                         at += len(tokens) * self.shape.token_us / 1e6
                     self._call_at(at, (host, to), to, "from_peer", host, message)
                 case do.StartStage():
-                    ring = order.load.ring_id("ring").unplaced
+                    ring = order.load.ring_id(self.name).unplaced
                     size = 65536 * self.shape.layers[order.index]
                     places = self.shape.limits.tier_blocks
                     tier = TierSize(places, size, size * 44250, True, size / 25e9), Moved()
@@ -379,7 +382,7 @@ class ModelRing:
                     for session, position in table[["session", "position"]].tolist():
                         assert self._position.get(session, position) == position, "a row overtook"
                         self._position[session] = position + 1
-            tokens.append([(0, b"", False)] * samples)
+            tokens.append([(0, self.piece, False)] * samples)
         if last:
             self.rows_run += rows
             self.steps[batches[0].lane] += 1

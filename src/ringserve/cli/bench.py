@@ -15,7 +15,7 @@ from ringserve.cli import bench_control
 from ringserve.cli import bench_options as options
 from ringserve.cli.options import add_cluster, add_json
 from ringserve.cli.terminal import show_result
-from ringserve.proof.bench import report
+from ringserve.proof.bench import hosts, report
 from ringserve.proof.bench.progress import say
 from ringserve.proof.bench.record import Record, merge, read_record
 from ringserve.proof.bench.run import Run, Settings
@@ -71,6 +71,7 @@ def run(args: argparse.Namespace) -> None:
 
 def _measure(args: argparse.Namespace) -> Record:
     settings = options.settings_from(args)
+    hosts.slow_time(args.slowed)
     if args.save:
         args.save.touch()  # A bad path must fail before the run, not after it.
     say(f"{args.workload}, seed {settings.traffic.seed}")

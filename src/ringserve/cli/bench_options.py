@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from ringserve.backends.stand_in.weights import MODEL_TYPE
 from ringserve.cli.options import names, speeds
 from ringserve.head.schedule.mixes import MIXES
-from ringserve.proof.bench import faults, workloads
+from ringserve.proof.bench import faults, scenes, workloads
 from ringserve.proof.bench.hosts import Links, Speeds, Stalls
 from ringserve.proof.bench.record import Traffic
 from ringserve.proof.bench.run import Settings
@@ -61,6 +61,12 @@ def share(text: str) -> float:
     return value
 
 
+def scene_names(text: str) -> tuple[str, ...]:
+    if not set(text.split(",")) <= scenes.SCENES.keys():
+        raise argparse.ArgumentTypeError(f"the scenes are {', '.join(scenes.SCENES)}")
+    return tuple(text.split(","))
+
+
 def shard(text: str) -> tuple[int, int]:
     index, count = map(int, text.split("/"))
     if not 0 <= index < count:
@@ -87,7 +93,7 @@ def change(text: str) -> tuple[float, Speeds]:
 
 def add_traffic(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("traffic (each workload has its own defaults)").add_argument
-    add("--rate", type=_positive, help="output tokens a second, offered by all shards together")
+    add("--rate", type=_positive, help="output tokens a second, of all shards; cell: a ring")
     add("--mix", choices=MIXES, default="chat", help="the lengths and arrivals of conversations")
     add("--trace", type=Path, metavar="FILE", help="replay this, at --rate or at its own speed")
     add("--small-tenant", type=_amount, metavar="N", help="add one with N small requests a second")
@@ -157,6 +163,9 @@ def add_hosts_and_faults(parser: argparse.ArgumentParser) -> None:
         default="each",
         help="each at its own times (the default), all at once, or only the middle one",
     )
+    add("--scene", type=scene_names, default=(), metavar="NAME[,NAME...]", help="cell: in turn")
+    add("--starved", action="store_true", help="cell: stop most rings a little, and a few a lot")
+    add("--slowed", type=_count, default=1, metavar="N", help="make time pass N times more slowly")
     add("--fault", choices=faults.KINDS, help="what goes wrong during the window")
     add(
         "--victim",
@@ -203,6 +212,11 @@ def settings_from(args: argparse.Namespace) -> Settings:
             defaults["warm"] = workloads.CHAT_RELOAD_WARM_S
     if args.workload == "overload":
         defaults["rate"] = workloads.OVERLOAD_RATE * (args.rings or 1) / args.slow
+    if args.workload == "cell":
+        args.scene = args.scene or ("steady",)
+        defaults["gateways"] = rings = args.rings or defaults["rings"]
+        args.rate = rings * (args.rate or defaults["rate"])
+        args.window = sum(scenes.SCENES[name].length_s for name in args.scene)
     if args.fault in faults.OF_GATEWAYS:
         defaults["gateways"] = 2
     if args.fault in faults.SCENARIOS:
@@ -238,6 +252,8 @@ def settings_from(args: argparse.Namespace) -> Settings:
         trace=str(args.trace.resolve()) if args.trace else "",
         small_per_s=args.small_tenant,
         agents=args.agents,
+        crowds=tuple(scenes.crowds(args.scene, args.warm)) if args.scene else (),
+        retries=max((scenes.SCENES[name].retries for name in args.scene), default=0),
     )
     loops = traffic.sessions + traffic.agents
     wanted = traffic.rate / TOKENS_PER_PROCESS + loops / SESSIONS_PER_PROCESS
@@ -257,6 +273,8 @@ def settings_from(args: argparse.Namespace) -> Settings:
         slowdown=args.slow,
         idle_s=args.idle,
         check_idly=args.check_idly,
+        scenes=args.scene,
+        starved=args.starved,
     )
 
 
@@ -265,8 +283,8 @@ def _check(args: argparse.Namespace) -> None:
     placed = args.rings or args.stages or args.layers or args.split or args.stages_per_host
     shaped = any(vars(args)[name] is not None for name in (*_DELAYS, "gateways", "plan", "link"))
     shaped = shaped or placed or args.set or args.tenants > 1 or args.encrypt_rows or args.stalled
-    linked = args.link or args.workload in ("fault", "swap", "weights")
-    own_only = ("weights", "weights-fleet", "failover", "fault", "swap", "fleet")
+    linked = args.link or args.workload in ("fault", "swap", "weights", "cell")
+    own_only = ("weights", "weights-fleet", "failover", "fault", "swap", "fleet", "cell")
     for wrong, message in (
         (args.rate and args.sessions, "give --rate or --sessions, not both"),
         (args.trace and args.sessions, "give --trace or --sessions, not both"),
@@ -274,6 +292,23 @@ def _check(args: argparse.Namespace) -> None:
             (args.agents or args.workload == "agents")
             and (args.rate or args.sessions or args.trace),
             "agents set their own pace; drop --rate, --sessions and --trace",
+        ),
+        (
+            (args.scene or args.starved) and args.workload != "cell",
+            "--scene and --starved belong to the cell workload",
+        ),
+        (
+            args.workload == "cell" and (args.window or args.reload or args.fault or args.plan),
+            "a cell follows its --scene; drop --window, --reload, --fault and --plan",
+        ),
+        (
+            args.slowed > 1
+            and (
+                args.url
+                or args.fault == "lose-control-plane"
+                or args.workload.startswith("weights")
+            ),
+            "--slowed cannot slow a running cluster, etcd or a disk",
         ),
         (args.deep and args.workload != "fleet", "--deep belongs to the fleet workload"),
         (

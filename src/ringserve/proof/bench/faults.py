@@ -11,7 +11,7 @@ from typing import Any
 
 from ringserve.proof import history, sickness
 from ringserve.proof.bench import scenarios
-from ringserve.proof.bench.hosts import speed_of
+from ringserve.proof.bench.hosts import shape, speed_of
 from ringserve.proof.bench.shape import SPARE
 from ringserve.proof.bench.target import Setup
 from ringserve.proof.bench.verify import spooled
@@ -68,10 +68,10 @@ def aim(
 ) -> Fault:
     """By default a fault hits the first ring's middle host, and a reset its link to the next."""
     assert setup, "only a cluster that is started for the run has faults"
-    shape = setup.shape
-    hosts = shape.rings[0].hosts
-    middle = hosts.index(shape.rings[0].stages[shape.middle].host)
-    known = [host for ring in shape.rings for host in ring.hosts]
+    rings = setup.shape.rings
+    hosts = rings[0].hosts
+    middle = hosts.index(rings[0].stages[setup.shape.middle].host)
+    known = [host for ring in rings for host in ring.hosts]
     usual = [hosts[middle]]
     if kind in SCENARIOS:
         usual = [hosts[(middle + step) % len(hosts)] for step in SCENARIOS[kind].victims]
@@ -118,13 +118,13 @@ def strike(cluster: LocalCluster, setup: Setup, fault: Fault, lasting: ExitStack
             SCENARIOS[kind].strike(cluster, fault.victims)
         case "slow-stage":
             lasting.enter_context(sickness.noted(cluster, victim, "slow"))
-            stage = _first_stage(cluster, victim)
-            cluster.run("slow", "--ring", stage.ring, "--stage", stage.index, "--factor", SLOWDOWN)
+            slow_down(cluster, victim, SLOWDOWN)
         case "slow-link":
             assert cluster.machines and setup.links
             lasting.enter_context(sickness.noted(cluster, victim, "slow"))
             number = cluster.role("agent").index(cluster.node(victim))
-            cluster.machines.shape(victim, speed_of(number, setup.links.speeds) / SLOWDOWN)
+            speed = speed_of(number, setup.links.speeds) / SLOWDOWN
+            shape(cluster.machines, [victim], (speed,))
         case _:
             lasting.enter_context(sickness.losing_packets(cluster, victim, fault.kind))
     return {}
@@ -142,6 +142,11 @@ def _unplug_gateway(cluster: LocalCluster, gateway: Node) -> None:
 
 def _first_stage(cluster: LocalCluster, host: str) -> history.StageProcess:
     return next(stage for stage in cluster.stages() if stage.host == host)
+
+
+def slow_down(cluster: LocalCluster, host: str, factor: float) -> None:
+    stage = _first_stage(cluster, host)
+    cluster.run("slow", "--ring", stage.ring, "--stage", stage.index, "--factor", factor)
 
 
 def _replace(cluster: LocalCluster, victim: str) -> dict[str, Any]:

@@ -1,17 +1,21 @@
-"""Shaped hosts: how fast each sends, how late its packets come, and how often it is held up."""
+"""Shaped hosts: how fast each sends, how often it is held up, and how fast its time passes."""
 
 import os
 import signal
+import sys
 import threading
 import time
 from collections.abc import Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from importlib.util import find_spec
 from random import Random
 from typing import Any
 
 from ringserve.proof.local import Node
 from ringserve.proof.machines import Network
+
+SLOWED = "RINGSERVE_SLOWED"
 
 Speeds = tuple[float, ...]
 """Bits a second, for the hosts in the plan's order. The last stands for all later hosts too."""
@@ -41,13 +45,28 @@ class Stalls:
         return {"each": apart, "all": [agents], "one": [apart[len(apart) // 2]]}[self.hosts]
 
 
+def slowed() -> int:
+    """How many times more slowly time passes for this process."""
+    return int(os.environ.get(SLOWED, "1").split()[0])
+
+
+def slow_time(factor: int) -> None:
+    """Start this command again with `_slowed.c` preloaded. All that it starts inherits that."""
+    if factor != slowed():
+        shim = find_spec("ringserve.proof.bench._slowed")
+        assert shim and shim.origin
+        began = f"{factor} {time.monotonic_ns()} {time.time_ns()}"
+        variables = os.environ | {"LD_PRELOAD": shim.origin, SLOWED: began}
+        os.execve(sys.executable, sys.orig_argv, variables)
+
+
 def speed_of(host_number: int, speeds: Speeds) -> float:
     return speeds[min(host_number, len(speeds) - 1)]
 
 
 def shape(network: Network, hosts: Sequence[str], speeds: Speeds) -> None:
     for number, host in enumerate(hosts):
-        network.shape(host, speed_of(number, speeds))
+        network.shape(host, speed_of(number, speeds) / slowed())  # The kernel keeps real time.
 
 
 class LinkMeter:
@@ -70,18 +89,16 @@ class LinkMeter:
 def stall(agents: Sequence[Node], stalls: Stalls, seed: int, stop: threading.Event) -> None:
     """Stop all the processes of these hosts at random times, as a busy hypervisor does."""
     random = Random(f"{seed}/noise/{agents[0].name}")
-    groups = set()
-    for process in (each for agent in agents for each in agent.family()):
-        with suppress(ProcessLookupError):
-            groups.add(os.getpgid(process.pid))
     mean_gap_s = stalls.length_s * (1 / stalls.share - 1)
     while not stop.wait(random.expovariate(1 / mean_gap_s)):
-        _signal_groups(groups, signal.SIGSTOP)
+        signal_hosts(agents, signal.SIGSTOP)
         stop.wait(stalls.length_s)
-        _signal_groups(groups, signal.SIGCONT)
+        signal_hosts(agents, signal.SIGCONT)
 
 
-def _signal_groups(groups: set[int], number: int) -> None:
-    for group in groups:
+def signal_hosts(nodes: Sequence[Node], number: int) -> None:
+    """Each node leads a process group, which has all that it started. A paused node is spared."""
+    for node in nodes:
         with suppress(ProcessLookupError):
-            os.killpg(group, number)
+            if not node.faults:
+                os.killpg(node.process.pid, number)

@@ -8,7 +8,7 @@ from contextlib import suppress
 
 import psutil
 
-from ringserve.proof.local import Node
+from ringserve.proof.local import Node, T
 from ringserve.proof.processes import title
 
 
@@ -39,6 +39,7 @@ class Meter:
 
     def start_cpu(self) -> None:
         self._cpu_before = self._read(_cpu_s)
+        self._threads_before = self._threads()
         self._began = time.monotonic()
 
     def cores(self) -> dict[str, float]:
@@ -48,11 +49,23 @@ class Meter:
         used = {key: cpu_s - self._cpu_before.get(key, 0) for key, cpu_s in after.items()}
         return _by_role(used, 1 / elapsed)
 
+    def busiest_threads(self) -> dict[str, float]:
+        """The share of a core that each role's busiest thread has used since `start_cpu`."""
+        shares: dict[str, float] = defaultdict(float)
+        for key, cpu_s in self._threads().items():
+            share = (cpu_s - self._threads_before.get(key, 0)) / (time.monotonic() - self._began)
+            shares[key[0]] = max(shares[key[0]], share)
+        return {"total": max(shares.values()), **shares}
+
+    def _threads(self) -> dict[tuple[str, int], float]:
+        read = self._read(psutil.Process.threads).items()
+        return {(role, t.id): t.user_time + t.system_time for (role, _), own in read for t in own}
+
     def memory_mib(self) -> dict[str, float]:
         """Proportional set sizes, which count a shared page once."""
         return _by_role(self._read(lambda process: process.memory_full_info().pss), 2**-20)
 
-    def _read(self, value: Callable[[psutil.Process], float]) -> dict[tuple[str, int], float]:
+    def _read(self, value: Callable[[psutil.Process], T]) -> dict[tuple[str, int], T]:
         # One pass, because `Process.children` lists every process each time it is called.
         children = defaultdict(list)
         for process in psutil.process_iter(["ppid"]):

@@ -31,7 +31,7 @@ from ringserve.proof.bench.record import (
     Request,
     Traffic,
 )
-from ringserve.proof.bench.resuming import ResumingClient
+from ringserve.proof.bench.resuming import ResumingClient, Stream
 from ringserve.proof.bench.trace import TraceTraffic
 from ringserve.proof.history import Exchange, now
 from ringserve.protocol.node import raise_file_limit
@@ -192,14 +192,14 @@ class _Player:
             chat = TraceTraffic(traffic.seed, Path(traffic.trace))
         else:
             chat = generate.ChatTraffic(traffic.seed, MIXES[traffic.mix])
-        arrivals = enumerate(chat.arrivals(self._traffic.rate))
+        arrivals = enumerate(generate.crowded(chat.arrivals(traffic.rate), traffic.crowds))
         for number, due in itertools.islice(arrivals, self._part.first, None, self._part.step):
             conversation = chat.conversation(number)
             await asyncio.sleep(due - self._now())
             self._start(self._converse(conversation, due))
 
     async def _converse(self, conversation: generate.Conversation, due: float) -> None:
-        """A refused turn does not end its conversation: refusing must not lighten the load."""
+        """Refusing must not lighten the load, so only a client that has retried gives up."""
         history = (
             [{"role": "system", "content": conversation.system}] if conversation.system else []
         )
@@ -209,6 +209,8 @@ class _Player:
             due += turn.pause_s
             await asyncio.sleep(due - self._now())
             exchange = await self._ask(history, turn, due, tenant, previous_tokens)
+            if self._traffic.retries and not exchange.text:
+                return
             history.append({"role": "user", "content": turn.user})
             history.append({"role": "assistant", "content": exchange.text})
             previous_tokens = exchange.tokens[0] if exchange.tokens else 0
@@ -263,18 +265,26 @@ class _Player:
         if self._traffic.running_usage:
             body["stream_options"]["continuous_usage_stats"] = True
         api_key = part.keys[tenant] if part.keys else ""
-        call = client.Call(client.Request(self._rng.choice(part.urls), body, api_key=api_key))
-        self._progress.open += 1
-        self._scored_open += self._scored(due)
-        try:
-            return await self._client.run(call)
-        finally:
-            exchange = call.ended.result()
-            self._progress.open -= 1
-            self._progress.ended += 1
-            self._progress.failed += _error(exchange) is not None
-            self._scored_open -= self._scored(due)
-            self._book(exchange, turn, due, tenant, previous_tokens)
+        for left in range(self._traffic.retries, -1, -1):
+            call = Stream(client.Request(self._rng.choice(part.urls), body, api_key=api_key))
+            self._progress.open += 1
+            self._scored_open += self._scored(due)
+            try:
+                await self._client.run(call)
+            finally:
+                exchange = call.ended.result()
+                self._progress.open -= 1
+                self._progress.ended += 1
+                self._progress.failed += _error(exchange) is not None
+                self._scored_open -= self._scored(due)
+                request = self._book(exchange, turn, due, tenant, previous_tokens)
+                request.resumes = call.resumes
+                request.moved_at = max(0, call.moved_at - self._origin)
+            if exchange.text or not left:
+                break
+            due = self._now() + float(call.headers.get(b"retry-after", RETRY_S))
+            await asyncio.sleep(due - self._now())
+        return exchange
 
     def _keep(self, exchange: Exchange) -> None:
         self._spool.write(msgspec.json.encode(exchange) + b"\n")
@@ -286,12 +296,12 @@ class _Player:
         due: float,
         tenant: int,
         previous_tokens: int = 0,
-    ) -> None:
+    ) -> Request:
         self._keep(exchange)
         request, times = summarize(exchange, self._origin, turn, due, tenant, previous_tokens)
         self._load.requests.append(request)
         if not len(times):
-            return
+            return request
         inside = (times >= self._traffic.warm_s) & (times < self._traffic.end_s)
         self._seconds.update(times.astype(int).tolist())
         self._load.moments.update((times / MOMENT_S).astype(int).tolist())
@@ -300,6 +310,7 @@ class _Player:
         self._load.rows += int(inside[1:].sum())
         if inside[0] and request.cached_tokens is not None:
             self._load.rows += request.prompt_tokens - request.cached_tokens
+        return request
 
 
 def summarize(
@@ -324,6 +335,7 @@ def summarize(
         generation=exchange.generation,
         tokens=len(times),
         previous_tokens=previous_tokens,
+        completion=exchange.completion,
     )
     if exchange.tokens:
         request.prompt_tokens, request.cached_tokens, _ = exchange.tokens

@@ -3,7 +3,7 @@
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec import Struct
@@ -16,6 +16,14 @@ SMALL_TENANT = -1
 MOMENT_S = 0.05
 UNFINISHED = "unfinished"
 """The error of a request that the benchmark itself hung up on, at the end of a run."""
+
+
+class Crowd(NamedTuple):
+    """For this span, conversations start `times` as often."""
+
+    from_s: float
+    until_s: float
+    times: float
 
 
 class Traffic(Struct, frozen=True):
@@ -39,6 +47,9 @@ class Traffic(Struct, frozen=True):
     small_per_s: float = 0
     """Requests a second of one more tenant, whose prompts and answers are small."""
     agents: int = 0
+    crowds: tuple[Crowd, ...] = ()
+    retries: int = 0
+    """How often a refused turn is sent again, after its `Retry-After`. Each try is a request."""
 
     @property
     def end_s(self) -> float:
@@ -66,6 +77,10 @@ class Request(Struct, array_like=True, gc=False):
     longest_gap_from: float = 0
     previous_tokens: int = 0
     """The prompt of its conversation's last answered turn, which a ring should have cached."""
+    completion: str | None = None
+    resumes: int = 0
+    moved_at: float = 0
+    """When its events last began to name another ring. Only a client that resumes notes this."""
 
 
 class Load(Struct):

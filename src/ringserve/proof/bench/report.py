@@ -42,6 +42,7 @@ _HEADLINES = {
         *("offered_tokens_per_s", "good_tokens_per_s", "tokens_per_s", "rows_per_s"),
         *("possible_share", "refusal_ms.p99", "memory_mib.total"),
     ),
+    "cell": ("rings", "slowed", "good_share", "busiest_thread.total"),
     "tenant": ("small_tenant.good_share", "small_tenant.misses.refused", "rows_per_s"),
     "fleet": (
         *("stages", "start_s", "idle.memory_mib.total", "idle.cores.total", "status_s", "unload_s"),
@@ -52,7 +53,7 @@ _HEADLINES = {
 
 def summary(figures: Figures) -> str:
     lines = [*_traffic(figures), *_latencies(figures), *_events(figures), *_costs(figures)]
-    return "\n".join([*(f"{name:14}{text}" for name, text in lines), headline(figures)])
+    return "\n".join([*(f"{name:13} {text}" for name, text in lines), headline(figures)])
 
 
 def headline(figures: Figures) -> str:
@@ -144,6 +145,8 @@ def _events(figures: Figures) -> Iterator[tuple[str, str]]:
         if "took_s" in fault:
             untouched = f"{fault['untouched_stages']} stages kept their processes"
             yield "  command", f"took {fault['took_s']:.1f} s; {untouched}"
+    for scene in figures.get("scenes", ()):
+        yield from scene_lines(scene)
     if swap := figures.get("swap"):
         yield (
             "swap",
@@ -163,15 +166,36 @@ def _events(figures: Figures) -> Iterator[tuple[str, str]]:
     if "start_s" in figures:
         size = _listed({name: figures[name] for name in ("rings", "stages", "hosts")})
         yield "cluster", f"{size}; serving after {figures['start_s']:.1f} s"
+    if (slowed := figures.get("slowed", 1)) > 1:
+        yield "slowed time", f"{slowed} times; cores and threads are as they would be at full speed"
     if idle := figures.get("idle"):
         yield "idle cores", _listed(idle["cores"], ".2f")
         yield "idle MiB", _listed(idle["memory_mib"])
         yield "commands", f"status {figures['status_s']:.2f} s, unload {figures['unload_s']:.2f} s"
 
 
+def scene_lines(scene: Figures) -> Iterator[tuple[str, str]]:
+    yield (
+        scene["name"],
+        f"{_percent(scene['good_share'])} good, {_percent(scene['later_good_share'])} of later"
+        f" turns; {scene['good_tokens_per_s']:,.0f} of {scene['offered_tokens_per_s']:,.0f}"
+        f" tokens/s a ring; {scene['sessions']:,} streams, {scene['lost']:,} lost",
+    )
+    lost_cache = f"{_percent(scene['lost_cache_share'])} lost their cache"
+    yield "  misses", f"{_listed(scene['misses'])}; {lost_cache}"
+    shares = " ".join(f"{100 * share:.0f}" for share in scene["good_shares"])
+    yield "  each 5 s", f"{shares}; back over 90% after {scene['back_s']} s"
+    if gaps := scene["met_gap_ms"]:
+        hidden = f"{_percent(scene['hidden_share'])} within 2 s"
+        yield "  streams met", f"{scene['met']:,}: {hidden}; {_listed(gaps)} ms"
+    if gaps := scene["lost_both_gap_ms"]:
+        yield "  and resumed", f"{scene['lost_both']:,}: {_listed(gaps)} ms"
+
+
 def _costs(figures: Figures) -> Iterator[tuple[str, str]]:
     for name, key, form in (
         ("cores", "cores", ".2f"),
+        ("top thread", "busiest_thread", ".2f"),
         ("CPU us a row", "cpu_us_per_row", ".1f"),
         ("MiB before", "memory_before_mib", ",.0f"),
         ("MiB", "memory_mib", ",.0f"),

@@ -14,6 +14,11 @@ from ringserve.proof.client import Call, Client
 from ringserve.proof.history import Exchange, now
 
 
+class Stream(Call):
+    moved_at = 0.0
+    """When the ids of its events last began to name another ring."""
+
+
 class ResumingClient:
     def __init__(
         self, client: Client, urls: Iterable[str], abandoned: Callable[[Exchange], None]
@@ -23,7 +28,7 @@ class ResumingClient:
         self._gateways = Gateways(urls, _status_of)
         self._abandoned = abandoned
 
-    async def run(self, call: Call) -> Exchange:
+    async def run(self, call: Stream) -> Exchange:
         """Record all tries as one exchange, as the transport's caller would see them."""
         attempts = Attempts(self._gateways)
         call.request = replace(call.request, gateway=attempts.url, with_copy=attempts.body)
@@ -46,7 +51,7 @@ class ResumingClient:
             call.hang_up()
         return call.ended.result()
 
-    async def _try(self, whole: Call, attempts: Attempts) -> Exchange:
+    async def _try(self, whole: Stream, attempts: Attempts) -> Exchange:
         call = Call(replace(whole.request, gateway=attempts.url, event_id=attempts.last_event_id))
         call.chunks = whole.chunks
         read_at = 0.0
@@ -54,7 +59,11 @@ class ResumingClient:
         def sift(data: bytes) -> bytes:
             nonlocal read_at
             read_at = now()
-            return attempts.whole_events(data)
+            ring = attempts.last_event_id.split(".")[2:3]
+            events = attempts.whole_events(data)
+            if ring and ring != attempts.last_event_id.split(".")[2:3]:
+                whole.moved_at = read_at
+            return events
 
         call.sift = sift
         running = asyncio.create_task(self._client.run(call))

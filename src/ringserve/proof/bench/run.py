@@ -10,20 +10,22 @@ from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
+from random import Random
 from typing import Any
 
 from msgspec.structs import replace
 
-from ringserve.proof.bench import faults, hosts, players
+from ringserve.proof.bench import cell, faults, hosts, players, scenes
 from ringserve.proof.bench.meter import MachineMeter, Meter
 from ringserve.proof.bench.player import Part
 from ringserve.proof.bench.progress import say
 from ringserve.proof.bench.record import Load, Record, Traffic
 from ringserve.proof.bench.shape import Shape
 from ringserve.proof.bench.target import Setup, Target
-from ringserve.proof.bench.verify import verify
+from ringserve.proof.bench.verify import verify, wrong_bills
 from ringserve.proof.bench.watcher import PERIOD_S, RELOAD_PERIOD_S, Watcher
 from ringserve.proof.history import now
+from ringserve.proof.local import wait_for
 from ringserve.proof.plans import PlanFile
 from ringserve.system.errors import RingserveError
 
@@ -55,6 +57,8 @@ class Settings:
     slowdown: float
     idle_s: float
     check_idly: bool
+    scenes: tuple[str, ...]
+    starved: bool
 
 
 class Run:
@@ -88,6 +92,8 @@ class Run:
             self._cluster["fault"]["named_after_s"] = self._watcher.named_after_s(fault.victims[-1])
         if settings.fault or settings.workload == "swap":
             self._cluster["usage"] = faults.judge_usage(self._target.cluster, self._spools)
+        if settings.scenes:
+            self._cluster |= {"scenes": settings.scenes, "usage": self._check_bills()}
         if settings.workload == "fleet":
             generation = str(self._target.serving())
             self._cluster["unload_s"], _ = self._timed("unload", generation)
@@ -110,6 +116,15 @@ class Run:
             cluster=self._cluster,
         )
 
+    def _check_bills(self) -> dict[str, Any]:
+        """The nodes that were lost have just been restarted, and report what they had logged."""
+        cluster = self._target.cluster
+        wait_for(lambda: cluster.json("usage")["complete"], "a complete usage report")
+        _, report = self._timed("usage", "--by", "request")
+        requests = (request for load in self._loads for request in load.requests)
+        wrong = list(wrong_bills(report["requests"], requests))
+        return {"complete": report["complete"], "wrong": wrong}
+
     def _prepare(self, shape: Shape) -> None:
         slowdown = self._settings.slowdown
         self._cluster |= {
@@ -118,6 +133,7 @@ class Run:
             "hosts": len(self._hosts),
             "load_s": shape.delays.get("load_s"),
             "start_s": self._target.start_s,
+            "slowed": hosts.slowed(),
         }
         if shape.delays.get("row_us"):
             self._cluster["possible_rows_per_s"] = shape.possible_rows_per_s(slowdown)
@@ -191,6 +207,7 @@ class Run:
         shards = settings.shard_count
         step = shards * settings.processes
         resumes = bool(settings.fault and settings.fault.kind in faults.OF_GATEWAYS)
+        resumes |= bool(settings.scenes)
         parts = [
             Part(traffic, target.urls, target.model, target.keys, first, step, spool, resumes)
             for first, spool in zip(range(settings.shard, step, shards), self._spools, strict=True)
@@ -222,6 +239,8 @@ class Run:
         events: list[Callable[[], None]] = [self._meter_window]
         if settings.workload == "weights":
             events.append(self._deliver)
+        if settings.scenes:
+            events.append(self._perform)
         if settings.reload:
             events.append(self._reload)
         if settings.fault:
@@ -255,7 +274,16 @@ class Run:
             self._cluster["links"] = links.figures()
         if self._nodes:
             self._cluster["cores"] = meter.cores()
+            self._cluster["busiest_thread"] = meter.busiest_threads()
             self._cluster["memory_mib"] = meter.memory_mib()
+
+    def _perform(self) -> None:
+        setup, traffic, random = self._settings.setup, self._traffic, Random(self._traffic.seed)
+        assert setup
+        rings, names = setup.shape.rings, self._settings.scenes
+        strikes = [*scenes.strikes(names, traffic.warm_s, rings, setup.gateways, random)]
+        strikes += scenes.starvation(rings, traffic.end_s, random) if self._settings.starved else ()
+        cell.perform(self._target, strikes, lambda at: self._wait_for(at - traffic.warm_s))
 
     def _reshape(self, at_s: float, speeds: hosts.Speeds) -> None:
         assert self._target.cluster.machines

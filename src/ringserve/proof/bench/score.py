@@ -25,6 +25,7 @@ from ringserve.proof.bench.record import (
     Request,
     add_counts,
 )
+from ringserve.proof.bench.scenes import Scene, timed
 from ringserve.rows import BLOCK_ROWS
 
 FIRST_TOKEN_S = 2
@@ -34,6 +35,7 @@ LONGEST_GAP_S = 2
 WORST_SPAN_S = 10
 TROUBLE_SPAN_S = 5
 RECOVERED_SHARE = 0.95
+CELL_RECOVERED_SHARE = 0.9
 SWAP_WINDOW_S = 120
 FIRST_PART_S = 120
 FIRST_PART_LEAD_S = 20
@@ -72,7 +74,10 @@ def as_if_ended(request: Request) -> Request:
         return request
     if not request.tokens:
         return msgspec.structs.replace(request, error=None, first=request.end, last=request.end)
-    return msgspec.structs.replace(request, error=None, longest_gap_s=_longest_gap_s(request))
+    request = msgspec.structs.replace(request, error=None)
+    if (silent_s := request.end - request.last) > request.longest_gap_s:
+        request.longest_gap_s, request.longest_gap_from = silent_s, request.last
+    return request
 
 
 def _longest_gap_s(request: Request) -> float:
@@ -94,7 +99,7 @@ def score(record: Record) -> Figures:
     requests = [request for load in loads for request in load.requests]
     scored = [request for request in requests if traffic.warm_s <= request.due < traffic.end_s]
     is_whole_reload = record.cluster.get("reload", {}).get("whole")
-    if is_whole_reload or record.workload in ("weights", "overload"):
+    if is_whole_reload or record.workload in ("weights", "overload", "cell"):
         scored = list(map(as_if_ended, scored))
     answered = [request for request in scored if request.tokens]
     failures = [r for r in requests if r.error and r.error != UNFINISHED]
@@ -161,7 +166,46 @@ def score(record: Record) -> Figures:
     if record.workload == "swap":
         at = record.cluster["reload"]["at_s"]
         figures["swap"] = _of_swap(requests, at) | _harm(requests, loads, at)
+    if names := record.cluster.get("scenes"):
+        scenes = zip(names, timed(names, traffic.warm_s), strict=True)
+        rings = record.cluster["rings"]
+        figures["scenes"] = [{"name": n} | of_scene(requests, *each, rings) for n, each in scenes]
     return figures
+
+
+def of_scene(requests: Sequence[Request], at: float, scene: Scene, rings: int) -> Figures:
+    """Rates are for each ring. A loss has met the streams that it moved, or left silent."""
+    end, struck_at = at + scene.length_s, at + scene.cause_ends_s
+    requests = [as_if_ended(request) for request in requests if request.end >= at]
+    due = [request for request in requests if at <= request.due < end]
+    scored = [request for request in due if request.due >= at + scene.settle_s]
+    running = [r for r in requests if r.tokens and r.first <= struck_at < r.end]
+    met = [
+        r
+        for r in running
+        if struck_at < r.moved_at <= end
+        or (r.longest_gap_s > LONGEST_GAP_S and 0 < struck_at + 1 - r.longest_gap_from < 2)
+    ]
+    per_s = 1 / (scene.length_s - scene.settle_s) / rings
+    on_ring = [request for request in met if not request.resumes]
+    with_gateway = [r for r in met if r.resumes and (r.moved_at or r.tokens < r.asked_tokens)]
+    return judge(scored) | {
+        "offered_tokens_per_s": per_s * sum(request.asked_tokens for request in scored),
+        "good_tokens_per_s": per_s * sum(r.asked_tokens for r in scored if not miss(r)),
+        "later_good_share": judge([r for r in scored if r.previous_tokens])["good_share"],
+        "lost_cache_share": lost_cache_share(scored),
+        "sessions": len(running),
+        "lost": sum(miss(request) == "error" for request in requests if request.end < end),
+        "good_shares": _trouble(due, at, end)["good_shares"],
+        "back_s": _trouble(due, struck_at, end, CELL_RECOVERED_SHARE)["trouble_s"],
+        "met": len(on_ring),
+        "hidden_share": _share(
+            sum(r.longest_gap_s <= LONGEST_GAP_S for r in on_ring), len(on_ring)
+        ),
+        "met_gap_ms": spread(request.longest_gap_s for request in on_ring),
+        "lost_both": len(with_gateway),
+        "lost_both_gap_ms": spread(request.longest_gap_s for request in with_gateway),
+    }
 
 
 def _of_cluster(cluster: Figures, requests: Sequence[Request], rows_per_s: float) -> Figures:
@@ -185,14 +229,16 @@ def _first_part(requests: Sequence[Request], start: float) -> Figures:
     return judge(part) | {"offered_tokens_per_s": offered}
 
 
-def _trouble(scored: Sequence[Request], at: float, end: float) -> Figures:
+def _trouble(
+    scored: Sequence[Request], at: float, end: float, least: float = RECOVERED_SHARE
+) -> Figures:
     """How long after `at` new requests are good again, in every later span of the window."""
     spans = defaultdict(list)
     for request in scored:
         if request.due >= at:
             spans[int((request.due - at) // TROUBLE_SPAN_S)].append(not miss_so_far(request))
     shares = {number: sum(good) / len(good) for number, good in sorted(spans.items())}
-    troubled = [number for number, share in shares.items() if share < RECOVERED_SHARE]
+    troubled = [number for number, share in shares.items() if share < least]
     trouble_s = (max(troubled, default=-1) + 1) * TROUBLE_SPAN_S
     return {
         "trouble_s": trouble_s,

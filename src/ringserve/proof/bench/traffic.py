@@ -1,7 +1,7 @@
 """What the benchmarks ask, and when. All of it follows from a seed, and none from the server."""
 
 import itertools
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from random import Random
 from typing import Any
@@ -15,6 +15,7 @@ from ringserve.head.schedule.mixes import (
     LogNormal,
     Mix,
 )
+from ringserve.proof.bench.record import Crowd
 
 CONTEXT_TOKENS = 32_768
 SMALL_TOKENS = 30
@@ -72,6 +73,14 @@ def request_body(model: str, messages: Sequence[Message], answer_tokens: int) ->
         "stream": True,
         "stream_options": {"include_usage": True},
     }
+
+
+def crowded(arrivals: Iterable[float], crowds: Sequence[Crowd]) -> Iterator[float]:
+    """Bring arrivals forward, so that each crowd has its share. The crowds must be in order."""
+    for at in arrivals:
+        for start, end, times in crowds:
+            at -= min(max(0, at - start), (end - start) * times) * (1 - 1 / times)
+        yield at
 
 
 class ChatTraffic:

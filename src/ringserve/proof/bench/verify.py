@@ -8,11 +8,13 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from ringserve.backends.reference import Reference
 from ringserve.proof.bench.progress import EVERY_S, say
+from ringserve.proof.bench.record import Request
 from ringserve.proof.history import Exchange
 from ringserve.proof.oracle import Oracle, mixed_generations
 
@@ -75,6 +77,23 @@ def verify(
     finally:
         pool.shutdown(cancel_futures=True)
     return checked, wrong
+
+
+def wrong_bills(lines: Iterable[Mapping[str, Any]], requests: Iterable[Request]) -> Iterator[str]:
+    """Compare the ledger's line for each request with what its client got."""
+    bills = {line["id"]: line for line in lines}
+    for request in (each for each in requests if each.tokens):
+        bill = bills.pop(request.completion, {})
+        prompt, cached, tokens = request.prompt_tokens, request.cached_tokens, request.tokens
+        right: dict[str, object] = {"prompt_tokens": prompt}
+        if not request.error:
+            right |= {"result": "completed", "completion_tokens": tokens}
+        if cached is not None and not request.error:
+            right |= {"cached_tokens": cached, "rows": prompt - cached + tokens - 1}
+        is_within = tokens <= bill.get("completion_tokens", 0) <= request.asked_tokens
+        if not (is_within and right.items() <= bill.items()):
+            yield f"{request} is billed as {bill}"
+    yield from (f"no client got {bill}" for bill in bills.values() if bill["result"] == "completed")
 
 
 def _give_way() -> None:

@@ -3,6 +3,8 @@
 import math
 from typing import Any
 
+from ringserve.proof.bench.scenes import WARM_S
+
 OVERLOAD_RATE = 3 * 4500
 """Three times what one Tessaly ring is meant to carry."""
 
@@ -83,6 +85,13 @@ WORKLOADS: dict[str, tuple[str, dict[str, Any]]] = {
         _CLOSED
         | {"sessions": 2500, "prompt_tokens": 200, "answer_tokens": 3000, "small_tenant": 1}
         | {"warm": 30, "window": 90, "tail": 15},
+    ),
+    "cell": (
+        "chat on 32 rings through the scenes of --scene, in slowed time with --slowed",
+        _CHAT
+        | {"rings": 32, "rate": 3200, "link": (10e9,), "warm": WARM_S, "tail": 8}
+        # Its stages take as long as Tessaly's, with an eighth of the arithmetic.
+        | {"layers": 12, "batch_ms": 8, "row_us": 40, "load_s": 2},
     ),
     "fleet": (
         "1,000 stages: start, memory, idle CPU, status and unload, and chat with --rate",
