@@ -154,8 +154,8 @@ class Player:
     def book(self, call, *asked):
         request, _ = summarize(call.ended.result(), 0, *asked)
         ring = parse_event_id(call.last_event_id.encode()).ring if call.last_event_id else 0
-        fields = msgspec.structs.astuple(request)
-        self.write("requests", Sent(*fields, call.request.gateway, ring, call.resumes))
+        request.resumes, request.completion = call.resumes, None  # Ids would swell a pack.
+        self.write("requests", Sent(*msgspec.structs.astuple(request), call.request.gateway, ring))
         self.counts["ended"].value += 1
         self.counts["good"].value += not miss(request)
         self.counts["failed"].value += bool(request.error)

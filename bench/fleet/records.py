@@ -32,7 +32,6 @@ class Sent(Request):
     """The gateway that was tried first."""
     ring: int = 0
     """The mark of the ring that made its last event."""
-    resumes: int = 0
     abandoned: bool = False
     """This try brought no event, and the request went on at another gateway."""
 

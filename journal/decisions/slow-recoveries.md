@@ -3,7 +3,7 @@
 ## The problem
 
 A second lost host gave a p99 gap of 27 to 31 s and trouble of 30 to 90 s, against aims of 25 and 40. A host under 60 long contexts gave 25 to 35 s and
-75 to 90 s, against 20 and 40. `bench/simulated_loss.py` runs the real gateway, head and mirror through such losses, and its gaps match
+75 to 90 s, against 20 and 40. `bench/simulated_loss.py` (last in 7d8235ae) runs the real gateway, head and mirror through such losses, and its gaps match
 [the real runs](../measurements/lost-hosts.md). Its takeover times are taken from those runs. Its first version mirrored nothing, and none of its figures are used here.
 
 ## Where the seconds go

@@ -1,18 +1,12 @@
 """Which requests count as good, and how records add up."""
 
-import msgspec
 import pytest
 
-from ringserve.proof.bench.record import UNFINISHED, Load, Record, Request, Traffic, merge
+from ringserve.proof.bench.record import UNFINISHED, Load, Record, Traffic, merge
 from ringserve.proof.bench.report import summary
 from ringserve.proof.bench.score import miss, score
 from ringserve.system.errors import RingserveError
-
-
-def request(due=100, wait=1, gap=0.1, prompt_tokens=400, **changes):
-    first, last = due + wait, due + wait + 10 * gap
-    answered = Request(due, last, 0, 0, prompt_tokens, 11, 200, None, 1, 100, 11, first, last, gap)
-    return msgspec.structs.replace(answered, **changes)
+from tests.bench.records import request
 
 
 def record(requests, shard=0, shard_count=1, seed=1, workload="chat", **cluster):
