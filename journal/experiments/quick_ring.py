@@ -25,6 +25,7 @@ from random import Random
 from types import SimpleNamespace
 
 from msgspec.structs import replace
+from ringserve.host.agent.policy import Policy
 
 from ringserve.backends.answer import Options
 from ringserve.head import epoch, survey
@@ -32,7 +33,6 @@ from ringserve.head.core import Head
 from ringserve.head.schedule.costs import Cost
 from ringserve.head.schedule.mixes import MIXES
 from ringserve.head.scheduler import Scheduler
-from ringserve.host.agent.policy import Policy
 from ringserve.host.agent.queue import RoundClock, StageQueue
 from ringserve.proof.bench.traffic import ChatTraffic
 from ringserve.protocol.fence import RingId
