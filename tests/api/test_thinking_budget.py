@@ -55,7 +55,7 @@ def test_a_replay_goes_on_from_any_place_in_the_tag():
     assert forced == [None, None, None, 2, 3, 4, None, None]
 
 
-def test_a_model_that_cannot_keep_a_budget_refuses_it(model):
-    model.tokenizer.limits_thinking = False
+def test_a_model_that_cannot_keep_a_budget_refuses_it(model, monkeypatch):
+    monkeypatch.setattr(model.tokenizer, "limits_thinking", False)
     with pytest.raises(ApiError, match=r"`thinking\.budget_tokens` is not supported"):
         message(model, 4)

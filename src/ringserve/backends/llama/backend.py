@@ -33,7 +33,7 @@ from ringserve.backends.llama.fingerprint import arithmetic
 from ringserve.backends.llama.slice import LlamaSlice, part_of
 from ringserve.backends.llama.tensors import FINAL_NORM, loaded_bytes
 from ringserve.backends.memory import DeviceGb
-from ringserve.backends.text.tokenizer import LlamaTokenizer
+from ringserve.backends.text.tokenizer import LlamaTokenizer, shared_tokenizer
 from ringserve.backends.text.vocabulary import VOCABULARY_FILES, Vocabulary
 
 DEFAULT_MAX_THREADS = 8
@@ -134,9 +134,7 @@ class Llama(Backend):
         return LlamaSlice(checkpoint, layers, weights, cache, threads)
 
     def tokenizer(self, folder: Path, pin: Pin) -> LlamaTokenizer:
-        tokenizer = LlamaTokenizer(Checkpoint(folder, pin))
-        tokenizer.warm_up()
-        return tokenizer
+        return shared_tokenizer(Checkpoint(folder, pin), pin)
 
     def _settings(self, settings: Mapping[str, Any]) -> Settings:
         return files.convert(settings, Settings, f"the plan's [{self.settings_table}]")

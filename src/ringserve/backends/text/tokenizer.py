@@ -17,6 +17,7 @@ import secrets
 from collections import Counter
 from collections.abc import Callable, Container, Sequence
 from typing import Any
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 from tokenizers import Tokenizer
@@ -30,13 +31,13 @@ from ringserve.backends.features import (
     Sampling,
     ThinkTags,
 )
-from ringserve.backends.interface import ModelError, PromptError
+from ringserve.backends.interface import ModelError, Pin, PromptError
 from ringserve.backends.prompts import checked_ids
 from ringserve.backends.sampling.sampler import pack
 from ringserve.backends.text.files import TextFiles
 from ringserve.backends.text.parts import PartTokenizer
-from ringserve.backends.text.template import ChatTemplate, load_template
-from ringserve.backends.text.vocabulary import Vocabulary
+from ringserve.backends.text.template import FILES, ChatTemplate, load_template
+from ringserve.backends.text.vocabulary import VOCABULARY_FILES, Vocabulary
 from ringserve.rows import TokenIds
 
 _TAG = r"<[^<>\s]{1,64}>|\[[^][\s]{1,64}\]"
@@ -214,6 +215,22 @@ class LlamaTokenizer:
         added = copy.get_added_tokens_decoder()
         changed = {token: real_ids[entry.content] for token, entry in added.items()}
         return PartTokenizer(copy, self.vocabulary.size, changed)
+
+
+_IN_USE = WeakValueDictionary[object, LlamaTokenizer]()
+
+
+def shared_tokenizer(checkpoint: TextFiles, pin: Pin) -> LlamaTokenizer:
+    """Generations with the same files share one, since building it stops a gateway's streams."""
+    read = [
+        name for name in (*VOCABULARY_FILES, *FILES.values()) if checkpoint.file(name) is not None
+    ]
+    key = pin.rules, pin.date, *((name, pin.digests[name]) for name in read)
+    if not (tokenizer := _IN_USE.get(key)):
+        tokenizer = LlamaTokenizer(checkpoint)
+        tokenizer.warm_up()
+        _IN_USE[key] = tokenizer
+    return tokenizer
 
 
 def _guarded(vocabulary: Vocabulary, literals: str) -> dict[str, int]:
