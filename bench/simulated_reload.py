@@ -162,9 +162,12 @@ class World(ModelRing):
         if self.states.get(2) == RingState.PLACING and any(each.answer for each in status.trials):
             self.states = {1: RingState.DRAINING, 2: RingState.SERVING}
             self._assign()
-        elif status.drained and self.states.pop(1, None):
+        elif self._has_drained() and self.states.pop(1, None):
             self.retired_at = self.now
             self._assign()
+
+    def _has_drained(self):
+        return any(view.report.drained for view in self.gateway.rings.views.values())
 
     # The gateway's shell
 

@@ -14,13 +14,13 @@ from ringserve.protocol.lease import LEASE_S
 from ringserve.protocol.memo import Memos
 from ringserve.protocol.memo_file import NamedMemo
 from ringserve.system import clock
-from tests.gateway.rig import DRAINING, SERVING, Rig, load, ring_id
+from tests.gateway.rig import SERVING, Rig, load
 
 
 def memo_of(rig):
     written = []
     memos = Memos(b"", written.append)
-    memos.note(rig.core.rings.in_force, rig.core.drained)
+    memos.note(rig.core.rings.in_force)
     memos.heard(Current(rig.now, unix_time=5000), rig.now)
     return written[-1]
 
@@ -47,13 +47,6 @@ def test_a_gateway_that_restarts_with_no_loader_serves_for_the_rest_of_its_lease
         before = len(rig.opens)
         rig.ask()
         assert rig.core.healthy == (len(rig.opens) > before) == is_admitted
-
-
-def test_a_ring_that_was_reported_as_drained_is_not_used_after_a_restart():
-    before = Rig(load(1, a=DRAINING), load(2, b=SERVING))
-    before.wait(200)
-    assert before.core.drained == (ring_id(1, "a"),)
-    assert restarted(memo_of(before)).core.drained == before.core.drained
 
 
 def test_the_disks_word_never_enters_a_memo():

@@ -205,6 +205,12 @@ class Rig:
     def status(self):
         return self.sent[GatewayStatus][-1]
 
+    @property
+    def released(self):
+        """The leaving rings that the gateway has told the loader it does not need."""
+        leaving = (view.id for view in self.core.rings.views.values() if view.leaving)
+        return tuple(ring for ring in leaving if ring not in self.status.needed)
+
     def give(self, opened, index, text=None, finish=0, cached=0, ring=None):
         """Have a session's head send one token."""
         text = b" t%d" % index if text is None else text

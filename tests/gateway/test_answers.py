@@ -142,7 +142,7 @@ def test_only_a_request_that_has_sent_nothing_changes_generation():
     assert (again.ring, again.generated) == (ring_id(2, "b"), 0)
     rig.give(again, 0, b" new", finish=END)
     assert (whole.text, whole.heading.id.generation) == (" new", 2)
-    assert not rig.status.drained
+    assert not rig.released
     rig.assign(load(2, b=SERVING), retired=[1])
     assert (streamed.text, streamed.code) == (" t0 t1", "generation_retired")
 
@@ -232,7 +232,8 @@ def test_a_resend_by_id_needs_no_store_and_keeps_its_generation():
     assert rig.ask("hullo", key=key).error.status == 422
     assert rig.ask("hello", key=key, tenant="another").error.status == 422
     rig.call("hung_up", client.number)
-    assert rig.status.drained and rig.ask("hello", key=key).error.status == 410
+    rig.report(1, "a", closed=True)
+    assert rig.released and rig.ask("hello", key=key).error.status == 410
 
 
 def test_a_resend_waits_for_a_gateway_that_is_behind():
@@ -258,9 +259,8 @@ def test_nothing_leaves_until_the_key_is_bound():
 @pytest.mark.parametrize("old_is_live", [True, False])
 def test_the_store_s_generation_wins_over_what_was_made(old_is_live):
     rig = Rig(load(1, a=SERVING))
-    if old_is_live:
-        begun(rig)
     rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
+    rig.report(1, "a", closed=not old_is_live)
     client, opened = begun(rig, key="k")
     [bind] = rig.sent[Bind]
     rig.call("from_loader", Bound(bind.question, bind.input_hash, 1))

@@ -101,7 +101,7 @@ def test_a_swap_s_last_ring_takes_short_answers_though_another_model_serves():
     rig.report(1, "a", running=1, tokens_left=500, lap_s=0.1)
     rig.assign(*loads, models=BOTH)
     rig.wait(1)
-    assert side(rig, model=None, max_tokens=5) == 1 and not rig.status.drained
+    assert side(rig, model=None, max_tokens=5) == 1
 
 
 def test_another_model_s_drain_s_cuts_no_resend():

@@ -6,8 +6,7 @@ from msgspec.structs import replace
 from ringserve.backends.answer import Finish
 from ringserve.backends.prompts import checked_ids
 from ringserve.gateway import histories
-from ringserve.gateway.draining import DRAIN_S
-from ringserve.protocol.sessions import Cancel, Ended
+from ringserve.protocol.sessions import DRAIN_S, Cancel, Ended
 from tests.gateway.rig import DRAINING, PLACING, SERVING, Rig, load
 
 BUSY = {"spare_rows_per_s": 0}

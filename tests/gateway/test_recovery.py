@@ -316,9 +316,9 @@ def test_an_outgoing_placement_finishes_its_streams_and_takes_nothing_new():
     rig.ask()
     rig.hear(Ended(lost.ring, lost.session, "lost"))
     rig.wait(1)
-    assert len(rig.opens) == 2 and not rig.status.drained
+    assert len(rig.opens) == 2 and not rig.released
     rig.give(opened, 2, finish=END)
-    assert kept.text == " t0 t1 t2" and rig.status.drained == (opened.ring,)
+    assert kept.text == " t0 t1 t2" and rig.released == (opened.ring,)
     rig.call("from_head", "spare", RingReport(new, 0, healthy=True))
     assert [(each.ring, each.generated) for each in rig.opens[2:]] == [(new, 2), (new, 0)]
     rig.assign(moved(before), addresses={"spare": "spare:1"}, moves=[MOVE])
@@ -345,9 +345,10 @@ def test_a_draining_ring_takes_resends_after_a_live_move_and_its_drain_still_end
     resend = rig.ask("hello", key=str(client.heading.id))
     assert rig.opens[-1].ring == new
     rig.call("hung_up", resend.number)
-    assert not rig.status.drained
+    assert not rig.released
     rig.give(opened, 2, finish=END)
-    assert set(rig.status.drained) == {opened.ring, new}
+    assert set(rig.released) == {opened.ring, new}
+    rig.call("from_head", "spare", RingReport(new, 0, healthy=True, closed=True))
     assert rig.ask("hello", key=str(client.heading.id)).code == "generation_retired"
 
 
@@ -368,7 +369,7 @@ def test_a_host_lost_in_a_swap_s_drain_costs_only_the_streams_that_have_begun(ne
     rig.report(1, "a", healthy=False)
     rig.wait(LIMITS.stall_s + 1)
     assert (stream.code, whole.code, fresh.code) == ("stalled", None, None)
-    assert rig.status.drained == (ring_id(1, "a"),)
+    assert rig.released == (ring_id(1, "a"),)
     rig.assign(load(2, a=PLACING), retired=[1])
     if not new_ring_serves:
         rig.wait(Reload().place_s + 1)
@@ -537,10 +538,10 @@ def test_a_ring_whose_drain_was_lost_with_the_store_takes_requests_again():
     rig = Rig(load(1, a=SERVING))
     rig.assign(load(1, a=DRAINING))
     rig.wait(30)
-    assert rig.status.drained
+    assert rig.released
     recovered(rig, load(1, a=SERVING))
     rig.ask()
-    assert rig.opens and not rig.status.drained
+    assert rig.opens and not rig.released
 
 
 def test_a_ring_whose_rollback_was_lost_with_the_store_is_healthy_again():

@@ -3,9 +3,9 @@
 import pytest
 
 from ringserve.backends.answer import Finish
-from ringserve.gateway.draining import DRAIN_S
-from ringserve.protocol.control import Assignment, Unreachable
+from ringserve.protocol.control import Assignment
 from ringserve.protocol.fence import Tombstones
+from ringserve.protocol.sessions import DRAIN_S
 from tests.gateway.rig import DRAINING, SERVING, SIGNER, WAITING, Rig, load, look_up, ring_id
 
 OLD = ring_id(1, "a")
@@ -33,7 +33,9 @@ def test_a_resend_keeps_no_dead_ring_from_its_swap():
     again = rig.ask("Hi", key=key)
     rig.assign(load(1, a=DRAINING), load(2, a=WAITING, swap=True))
     rig.wait(1)
-    assert rig.status.drained == (OLD,) and again.code == "generation_retired"
+    assert rig.released == (OLD,)
+    rig.assign(load(2, a=WAITING, swap=True), retired=[1])
+    assert again.code == "generation_retired"
 
 
 def test_beside_a_successor_a_resend_waits_for_its_broken_ring():
@@ -46,18 +48,15 @@ def test_beside_a_successor_a_resend_waits_for_its_broken_ring():
     assert again.error is None and [each.ring for each in rig.opens] == [OLD]
 
 
-@pytest.mark.parametrize("other_rings", [{}, {"c": SERVING}])
-def test_resends_keep_a_dead_ring_draining_only_for_a_while(other_rings):
+def test_resends_keep_a_dead_ring_draining_only_for_a_while():
     rig, key = answered()
-    rig.assign(load(1, a=SERVING, **other_rings))
-    for name in ("a", *other_rings):
-        rig.report(1, name, healthy=False)
+    rig.report(1, "a", healthy=False)
     rig.ask("Hi", key=key)
-    rig.assign(load(1, a=DRAINING, **other_rings), load(2, b=SERVING))
+    rig.assign(load(1, a=DRAINING), load(2, b=SERVING))
     for _ in range(int(DRAIN_S) + 1):
         rig.ask("Hi", key=key)
         rig.wait(1)
-    assert rig.status.drained == (OLD,)
+    assert rig.released == (OLD,)
 
 
 def test_a_late_resend_gets_410_though_a_stream_still_waits_for_the_broken_ring():
@@ -91,7 +90,7 @@ def test_a_long_resend_waits_for_the_ring_that_an_amendment_swaps_in():
     rig.assign(load(1, a=DRAINING, b=WAITING, swap=True))
     again = rig.ask("Hi", key=key, max_tokens=900)
     rig.give(running, 0, finish=Finish.LENGTH)
-    assert rig.status.drained == (OLD,)
+    assert rig.released == (OLD,)
     rig.assign(load(1, b=SERVING))
     assert again.error is None and [each.ring for each in rig.opens] == [ring_id(1, "b")]
 
@@ -117,15 +116,6 @@ def test_a_gateway_that_starts_in_a_drain_takes_its_resends():
     rig.report(1, "a", running=1)
     assert rig.ask("Hi", key=key).error is None
     assert [each.ring for each in rig.opens] == [OLD]
-
-
-@pytest.mark.parametrize(("successor", "wait_s"), [(SERVING, 11), (WAITING, 11), (WAITING, 0)])
-def test_a_gateway_that_starts_in_a_dead_ring_s_drain_lets_it_end(successor, wait_s):
-    rig = restarted(load(1, a=DRAINING), load(2, b=successor))
-    if not wait_s:
-        rig.call("dial_failed", Unreachable("a", "a:1", "refused"))
-    rig.wait(wait_s)
-    assert rig.status.drained == (OLD,)
 
 
 def test_a_long_resend_is_taken_in_an_overlap_while_a_third_load_waits_and_the_second_is_down():

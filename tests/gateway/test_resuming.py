@@ -163,37 +163,14 @@ def test_sessions_on_a_link_that_broke_are_cancelled_once_it_is_back(broken):
 
 
 @pytest.mark.parametrize("swap", [False, True])
-def test_a_draining_ring_is_kept_for_as_long_as_a_stream_may_be_resumed_there(swap):
+def test_a_stream_can_be_resumed_on_a_draining_ring_though_its_head_has_closed(swap):
     event_id = Gateway(load(1, a=SERVING)).send().run([b" a"], end=False).events[0][0]
     other = Gateway(load(1, a=SERVING))
-    other.report(1, "a", running=1, resumable=True)
+    other.report(1, "a", running=1, closed=True)
     other.assign(load(1, a=DRAINING), load(2, swap=swap, a=WAITING if swap else SERVING))
     other.wait(170)
-    assert not other.status.drained
     other.core.heard_horizon(0)
     assert other.send(event_id).run([b" a", b" b"]).client.text == " b" and other.sent[Resume]
-    other.report(1, "a")
-    assert other.status.drained
-
-
-@pytest.mark.parametrize("swap", [False, True])
-def test_a_cut_stream_keeps_a_draining_ring_unless_that_prolongs_an_outage(swap):
-    other = Gateway(load(1, a=SERVING))
-    other.report(1, "a", was_cut=True)
-    other.assign(load(1, a=DRAINING), load(2, swap=swap, a=WAITING if swap else SERVING))
-    other.wait(2)
-    assert bool(other.status.drained) == swap
-    other.report(1, "a")
-    assert other.status.drained
-
-
-def test_a_cut_stream_keeps_no_broken_ring():
-    other = Gateway(load(1, a=SERVING))
-    other.report(1, "a", healthy=False, was_cut=True, resumable=True, gateways=2)
-    other.wait(1)
-    other.assign(load(1, a=DRAINING), load(2, swap=True, a=WAITING))
-    other.wait(2)
-    assert other.status.drained
 
 
 def test_a_gateway_that_starts_in_a_swap_s_drain_waits_to_hear_what_the_ring_holds():
@@ -201,8 +178,9 @@ def test_a_gateway_that_starts_in_a_swap_s_drain_waits_to_hear_what_the_ring_hol
     fresh = Gateway(load(2, swap=True, a=WAITING))
     fresh.silence(1, "a")
     fresh.assign(load(1, a=DRAINING), load(2, swap=True, a=WAITING))
-    fresh.send(event_id).report(1, "a", running=1, resumable=True)
-    assert fresh.sent[Resume] and not fresh.status.drained
+    fresh.send(event_id).report(1, "a", running=1)
+    fresh.wait(1)
+    assert fresh.sent[Resume] and not fresh.released
 
 
 def test_a_stream_that_was_taken_over_ends_and_is_not_replayed(broken):

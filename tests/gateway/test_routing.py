@@ -12,10 +12,10 @@ from ringserve.backends.answer import Finish
 from ringserve.backends.stand_in.tokens import StandInTokenizer
 from ringserve.gateway import metrics
 from ringserve.gateway.balance import Homes
-from ringserve.gateway.draining import DRAIN_S, LONG_ANSWER_S
+from ringserve.gateway.draining import LONG_ANSWER_S
 from ringserve.gateway.rings import Rings
 from ringserve.protocol.control import Bind, Bound
-from ringserve.protocol.sessions import Tokens
+from ringserve.protocol.sessions import DRAIN_S, Tokens
 from tests.gateway.fleet import Fleet, many_short_prompts, one_long_prompt
 from tests.gateway.rig import DRAINING, LIMITS, PLACING, SERVING, WAITING, Rig, load, ring_id
 from tests.safeguards.rig import RING, assignment
@@ -149,17 +149,17 @@ def test_a_resting_ring_is_reported_once_empty_and_comes_back():
     rig = Rig(load(1, a=SERVING, b=SERVING))
     ring = route(rig, end=False)
     rig.assign(load(1, a=SERVING, b=SERVING, resting=[ring.ring]))
-    assert ring not in spread(rig, 30) and not rig.status.drained
+    assert ring not in spread(rig, 30) and not rig.released
     rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
-    assert rig.status.drained == (ring,)
+    assert rig.released == (ring,)
     rig.assign(load(1, a=SERVING, b=SERVING))
-    assert not rig.status.drained and ring in spread(rig, 30)
+    assert not rig.released and ring in spread(rig, 30)
 
 
 def test_a_rollout_that_is_part_way_uses_old_and_new_rings():
     rig = Rig(load(1, a=DRAINING, b=SERVING, c=SERVING), load(2, a=SERVING, b=PLACING, c=PLACING))
     assert set(spread(rig)) == {ring_id(2, "a"), ring_id(1, "b"), ring_id(1, "c")}
-    assert rig.status.drained == (ring_id(1, "a"),)
+    assert rig.released == (ring_id(1, "a"),)
 
 
 def reloading():
@@ -198,18 +198,17 @@ def test_a_conversation_from_another_gateway_stays_if_the_draining_ring_holds_it
     assert route(rig, "v" + LONG, "answer", "more").generation == 2
 
 
-def test_a_busy_draining_ring_is_kept_for_later_turns_until_it_is_empty_or_time_is_up():
-    for end in (lambda rig: rig.report(1, "a", lap_s=0.18), lambda rig: rig.wait(172)):
+def test_a_draining_ring_takes_later_turns_until_its_head_closes_or_time_is_up():
+    for end in (lambda rig: rig.report(1, "a", closed=True), lambda rig: rig.wait(172)):
         rig = Rig(load(1, a=SERVING))
         route(rig, "w" + LONG)
         rig.report(1, "a", lap_s=0.18, running=50)
         rig.assign(load(1, a=DRAINING), load(2, a=SERVING))
         rig.report(2, "a", spare_rows_per_s=0)
         assert route(rig, "w" + LONG, "answer", "more").generation == 1
-        assert not rig.status.drained
         end(rig)
         rig.wait(1)
-        assert rig.status.drained == (ring_id(1, "a"),)
+        assert route(rig, "w" + LONG, "answer", "more").generation == 2
 
 
 def test_only_the_last_of_several_draining_generations_keeps_its_conversations():
@@ -254,7 +253,7 @@ def test_during_a_swap_a_draining_ring_takes_what_will_not_prolong_the_drain():
     assert route(rig, max_tokens=100).generation == 1
     for max_tokens in (200, None):
         rig.ask(max_tokens=max_tokens)
-    assert len(rig.opens) == 2 and not rig.status.drained and rig.core.healthy
+    assert len(rig.opens) == 2 and rig.core.healthy
     rig.assign(load(1, a=DRAINING))
     assert not rig.core.healthy
     assert rig.ask(max_tokens=5).code == "no_ring"
@@ -316,7 +315,7 @@ def test_with_no_limit_on_a_drain_any_turn_may_stay_but_only_for_a_while():
         rig.wait(1)
     assert route(rig, "x" + LONG, "answer", "more").generation == 2
     assert rig.ask("a long stream", key=str(first.heading.id)).code == "generation_retired"
-    assert first.code is None and not rig.status.drained
+    assert first.code is None and not rig.released
 
 
 def rollback(**states):
@@ -386,11 +385,12 @@ def test_a_swap_s_drain_ends_although_the_answers_that_it_takes_start_late():
     assert 5 < len(rig.opens) < 20
 
 
-def test_a_drained_ring_is_never_used_again():
+def test_a_ring_whose_head_has_closed_gets_no_later_turn():
     rig = reloading()
     rig.report(2, "a", wait_s=1.5)
     rig.give(rig.opens[0], 0, finish=Finish.LENGTH)
-    assert rig.status.drained == (ring_id(1, "a"),)
+    assert rig.released == (ring_id(1, "a"),)
+    rig.report(1, "a", closed=True)
     assert route(rig, "x" + LONG, "answer", "more").generation == 2
 
 

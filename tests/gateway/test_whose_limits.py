@@ -5,11 +5,10 @@ from msgspec.structs import replace
 
 from ringserve.backends.answer import Finish
 from ringserve.gateway.api.request import parse
-from ringserve.gateway.draining import DRAIN_S
 from ringserve.gateway.requests import Arrival
 from ringserve.protocol.control import Current
 from ringserve.protocol.plan.schema import Limits
-from ringserve.protocol.sessions import Ended, Share
+from ringserve.protocol.sessions import RETURN_S, Ended, Open, Share
 from tests.gateway.rig import DRAINING, LIMITS, SERVING, WAITING, Client, Rig, load, ring_id
 from tests.safeguards.rig import retirement
 
@@ -49,12 +48,13 @@ def test_a_gateway_that_missed_drains_tries_every_ring_and_is_unhealthy_if_all_h
     loaded = load(1, **dict.fromkeys("abcde", SERVING))
     rig = Rig(loaded)
     client = rig.ask()
-    while not client.error:
+    for _ in range(5):
         assert rig.core.healthy
         opened = rig.opens[-1]
         rig.report(1, opened.ring.ring, closed=True)
         rig.hear(Ended(opened.ring, opened.session, "draining", 1))
-    assert len(rig.opens) == 5 and not rig.core.healthy
+    assert len({each.ring for each in rig.opens}) == 5 and not rig.core.healthy
+    assert client.error is None, "the news of the drain may be on its way"
     rig.report(1, "a", closed=False)
     assert rig.core.healthy
     rig.report(1, "a", closed=True)
@@ -122,27 +122,6 @@ def test_a_gateway_with_no_stream_on_an_aborted_canary_takes_its_resends():
     assert [each.ring.generation for each in rig.opens] == [2, 2, 1]
 
 
-@pytest.mark.parametrize("why", ["it is empty", "it has lingered", "it is broken", "a rollback"])
-def test_a_gateway_that_stays_for_resends_lets_the_drain_end(why):
-    rig = Rig(load(1, a=SERVING))
-    rig.report(1, "a", running=1)
-    loads = load(1, a=DRAINING), load(2, b=SERVING)
-    rig.assign(*loads)
-    rig.wait(5)
-    assert not rig.status.drained
-    if why == "it has lingered":
-        rig.wait(DRAIN_S)
-    elif why == "a rollback":
-        rig.assign(*loads, rollback=2)
-    else:
-        rig.report(1, "a", healthy=why != "it is broken", running=why != "it is empty")
-    if why == "it is broken":
-        rig.wait(loads[0].load.plan.limits.stall_s - 1)
-        assert not rig.status.drained, "other gateways' streams still wait for it"
-        rig.wait(2)
-    assert rig.status.drained == (ring_id(1, "a"),)
-
-
 def test_a_new_request_that_names_its_generation_keeps_no_empty_ring_draining():
     rig = Rig(load(1, a=SERVING))
     rig.ask()
@@ -150,7 +129,7 @@ def test_a_new_request_that_names_its_generation_keeps_no_empty_ring_draining():
     named = rig.ask(generation=1)
     [running] = rig.opens
     rig.give(running, 0, finish=Finish.LENGTH)
-    assert rig.status.drained == (ring_id(1, "a"),)
+    assert rig.released == (ring_id(1, "a"),)
     rig.assign(load(1, b=SERVING))
     assert named.error is None and rig.opens[1].ring == ring_id(1, "b")
 
@@ -164,3 +143,25 @@ def test_a_gateway_that_missed_a_move_finishes_its_answers_and_is_unhealthy():
     assert begun.text and len(rig.opens) == 1 and not rig.core.healthy
     rig.wait(LIMITS.queue_s + 1)
     assert (begun.code, late.code) == (None, "no_ring")
+
+
+def test_a_request_that_a_closed_head_refuses_waits_briefly_for_the_news_of_its_drain():
+    def refused():
+        rig = Rig(load(1, a=SERVING))
+        client = rig.ask()
+        rig.report(1, "a", closed=True)
+        refuse(rig)
+        return rig, client
+
+    def refuse(rig):
+        for opened in rig.sent.pop(Open, ()):
+            rig.hear(Ended(opened.ring, opened.session, "draining", 1))
+
+    rig, client = refused()
+    rig.assign(load(1, a=DRAINING), load(2, b=SERVING))
+    assert client.error is None and [each.ring for each in rig.opens] == [ring_id(2, "b")]
+    rig, client = refused()
+    for _ in range(round(RETURN_S) + 1):
+        rig.wait(1)
+        refuse(rig)
+    assert client.code == "overloaded"

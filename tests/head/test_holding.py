@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.head import holding
-from ringserve.protocol.sessions import CUT_S, HOLD_S, Cancel, Ended, Held, Resume, tokens_of
+from ringserve.protocol.sessions import HOLD_S, Cancel, Ended, Held, Resume, tokens_of
 from tests.head.ring import RING, Pipeline
 
 OTHER_GATEWAY, NEW_ID = 1, 10**6
@@ -47,7 +47,7 @@ class Ring(Pipeline):
 
     @property
     def resumable(self):
-        return self.head.report(True, self.now).resumable
+        return self.head._service.holding.is_needed
 
 
 @pytest.mark.parametrize("noticed", [True, False])
@@ -109,18 +109,25 @@ def test_a_cancelled_stream_stops_at_once_and_is_not_held():
     assert not ring.head.work.sessions and ring.resume(request) == "not_held"
 
 
+@pytest.mark.parametrize("lingers", [True, False])
 @pytest.mark.parametrize("transcript", [b"", None], ids=["with event ids", "without"])
-def test_a_head_tells_for_a_while_that_a_stream_which_can_be_resumed_was_cut(transcript):
+@pytest.mark.parametrize("lost", ["client", "gateway"])
+def test_a_lingering_ring_stays_open_for_a_stream_that_may_return(lost, transcript, lingers):
     ring = Ring()
     request = ring.ask(40, 500, transcript=transcript)
-    ring.run(1)
-    assert not ring.head.report(True, ring.now).was_cut
-    ring.head.cancel(Cancel(RING, request.session))
-    for seconds in 0, CUT_S - 1:
+    ring.head.closing.assigned(5, leaving=True, lingers=lingers)
+    ring.run(3)
+    if lost == "client":
+        ring.head.cancel(Cancel(RING, request.session))
+    else:
+        ring.head.gateway_left(0)
+    has_ids, was_held = transcript is not None, lost == "gateway" and transcript is not None
+    waits = was_held or (lingers and (has_ids or lost == "gateway"))
+    for seconds in 1, HOLD_S - 2:
         ring.run(seconds)
-        assert ring.head.report(True, ring.now).was_cut == (transcript is not None)
-    ring.run(2)
-    assert not ring.head.report(True, ring.now).was_cut
+        assert ring.head.drained == ring.head.closing.closed == (not waits)
+    ring.run(HOLD_S if was_held else 2)
+    assert ring.head.drained
 
 
 def test_a_ring_is_needed_until_the_gateway_has_confirmed_an_answer_s_end():

@@ -6,10 +6,9 @@ from msgspec.structs import replace
 
 from ringserve.backends.answer import Options
 from ringserve.head import closing
-from ringserve.loader.rollout.drains import UNHEARD_S
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Done, Drain, Replace, Settled, Wait
-from ringserve.protocol.sessions import Ended, Open
+from ringserve.protocol.sessions import DRAIN_S, RETURN_S, Ended, Open
 from tests.gateway.rig import DRAINING, SERVING, Rig, begun, load
 from tests.loader.scenes import Answering
 from tests.loader.world import plan
@@ -41,14 +40,16 @@ def is_taken(agent, session, **fields):
 
 
 @pytest.mark.parametrize("how", LEAVING)
-def test_an_empty_head_that_leaves_closes_only_to_new_requests_of_gateways_that_are_behind(how):
+def test_an_empty_head_that_leaves_closes_to_all_but_replays_trials_and_newer_assignments(how):
     agent = Leader()
     assert takes_all_after_a_while(agent)
     tell(agent, 5, **LEAVING[how])
-    assert not takes_all_after_a_while(agent)
+    assert not takes_all_after_a_while(agent) and agent.head.drained
     assert not is_taken(agent, 1, in_service_at=4)
     assert is_taken(agent, 2, in_service_at=4, generated=1)
-    assert is_taken(agent, 3, in_service_at=0)
+    assert not is_taken(agent, 3, in_service_at=0)
+    assert is_taken(agent, 6, purpose="trial")
+    assert not agent.head.drained
     assert is_taken(agent, 4, in_service_at=6)
     tell(agent, 7)
     assert is_taken(agent, 5, in_service_at=4)
@@ -70,11 +71,24 @@ def test_a_head_says_how_long_it_has_drained():
     assert agent.head.report(True, agent.now).drained_s == pytest.approx(agent.now - began)
 
 
-def test_a_busy_head_closes_before_the_loader_would_cut_its_answers():
+def test_a_busy_head_closes_in_the_end_but_is_not_finished():
     door = closing.Closing()
     door.assigned(5, leaving=True)
-    door.tick(UNHEARD_S - 5, empty=False)
-    assert door.closed
+    door.tick(DRAIN_S - 1, owes=True)
+    assert not door.closed
+    door.tick(1, owes=True)
+    assert door.closed and not door.is_finished(owes=True)
+
+
+def test_a_head_that_has_just_recovered_waits_for_its_streams_to_return():
+    door = closing.Closing()
+    door.tick(60, owes=True)
+    door.assigned(5, leaving=True)
+    for served_s in 0, RETURN_S - 0.5:
+        door.tick(served_s, owes=False)
+        assert not door.closed
+    door.tick(0.5, owes=False)
+    assert door.is_finished(owes=False)
 
 
 def test_a_gateway_says_whether_it_takes_the_ring_to_be_in_service():
@@ -93,12 +107,7 @@ class Closing(Answering):
 
     def _stages_and_reports(self, node):
         stages, reports = super()._stages_and_reports(node)
-        closed = {
-            ring_id
-            for assigned, each, ring_id, state in node.rings()
-            if self.may_close and (state == RingState.DRAINING or each.name in assigned.resting)
-        }
-        return stages, tuple(replace(each, closed=each.ring in closed) for each in reports)
+        return stages, tuple(replace(r, drained=r.drained and self.may_close) for r in reports)
 
 
 @pytest.mark.parametrize("how", LEAVING)
@@ -122,17 +131,17 @@ def test_a_closed_head_finishes_a_silent_gateway_s_answers_however_long_they_are
     world["g2"].cut_from_loader = world["h1"].busy = world.may_close = True
     world.run(4)
     waiting = world.begin(Wait(world.save(plan("b", {"east": "h1"})).generation))
-    assert world.answer(waiting, UNHEARD_S + 30) is None
+    assert world.answer(waiting, DRAIN_S + 30) is None
     world["h1"].busy = False
     assert world.answer(waiting, 10) == Settled(2)
 
 
 def test_a_replaced_head_finishes_a_silent_gateway_s_answers_however_long_they_are():
-    world = Closing("h1 h2", "g1")
+    world = Answering("h1 h2", "g1")
     world.load(plan("a", {"east": "h1"}))
     world["g1"].cut_from_loader = world["h1"].busy = True
     world.run(4)
     waiting = world.begin(Replace("h1", "h2"))
-    assert world.answer(waiting, UNHEARD_S + 30) is None
+    assert world.answer(waiting, DRAIN_S + 30) is None
     world["h1"].busy = False
     assert world.answer(waiting, 10) == Done()

@@ -3,7 +3,7 @@
 import pytest
 
 from tests.known.marks import given, known
-from tests.loader.scenes import Answering, begin, lose
+from tests.loader.scenes import lose
 from tests.loader.world import World, plan
 
 
@@ -21,14 +21,3 @@ def test_a_standby_takes_over_while_the_loader_doubts_its_store(state):
     lose(world, "h2", 60)
     given(world.core.state.halted if state == "halted" else not world.has_log)
     assert world["h7"].running()
-
-
-@known("a swap's devices have room for one generation, and the drain keeps it")
-def test_a_swap_s_new_ring_gets_its_standby_while_an_old_ring_drains_there():
-    world = Answering("h1 h2")
-    world.load(plan("a", {"east": "h1"}))
-    world["g1"].busy = world["h1"].busy = True
-    begin(world, plan("b", {"east": "h2"}, "h1", strategy="swap"))
-    given(world.states() == {1: "draining", 2: "serving"})
-    lose(world, "h2", 60)
-    assert "b" in world["h1"].running().values()

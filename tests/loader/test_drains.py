@@ -3,11 +3,12 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader.rollout.drains import UNHEARD_S
+from ringserve.loader.rollout.drains import REJOIN_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import AgentStatus, GatewayStatus, RingState
+from ringserve.protocol.sessions import DRAIN_S
 from tests.loader.scenes import EAST, PAIR, STALL_S, Answering, begin, rings_of
-from tests.loader.world import Node, World, plan, why
+from tests.loader.world import World, plan, why
 
 
 def test_a_drain_lasts_until_the_gateway_is_done_or_the_deadline_even_across_restarts(world):
@@ -44,43 +45,24 @@ def test_a_recovering_ring_is_not_idle_while_a_gateway_is_silent():
     assert world.routes(RingState.DRAINING) == {(1, "east")}
 
 
+@pytest.mark.parametrize("restarts", [False, True])
 @pytest.mark.parametrize(
-    ("requests", "strategy", "waits"),
-    [
-        (1, "overlap", True),
-        (0, "overlap", False),
-        (1, "swap", False),
-    ],
+    ("gateways", "strategy", "waits"),
+    [("g1 g2", "overlap", True), ("g1 g2", "swap", False), ("g1", "swap", True)],
 )
-def test_a_drain_waits_for_a_gateway_that_fell_silent_in_mid_answer(requests, strategy, waits):
-    world = World("h1", "g1 g2")
-    world.load(plan("a", EAST))
-    gateway = world["g2"]
-    status = GatewayStatus(world.now, gateway.known.sequence, healthy=rings_of(gateway))
-    world.core.node_said(world.now, gateway.link, replace(status, requests=requests))
-    gateway.up = False
-    begin(world, plan("b", EAST, strategy=strategy))
+def test_a_broken_ring_waits_for_a_silent_gateway_unless_that_prolongs_an_outage(
+    gateways, strategy, waits, restarts
+):
+    world = World("h1 h2 h3", gateways)
+    world.load(plan("a", PAIR))
+    world["g1"].busy = True
+    begin(world, plan("b", {"east": "h1 h3"}, strategy=strategy))
+    world.set_up(False, "g1", "h2")
+    if restarts:
+        world.restart()
     world.run(STALL_S / 2)
     assert (world.states()[1] == "draining") == waits
-    world.run(STALL_S / 2)
-    assert world.states()[1] == "retired"
-
-
-@pytest.mark.parametrize("another_joins", [False, True])
-def test_a_swap_waits_for_such_a_gateway_while_no_other_could_use_the_new_ring(another_joins):
-    world = World("h1", "g1")
-    world.load(plan("a", EAST))
-    gateway = world["g1"]
-    gateway.busy = True
-    begin(world, plan("b", EAST, strategy="swap"))
-    status = GatewayStatus(world.now, gateway.known.sequence, requests=1, healthy=rings_of(gateway))
-    world.core.node_said(world.now, gateway.link, status)
-    gateway.up = False
-    if another_joins:
-        world.nodes["g2"] = Node("gateway", "g2")
-    world.run(STALL_S / 2)
-    assert (world.states()[1] == "draining") != another_joins
-    world.run(STALL_S / 2 + 2)
+    world.run(STALL_S / 2 + 3)
     assert world.states()[1] == "retired"
 
 
@@ -96,21 +78,6 @@ def test_a_swap_beside_a_dead_ring_does_not_wait_for_the_gateway_that_died_with_
     assert (2, "east", "h1") in world.placed()
 
 
-def test_a_drain_waits_for_such_a_gateway_under_the_next_loader_too():
-    world = World("h1", "g1 g2")
-    world.load(plan("a", EAST))
-    gateway = world["g2"]
-    status = GatewayStatus(world.now, gateway.known.sequence, requests=1, healthy=rings_of(gateway))
-    world.core.node_said(world.now, gateway.link, status)
-    gateway.up = False
-    begin(world, plan("b", EAST))
-    world.restart()
-    world.run(STALL_S / 2)
-    assert world.states()[1] == "draining"
-    world.run(STALL_S / 2 + 2)
-    assert world.states()[1] == "retired"
-
-
 def test_a_new_loader_s_drain_does_not_wait_for_a_gateway_that_had_died_idle():
     world = World("h1", "g1 g2")
     world.load(plan("a", EAST))
@@ -120,24 +87,6 @@ def test_a_new_loader_s_drain_does_not_wait_for_a_gateway_that_had_died_idle():
     begin(world, plan("b", EAST))
     world.run(STALL_S / 2)
     assert world.states()[1] == "retired"
-
-
-@pytest.mark.parametrize(("silent_s", "waits"), [(5, True), (STALL_S + 5, False)])
-def test_a_new_loader_waits_for_a_gateway_that_came_back_and_lately_had_requests(silent_s, waits):
-    world = World("h1", "g1 g2")
-    world.load(plan("a", EAST))
-    gateway = world["g2"]
-    for up in False, True:
-        gateway.up = up
-        world.run(5)
-    status = GatewayStatus(world.now, gateway.known.sequence, requests=1, healthy=rings_of(gateway))
-    world.core.node_said(world.now, gateway.link, status)
-    gateway.up = False
-    world.run(silent_s)
-    world.restart()
-    begin(world, plan("b", EAST))
-    world.run(STALL_S / 2)
-    assert (world.states()[1] == "draining") == waits
 
 
 def draining(gateways="g1", kind=Answering, **reload):
@@ -181,12 +130,15 @@ def test_a_hard_limit_cuts_answers_that_make_progress():
     assert world.answer(waiting, 2) == op.Settled(2)
 
 
-def test_a_gateway_that_never_heard_of_the_drain_cannot_prolong_it_for_ever():
-    world, waiting = draining("g1 g2")
-    world["g2"].cut_from_loader = True
+def test_a_gateway_and_a_head_that_never_heard_of_the_drain_cannot_prolong_it_for_ever():
+    world, _ = draining("g1 g2")
+    world.run(2)
+    world["g2"].cut_from_loader = world["h1"].cut_from_loader = True
     world["g1"].busy = False
-    assert world.answer(waiting, UNHEARD_S) is None
-    assert world.answer(waiting, 15) == op.Settled(2)
+    world.run(DRAIN_S - 1)
+    assert world.states()[1] == "draining"
+    world.run(5)
+    assert world.states()[1] == "retired"
 
 
 def test_a_swap_waits_for_a_silent_host_of_the_old_ring_as_long_as_its_streams_do():
@@ -198,7 +150,7 @@ def test_a_swap_waits_for_a_silent_host_of_the_old_ring_as_long_as_its_streams_d
     assert world.answer(waiting, STALL_S - 5) is None
     assert world.states()[1] == "draining"
     world["g1"].busy = False
-    assert world.answer(waiting, 2) == op.Settled(2, unconfirmed_hosts=("h2",))
+    assert world.answer(waiting, REJOIN_S + 2) == op.Settled(2, unconfirmed_hosts=("h2",))
 
 
 def test_maintenance_waits_for_answers_that_make_progress_and_no_longer():

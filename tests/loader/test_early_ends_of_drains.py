@@ -4,14 +4,14 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.host.keeper.holdings import ORPHAN_S
-from ringserve.loader.rollout.drains import DESERTED_S
-from ringserve.protocol.control import Current, Leave
+from ringserve.loader.rollout.drains import REJOIN_S
+from ringserve.protocol.control import Leave
 from ringserve.protocol.sessions import HOLD_S, RingReport
-from tests.gateway.rig import DRAINING, END, IDLE, SERVING, Rig, load, ring_id
-from tests.loader.scenes import PAIR, STALL_S, Answering
-from tests.loader.world import plan
+from tests.gateway.rig import DRAINING, END, IDLE, SERVING, Rig, load
+from tests.loader.scenes import PAIR, STALL_S, Answering, begin, lose
+from tests.loader.world import World, plan
 
-OTHERS_STREAMS = {"running": 2, "tokens_left": 3000, "resumable": True}
+OTHERS_STREAMS = {"running": 2, "tokens_left": 3000}
 
 
 class Holding(Answering):
@@ -22,7 +22,7 @@ class Holding(Answering):
     def _stages_and_reports(self, node):
         stages, reports = super()._stages_and_reports(node)
         return stages, tuple(
-            replace(r, resumable=r.ring.generation == self.holder) for r in reports
+            replace(r, drained=r.drained and r.ring.generation != self.holder) for r in reports
         )
 
 
@@ -94,17 +94,16 @@ def test_a_swap_waits_for_a_silent_gateway_just_while_the_head_holds_its_streams
 
 
 @pytest.mark.parametrize("head_works", [False, True])
-def test_a_silent_gateway_and_head_are_waited_for_past_stall_s_only_if_the_ring_works(head_works):
+def test_a_silent_gateway_and_head_are_waited_for_in_a_swap_only_if_the_ring_works(head_works):
     world = Answering("h1 h2 h3", "g1 g2")
     world.load(plan("a", PAIR))
     for name in "g2", "h1":
         world[name].cut_from_loader, world[name].up = True, head_works
     world.run(9)
     world.save(plan("b", {"east": "h3 h2"}, strategy="swap"))
-    world.run(STALL_S - 5)
-    assert world.states()[1] == "draining"
-    world.run(10)
-    assert world.states()[1] == ("draining" if head_works else "retired")
+    for seconds in 5, STALL_S:
+        world.run(seconds)
+        assert world.states()[1] == ("draining" if head_works else "retired")
 
 
 def idle_gateway_in_a_drain():
@@ -115,7 +114,6 @@ def idle_gateway_in_a_drain():
     rig.report(1, "a", **OTHERS_STREAMS)
     rig.assign(load(1, a=DRAINING), load(2, b=SERVING))
     rig.wait(11)
-    assert not rig.status.drained
     return rig, str(first.heading.id)
 
 
@@ -150,31 +148,56 @@ def test_a_draining_ring_takes_resends_at_every_gateway_after_a_live_move():
 
 
 @pytest.mark.parametrize("other", ["idle", "waiting", "silent"])
-def test_a_broken_ring_is_deserted_only_on_the_word_of_every_gateway(other):
+def test_a_broken_ring_is_given_up_only_on_the_word_of_every_gateway(other):
     world = draining(Answering("h1 h2 h3", "g1 g2"))
-    old = (world.core.state.live[1].rings["east"].id,)
-    world["h2"].up = False
-    world["g2"].busy = True
-    world["g1"].unused = old
-    world["g2"].unused = () if other == "waiting" else old
+    world["h2"].up = world["g1"].busy = False
+    world["g2"].busy = other == "waiting"
     world["g2"].up = other != "silent"
-    world.run(DESERTED_S - 1)
-    assert not world["g1"].deserted
+    world.run(REJOIN_S - 1)
+    assert world.states()[1] == "draining"
     world.run(15)
-    assert world["g1"].deserted == (old if other == "idle" else ())
+    assert world.states()[1] == ("retired" if other == "idle" else "draining")
 
 
-@pytest.mark.parametrize("meanwhile", ["nothing", "a resend", "a recovery"])
-def test_a_gateway_gives_up_a_deserted_ring_unless_the_word_is_stale(meanwhile):
-    rig, key = idle_gateway_in_a_drain()
-    old = (ring_id(1, "a"),)
-    rig.report(1, "a", healthy=False, intact=True, **OTHERS_STREAMS)
-    rig.wait(4)
-    assert (rig.status.unused, rig.status.drained) == (old, ())
-    if meanwhile == "a resend":
-        rig.ask("Hi", key=key)
-    elif meanwhile == "a recovery":
-        rig.report(1, "a", **OTHERS_STREAMS)
-    rig.call("from_loader", Current(rig.now, deserted=old))
-    rig.wait(2)
-    assert rig.status.drained == (old if meanwhile == "nothing" else ())
+def test_an_overlap_with_no_room_waits_for_an_agent_that_crashed_just_before_its_drain():
+    world = World("h1 h2 h3")
+    world.load(plan("a", {"east": "h1 h2"}))
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", {"east": "h1 h3"}))
+    world.hang_up("h3")
+    lose(world, "h3")
+    begin(world, plan("c", {"east": "h1 h2"}))
+    world.run(10)
+    assert world.states()[2] == "draining"
+
+
+def test_a_swap_round_a_lost_head_does_not_wait_for_a_gateway_that_was_lost_too():
+    world = World("h1 h2 h3", "g1 g2")
+    world.load(plan("a", PAIR))
+    world.set_up(False, "g2", "h1")
+    world.run(9)
+    begin(world, plan("b", {"east": "h3 h2"}, strategy="swap"))
+    world.run(STALL_S / 2)
+    assert world.states()[2] == "serving"
+
+
+def test_a_swap_s_new_ring_gets_its_standby_as_soon_as_the_old_answers_there_have_ended():
+    world = Answering("h1 h2")
+    world.load(plan("a", {"east": "h1"}))
+    world["g1"].busy = world["h1"].busy = True
+    begin(world, plan("b", {"east": "h2"}, "h1", strategy="swap"))
+    lose(world, "h2", 60)
+    assert world.states()[1] == "draining"
+    world["g1"].busy = world["h1"].busy = False
+    world.run(3)
+    assert list(world["h1"].running().values()) == ["b"]
+
+
+def test_heads_wait_for_cut_streams_only_while_no_ring_waits_for_their_room():
+    def lingers():
+        return [each.load.generation for each in world["h2"].known.loads if each.lingers]
+
+    world = draining(Answering("h1 h2 h3"))
+    assert lingers() == [1]
+    begin(world, plan("c", PAIR))
+    assert lingers() == []

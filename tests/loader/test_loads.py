@@ -211,6 +211,7 @@ def test_a_load_that_mends_an_outage_does_not_wait_for_an_older_drain():
     world.hang_up("h3")
     world.set_up(False, "h3")
     world.save(plan("b", {"east": "h1 h2"}))
+    world["g1"].busy = False  # No stream waits for h3, and h1 still runs those of generation 1.
     world.run(20)
     assert world.states() == {1: "draining", 2: "retired", 3: "serving"}
 

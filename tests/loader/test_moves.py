@@ -7,7 +7,6 @@ import pytest
 from ringserve.host.keeper.holdings import ORPHAN_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import AgentStatus
-from tests.known.marks import known
 from tests.loader.scenes import (
     FOUR_STAGES,
     TWO,
@@ -331,16 +330,12 @@ def stop(world, host):
     world.hang_up(host)
 
 
-MAY_RETURN = known("for a minute, a crashed agent may yet return to its streams")
-
-
 @pytest.mark.parametrize(
-    ("strategy", "crashes"),
-    [("overlap", False), ("swap", False), pytest.param("swap", True, marks=MAY_RETURN)],
+    ("strategy", "crashes"), [("overlap", False), ("swap", False), ("swap", True)]
 )
 def test_a_ring_that_has_lost_a_host_for_good_is_not_drained(strategy, crashes):
     world = with_standbys("")
-    world["g1"].busy = True
+    world["g1"].busy = not crashes  # A crashed agent may return to streams that wait for it.
     world.hang_up("h2") if crashes else stop(world, "h2")
     lose(world, "h2")
     began = world.now

@@ -6,9 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.cli.status import render
-from ringserve.gateway.draining import DRAIN_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import DeviceStatus, Staged
+from ringserve.protocol.sessions import DRAIN_S
 from ringserve.protocol.traffic import Traffic, Window
 from tests.loader.scenes import FOUR_STAGES, PAIR, begin, loaded, lose, with_standbys
 from tests.loader.world import PIN, World, plan

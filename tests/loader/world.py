@@ -55,8 +55,6 @@ class Node:
     """What reached its socket while it was paused."""
     said_at: float = 0
     recovering: tuple = ()
-    unused: tuple = ()
-    deserted: tuple = ()
     bad_models: set = field(default_factory=set)
     crashing_models: set = field(default_factory=set)
     slow_models: set = field(default_factory=set)
@@ -97,6 +95,11 @@ class Node:
         for assigned in self.known.loads if self.known else ():
             for each in assigned.load.plan.rings:
                 yield assigned, each, assigned.load.ring_id(each.name), assigned.states[each.name]
+
+    def leaving(self):
+        for assigned, each, ring_id, state in self.rings():
+            if state == RingState.DRAINING or each.name in assigned.resting:
+                yield ring_id
 
     def rolled_back(self):
         return {each.load.generation for each in self.known.loads if each.rolled_back}
@@ -326,7 +329,6 @@ class World:
             self.core.node_said(self.now, node.link, verified)
         elif isinstance(message, control.Current):
             node.recovering, node.mark = message.recovering, message.mark or node.mark
-            node.deserted = message.deserted
             if message.lease_s > 0:
                 node.lease_until = message.asked_at + message.lease_s
         elif isinstance(message, control.Hold) and node.known:
@@ -358,17 +360,13 @@ class World:
             return
         node.said, node.said_at = (sequence,), self.now
         if node.role == "gateway":
-            drained = tuple(
-                ring_id
-                for assigned, each, ring_id, state in node.rings()
-                if (state == RingState.DRAINING or each.name in assigned.resting) and not node.busy
-            )
+            needed = tuple(node.leaving()) if node.busy else ()
             unready = {
                 a.load.generation: "bad tokenizer" * (a.load.plan.model in node.bad_models)
                 for a, *_ in node.rings()
                 if a.load.plan.model in node.bad_models | node.slow_models
             }
-            status = control.GatewayStatus(self.now, sequence, drained, unready, unused=node.unused)
+            status = control.GatewayStatus(self.now, sequence, needed, unready)
             trials, healthy = tuple(node.trials()), node.answering
             status = msgspec.structs.replace(status, trials=trials, healthy=healthy)
             if node.lease_until:
@@ -419,7 +417,7 @@ class World:
                             0,
                             healthy,
                             running=int(node.busy),
-                            closed=not node.busy,
+                            drained=not node.busy and ring_id in node.leaving(),
                             link_bytes_per_s=((0, 1e9),),
                         )
                     )
@@ -433,7 +431,7 @@ class World:
             if outgoing.head == node.name:
                 healthy = all(self[host].up for host in outgoing.hosts)
                 report = RingReport(ring_id, 0, healthy, running=int(node.busy), handed_over=True)
-                reports.append(msgspec.structs.replace(report, closed=not node.busy))
+                reports.append(msgspec.structs.replace(report, drained=not node.busy))
         return tuple(stages), tuple(reports)
 
     def _ready(self, node, ring_id):

@@ -99,12 +99,12 @@ def test_a_late_assignment_does_not_end_a_drain(rig):
     assert not rig.opens
 
 
-def test_a_resend_does_not_go_to_a_ring_that_was_reported_as_drained(rig):
+def test_a_resend_does_not_go_to_a_ring_whose_head_has_closed(rig):
     client = answering(rig)
     rig.call("hung_up", client.number)
     rig.assign(load(1, a=DRAINING, b=SERVING))
     rig.report(1, "b", healthy=False)
-    assert rig.status.drained == (ring_id(1, "a"),)
+    rig.report(1, "a", closed=True)
     rig.ask("hello", key=str(client.heading.id))
     assert len(rig.opens) == 1
 

@@ -30,6 +30,7 @@ from ringserve.gateway.tally import Tally
 from ringserve.protocol.control import Bound
 from ringserve.protocol.fence import admits
 from ringserve.protocol.sessions import (
+    RETURN_S,
     Ended,
     Held,
     Progress,
@@ -234,6 +235,8 @@ class Answers:
         rings = len(ring.generation.rings) if request.arrival.share.is_limited else 0
         if is_late or request.refusals >= max(MAX_REFUSALS, rings):
             self._roster.fail(request, refusal)
+        elif message.reason == "draining" and now < request.offered_at + RETURN_S:
+            self.placer.place(now, request)  # The news of the drain, and of a new ring, is due.
         else:
             self.placer.place(now, request, refusal)
 

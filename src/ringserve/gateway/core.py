@@ -22,7 +22,6 @@ from ringserve.gateway.api.prompt import Prompt
 from ringserve.gateway.balance import CONVERSATIONS
 from ringserve.gateway.instructions import Dial, Fail, Instruction, LoadTokenizer, ToHead, ToLoader
 from ringserve.gateway.requests import Arrival
-from ringserve.gateway.resuming import may_be_resumed
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.gateway.routing import Router
 from ringserve.gateway.saturation import Saturation
@@ -46,7 +45,7 @@ from ringserve.protocol.control import (
     Trial,
     Unreachable,
 )
-from ringserve.protocol.fence import Refused, RingId
+from ringserve.protocol.fence import Refused
 from ringserve.protocol.marks import Mark
 from ringserve.protocol.memo import Memo
 from ringserve.protocol.sessions import (
@@ -121,10 +120,6 @@ class Gateway:
         return any(map(self.serves, self.rings.names))
 
     @property
-    def drained(self) -> tuple[RingId, ...]:
-        return tuple(view.id for view in self.rings.views.values() if view.drained)
-
-    @property
     def lease_s(self) -> float:
         """What is left of the lease."""
         return max(0, self.rings.lease_until - self._ticked_at)
@@ -139,7 +134,6 @@ class Gateway:
         for ring_id, view in self.rings.views.items():
             assert view.id == ring_id and not self.rings.tombstones.covers(ring_id)
             assert self.rings.holds(view.generation) and view in view.generation.rings
-            assert not (view.drained and view.sessions), "the loader may retire a ring in use"
             assert not view.healthy or view.head in self._heard_at, "a healthy ring has a link"
 
     # Clients.
@@ -243,8 +237,6 @@ class Gateway:
             self.rings.lease_until = lease_until
             self.placer.births.loader_clock = memo.loader_clock
             self._assign(now, memo.known)
-            for view in self.rings.views.values():
-                view.drained |= view.id in memo.drained
 
     def loader_linked(self, now: float, address: str, mark: Mark | None = None) -> None:
         self._address = address
@@ -279,13 +271,10 @@ class Gateway:
             for ring in message.recovering:
                 view = self.rings.views.get(ring)
                 generation = self.rings.generations.get(ring.generation)
-                if generation and not (view and view.drained):
+                if generation and not (view and view.unused):
                     generation.recovering_at = now
                     if ring not in message.awaited:
                         generation.mending_at = now
-            if message.deserted:
-                self.roster.emptied = True
-                self._note_drains(now, message.deserted)
 
     def heard_horizon(self, horizon: float) -> None:
         """From now on, no resend that was born before this Unix time gets a session."""
@@ -392,12 +381,15 @@ class Gateway:
 
     def _hear_report(self, now: float, view: RingView, report: RingReport) -> None:
         was_expected = view.expected
-        has_moved = report.handed_over != view.report.handed_over
+        has_left = (report.handed_over, report.closed) != (
+            view.report.handed_over,
+            view.report.closed,
+        )
         self.rings.hear(now, view, report)
         for key, rows in report.conversations:
             self.router.homes.note(key, view.id, rows)
         self.out.append(ToHead(view.head, Confirm(view.id, report.asked_at)))
-        is_news = report.healthy != view.healthy or view.expected != was_expected or has_moved
+        is_news = report.healthy != view.healthy or view.expected != was_expected or has_left
         while view.dropped:
             is_news = True
             view.dropped.pop().avoid.pop(view.id, None)
@@ -409,8 +401,6 @@ class Gateway:
             self._break(now, view, lost=False)
         if is_news:
             self._review(now)
-        elif view.leaving and not (view.sessions or view.drained):
-            self.roster.emptied = True
 
     def _break(self, now: float, view: RingView, *, lost: bool) -> None:
         if view.healthy:
@@ -430,45 +420,27 @@ class Gateway:
         self.roster.emptied = True
         self._note_drains(now)
 
-    def _note_drains(self, now: float, deserted: tuple[RingId, ...] = ()) -> None:
-        if not self.roster.emptied:
-            return
-        self.roster.emptied = False
-        waiting = self.roster.waiting.values()
-        wanted = {request.wanted for request in waiting if request.is_placed}
-        awaited = {request.wanted for request in waiting}
-        # An outgoing placement's answers need the next one if it breaks, and so do their resends.
-        in_use = {view.id.unplaced for view in self.rings.views.values() if view.sessions}
-        for view in self.rings.views.values():
-            view.unused = False
-            if view.outgoing:
-                unused = not view.sessions
-            else:
-                unused = view.id.unplaced not in in_use and view.id.generation not in wanted
-                if view.id.generation in awaited and self.router.may_await(now, view):
-                    continue
-            is_reachable = view.head not in self._unreachable
-            unused = unused and not may_be_resumed(now, view, is_reachable=is_reachable)
-            if view.leaving and unused:
-                view.unused = not (view.healthy or view.id.generation in awaited)
-                if (view.unused and view.id in deserted) or not self.router.may_use(now, view):
-                    view.drained = True
-        self._send_status(now, only_news=True)
+    def _note_drains(self, now: float) -> None:
+        if self.roster.emptied:
+            self.roster.emptied = False
+            self._send_status(now, only_news=True)
 
     def _send_status(self, now: float, *, only_news: bool = False) -> None:
         known = self.rings.assignment
         last = self._status
+        needed = self.router.needed(self.roster.waiting.values())
+        for view in self.rings.views.values():
+            view.unused = view.leaving and view.id not in needed
         status = GatewayStatus(
             now,
             known.sequence if known else 0,
-            self.drained,
+            needed,
             self._unready(),
             len(self.roster.requests),
             self._verdicts(),
             tuple(self._unreachable.values()),
             healthy=tuple(view.id for view in self.rings.views.values() if view.healthy),
             held=sum(request.ring is None for request in self.roster.waiting.values()),
-            unused=tuple(view.id for view in self.rings.views.values() if view.unused),
             api_keys=self.api_keys,
             full=self.saturation.was_full(now),
             lease_s=self.lease_s if self.rings.lease_until > -math.inf else None,
@@ -559,7 +531,7 @@ def _is_cancel(instruction: Instruction) -> bool:
 
 
 def _news(status: GatewayStatus) -> tuple[object, ...]:
-    return status.sequence, status.drained, status.unready, status.trials, status.unreachable
+    return status.sequence, status.needed, status.unready, status.trials, status.unreachable
 
 
 def stopping() -> ApiError:

@@ -1,4 +1,4 @@
-"""Which new requests a draining ring still takes. Its running answers always go on.
+"""Which new requests a draining ring still takes. Its head decides when the drain is over.
 
 A conversation moves when the new ring has room to read it again. The less room there is, the
 shorter a history must be to fit, so the cheapest move first. A draining ring takes the turns for
@@ -25,10 +25,8 @@ from ringserve.gateway.balance import Home
 from ringserve.gateway.requests import Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
-from ringserve.protocol.sessions import RETURN_S
+from ringserve.protocol.sessions import DRAIN_S
 
-DRAIN_S = 270.0
-"""With the time to place a ring, a reload then takes at most 5 minutes."""
 LONG_ANSWER_S = 150.0
 """Few answers take longer, however many tokens they are allowed. One that does is not cut."""
 RISK_A_ROW = 2e-5
@@ -41,8 +39,6 @@ TIME_RESERVE = 0.5
 CACHE_RESERVE = 0.2
 """The shares of a ring's time for prompts, and of its cache, that moves leave for bursts. With
 less of the time held back, moves made other prompts late."""
-FIRST_WORD_S = 10.0
-"""How long a gateway that starts in a drain may take to hear the head and load the tokenizer."""
 
 
 class Drains:
@@ -98,29 +94,6 @@ class Drains:
             for view in each.rings
         )
 
-    def is_wanted(self, now: float, ring: RingView, *, successor_up: bool) -> bool:
-        """Whether this gateway may yet send the ring a request, though it has none there now.
-
-        With many gateways each often has none, while the ring is full of the others' requests.
-        It stays until those have ended, since no other generation can answer a resend.
-        """
-        is_replaced = self._is_replaced(ring, successor_up=successor_up)
-        in_time = now + ring.generation.limits.queue_s < self._cut_at(ring)
-        is_needed = is_replaced or (ring.report.resumable and not ring.healthy)
-        if is_needed and in_time and _lingers(now, ring) and _has_streams(now, ring):
-            return True
-        if not _is_serving_out(ring):
-            return is_replaced and is_unknown(now, ring)
-        has_time = now < ring.ends_by and ring.report.tokens_left > _tokens_until_start(ring)
-        return has_time and not successor_up and self.is_open(ring)
-
-    def is_awaited(self, now: float, ring: RingView, *, successor_up: bool) -> bool:
-        """Whether the ring is kept for resends that wait for it to come back.
-
-        They may never stop coming, so it is only for a while, and never through a swap's outage.
-        """
-        return self._is_replaced(ring, successor_up=successor_up) and _lingers(now, ring)
-
     def _ends_in_time(self, now: float, request: Request, rows: int, ring: RingView) -> bool:
         """`drain_s` would cut the answer, so that is judged by the worst case."""
         limits = ring.generation.limits
@@ -135,9 +108,6 @@ class Drains:
         start_s = wait_s + ring.generation.first_token_target_s(rows)
         longest_s = start_s + tokens * ring.slow_gap_s
         return _lingers(now, ring, likely_s) and now + longest_s <= self._cut_at(ring)
-
-    def _is_replaced(self, ring: RingView, *, successor_up: bool) -> bool:
-        return successor_up or any(each.begun for each in self._newer(ring))
 
     def is_open(self, ring: RingView) -> bool:
         """Whether the ring drains, and still takes some new requests."""
@@ -184,42 +154,14 @@ def has_lingered(now: float, generation: Generation) -> bool:
 
 def _is_serving_out(ring: RingView) -> bool:
     """Whether it drains, and could still take a request."""
-    is_barred = ring.resting or ring.generation.rolled_back
+    is_barred = ring.resting or ring.closed or ring.generation.rolled_back
     return ring.state == RingState.DRAINING and ring.usable and not is_barred
-
-
-def _has_streams(now: float, ring: RingView) -> bool:
-    """Whether any gateway's answers run on this draining ring, or may be waiting to return to it.
-
-    A head that has broken or moved knows nothing of those that wait, so its count is no proof.
-    """
-    generation, report = ring.generation, ring.report
-    if ring.resting or ring.outgoing or generation.rolled_back:
-        return False
-    breaks = (at for placement, at in generation.broken.items() if placement.ring == ring.id.ring)
-    broken_at = max(ring.broken_at, *breaks, -math.inf)
-    may_wait = now < broken_at + generation.limits.stall_s or generation.is_coming(now)
-    may_wait &= report.gateways != 1  # A lone gateway knows of all that wait.
-    for each in generation.rings:
-        was_cut = each.report.was_cut and each.healthy  # A broken ring never forgets a cut.
-        is_in_use = each.report.running or each.report.waiting or was_cut
-        if each.id.ring == ring.id.ring and is_in_use:
-            return each.healthy or may_wait
-    if not may_wait or broken_at < ring.draining_since:
-        return False
-    return not ring.healthy or min(now - generation.recovering_at, report.drained_s) < RETURN_S
-
-
-def is_unknown(now: float, ring: RingView) -> bool:
-    """Whether this gateway has just learnt of the ring, and cannot tell yet if it is in use."""
-    is_barred = ring.resting or ring.outgoing or ring.generation.rolled_back
-    is_ready = ring.report.asked_at and ring.generation.tokenizer
-    return not (is_barred or is_ready) and now < ring.draining_since + FIRST_WORD_S
 
 
 def _lingers(now: float, ring: RingView, for_s: float = 0) -> bool:
     """Whether the ring has so long left of `DRAIN_S`."""
-    return max(now - ring.draining_since, ring.report.drained_s) + for_s < DRAIN_S
+    drained_s = max(now - ring.draining_since, ring.report.drained_s)
+    return not ring.closed and drained_s + for_s < DRAIN_S
 
 
 def _least_tokens(ask: Ask) -> int:

@@ -8,7 +8,6 @@ from hashlib import blake2b
 
 from msgspec import msgpack
 
-from ringserve.gateway.draining import is_unknown
 from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Rings, RingView
 from ringserve.protocol.control import RingState
@@ -58,12 +57,7 @@ def catches_up(request: Request, draft: Draft) -> bool:
     return request.made == position.end and bool(position.events or not draft.finish)
 
 
-def may_be_resumed(now: float, view: RingView, *, is_reachable: bool) -> bool:
-    """Whether a client could yet come here for a stream of this leaving ring."""
-    return view.report.resumable if _can_resume(view) else is_reachable and is_unknown(now, view)
-
-
 def _can_resume(view: RingView) -> bool:
     generation = view.generation
     is_up = view.healthy and view.state >= RingState.SERVING and generation.tokenizer is not None
-    return is_up and not (view.drained or generation.rolled_back)
+    return is_up and not generation.rolled_back

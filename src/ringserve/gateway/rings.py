@@ -1,7 +1,6 @@
 """What a gateway knows of the rings: the loader's assignment, and what their heads report.
 
 - Tombstones only grow, whoever brings the notice, and a ring under one is forgotten at once.
-- A ring that has been reported as drained is never used again, as the loader may have retired it.
 - A ring that has moved is a new ring with the old one's state. News of the move may come before the
   assignment, and the generation must not be taken for ended meanwhile, or its streams would fail.
 - Each model has its own generations, limits and rings. A request that names none gets the oldest.
@@ -129,7 +128,7 @@ class Generation:
 
     @property
     def ended(self) -> bool:
-        return self.ending and all(ring.drained for ring in self.rings)
+        return self.ending and all(ring.closed for ring in self.rings)
 
 
 @dataclass(eq=False, slots=True)
@@ -148,9 +147,8 @@ class RingView:
     outgoing: bool = False
     """A later placement of this ring is in force."""
     on_trial: bool = False
-    drained: bool = False
     unused: bool = False
-    """It is leaving and broken, and no request here waits for it."""
+    """It is leaving, and no request here needs it. So its recovery is no reason to wait."""
     draining_since: float = 0
     ends_by: float = math.inf
     """The earliest time by which, at any report in its drain, all its answers were due to end."""
@@ -177,11 +175,15 @@ class RingView:
         return self.resting or self.state == RingState.DRAINING
 
     @property
+    def closed(self) -> bool:
+        """Its head starts no further answer."""
+        return self.outgoing or (self.leaving and self.report.closed)
+
+    @property
     def usable(self) -> bool:
         return (
             self.healthy
             and self.state >= RingState.SERVING
-            and not self.drained
             and not (self.outgoing or self.report.handed_over)
             and self.generation.tokenizer is not None
         )
@@ -219,7 +221,7 @@ class RingView:
         self.expected = report.recovering
         self.unreported_rows = 0
         self.unreported_sessions = 0
-        if report.recovering and not self.drained:
+        if report.recovering and not self.unused:
             self.generation.recovering_at = self.generation.mending_at = now
         if self.state == RingState.DRAINING and report.tokens_left:
             self.ends_by = min(self.ends_by, now + report.tokens_left * self.slow_gap_s)
@@ -405,7 +407,6 @@ class Rings:
             view.lease_s = load.plan.lease_s(ring)
             view.resting = ring.name in assigned.resting
             view.on_trial = ring.name in assigned.on_trial
-            view.drained = view.drained and view.leaving
             generation.rings.append(view)
             if not self.tombstones.covers(ring_id):
                 self.views[ring_id] = view
@@ -431,6 +432,5 @@ def _new_view(
     view = RingView(ring_id, generation, head, 0, salt, RingReport(ring_id, 0, healthy=False))
     if before_move:
         view.state = before_move.state
-        view.drained = before_move.drained
         view.draining_since = before_move.draining_since
     return view

@@ -10,7 +10,7 @@
 an old generation still takes.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from random import Random
 
 from ringserve.backends.interface import Tokenizer
@@ -22,6 +22,7 @@ from ringserve.gateway.histories import Histories, History
 from ringserve.gateway.requests import Draft, Request
 from ringserve.gateway.rings import Generation, Rings, RingView
 from ringserve.protocol.control import RingState
+from ringserve.protocol.fence import RingId
 
 HOLD_S = 1.5
 
@@ -84,13 +85,26 @@ class Router:
         ring = pool.pick(history.conversation, self.homes)[0] if pool.rings else None
         return ring if ring and ring.id.generation > history.load.generation else None
 
-    def may_use(self, now: float, ring: RingView) -> bool:
-        """Whether a leaving ring, on which this gateway has no session, may yet be sent one."""
-        return self._drains.is_wanted(now, ring, successor_up=self._has_successor(ring))
+    def needed(self, waiting: Iterable[Request]) -> tuple[RingId, ...]:
+        """The leaving rings that some request runs on or waits for."""
+        # A placement that a head has called retired stands for the next, until that is assigned.
+        views = [view for each in self._rings.generations.values() for view in each.rings]
+        leaving = [view for view in views if view.leaving]
+        tied = [request for request in waiting if request.wanted] if leaving else []
+        # An outgoing placement's answers need the next one if it breaks.
+        in_use = {view.id.unplaced for view in views if view.sessions}
 
-    def may_await(self, now: float, ring: RingView) -> bool:
-        """Whether a leaving ring is kept for resends that wait for it to come back."""
-        return self._drains.is_awaited(now, ring, successor_up=self._has_successor(ring))
+        def is_needed(ring: RingView) -> bool:
+            if ring.outgoing:
+                return bool(ring.sessions)
+            own = [request for request in tied if request.wanted == ring.id.generation]
+            if ring.closed:
+                own = [request for request in own if request.made]
+            elif not self._has_successor(ring):  # A resend must not prolong an outage.
+                own = [request for request in own if request.is_placed]
+            return bool(own) or ring.id.unplaced in in_use
+
+        return tuple(view.id for view in leaving if is_needed(view))
 
     def tokenizer_for(self, model: str | None, number: int | None) -> tuple[Generation, Tokenizer]:
         """The generation that would answer a new chat, whether or not its rings are up."""
@@ -177,12 +191,12 @@ class Router:
             message = f"the load that first answered this request as generation {number} is gone"
             raise ApiError("generation_retired", message)
         is_new = not (request.begun or request.may_be_resend)
-        if generation is None or generation.ended or (generation.closed and is_new):
+        if generation is None or (generation.closed and is_new):
             raise _retired(number)
         is_rejected = generation.rolled_back or any(
             ring.rejected and ring.id in request.avoid for ring in generation.rings
         )
-        if is_rejected and not request.made:
+        if (is_rejected or generation.ended) and not request.made:
             raise _retired(number)  # Only an answer that is under way here goes on.
         if not generation.is_named(request.arrival.ask.model):
             raise _no_such_model(request.arrival.ask.model, [generation.load.plan.name])
@@ -198,7 +212,7 @@ class Router:
         ring = soonest(now, request, pool.rings)
         if ring is None and request.begun:
             leaving = [each for each in generation.rings if each.usable and each.leaving]
-            return soonest(now, request, leaving)
+            return soonest(now, request, (r for r in leaving if request.made or not r.closed))
         return ring
 
     def _pool_for(self, request: Request) -> Pool:

@@ -297,7 +297,7 @@ class Shell:
             case ToLoader(message):
                 if isinstance(message, GatewayStatus):
                     message = replace(message, fetching=self._settings.courier.stock.status)
-                    self._memos.note(self._core.rings.in_force, self._core.drained)
+                    self._memos.note(self._core.rings.in_force)
                     self._memo_file.keep_lease(self._core.rings.lease_until)
                 if self._loader:
                     self._tell(self._loader, message)

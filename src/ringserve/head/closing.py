@@ -1,44 +1,48 @@
-"""When a ring that drains or rests stops taking requests from gateways that have not heard so.
+"""Decides when the drain of a ring is finished. No other node can say that of a working ring.
 
-A gateway that is cut off from the loader goes on using the ring, and tells the loader nothing. So
-the head closes itself once it is empty, and the loader takes it for idle only after it has said so.
-It closes after `OPEN_S` in any case, or such a gateway could keep it busy for ever.
-Gateways that have heard answer for their own requests. An answer that has begun may always go on.
+The head of a ring that drains or rests closes as soon as it owes nothing, and after `DRAIN_S` in
+any case. A closed head starts no further answer, so a gateway that has not heard of the drain
+cannot prolong it. An answer that has begun may always go on, and may be replayed.
 """
 
 from dataclasses import dataclass
 
-from ringserve.protocol.sessions import RETURN_S, Open
-
-OPEN_S = 170.0
-"""Less than the loader's `UNHEARD_S`, after which a head that is still open loses its answers."""
+from ringserve.protocol.sessions import DRAIN_S, RETURN_S, Open
 
 
 @dataclass(slots=True)
 class Closing:
     closed: bool = False
+    drained_s: float = 0
+    """For how long the ring has served since it began to drain or rest."""
+    lingers: bool = False
+    """A client whose stream was cut keeps the head open, as a running answer does."""
     _sequence: int = 0
-    """Of the newest assignment, if by that the ring drains or rests."""
-    served_s: float = 0
-    _settled_s: float = 0
-    """For how long it has since served, in all and without a break."""
+    """That of the newest assignment, or 0 while the ring is in service."""
+    _unbroken_s: float = 0
+    """For how long the ring has served without a break."""
 
-    def assigned(self, sequence: int, *, leaving: bool) -> None:
+    def assigned(self, sequence: int, *, leaving: bool, lingers: bool = False) -> None:
         self._sequence = sequence if leaving else 0
+        self.lingers = lingers
         if not leaving:
             self.closed = False
-            self.served_s = self._settled_s = 0
+            self.drained_s = 0
 
-    def tick(self, served_s: float, *, empty: bool) -> None:
-        if not self._sequence:
-            return
-        self.served_s += served_s
+    def tick(self, served_s: float, *, owes: bool) -> None:
+        self._unbroken_s = self._unbroken_s + served_s if served_s > 0 else 0
+        if self._sequence:
+            self.drained_s += served_s
+            self.closed |= self._is_idle(owes) or self.drained_s >= DRAIN_S
+
+    def is_finished(self, *, owes: bool) -> bool:
+        return self.closed and self._is_idle(owes)
+
+    def _is_idle(self, owes: bool) -> bool:
         # A head that has just recovered has no sessions, although its streams wait at the gateways.
-        self._settled_s = self._settled_s + served_s if served_s > 0 else 0
-        self.closed |= (empty and self._settled_s >= RETURN_S) or self.served_s >= OPEN_S
+        return not owes and self._unbroken_s >= RETURN_S
 
     def refuses(self, request: Open) -> bool:
         """A gateway with a newer assignment than the head's has heard that the rest is over."""
-        if request.generated or not self._sequence:
-            return False
-        return self.closed and 0 < request.in_service_at < self._sequence
+        is_new = not request.generated and request.purpose != "trial"
+        return self.closed and is_new and request.in_service_at <= self._sequence

@@ -119,6 +119,20 @@ class Head:
     def idle(self) -> bool:
         return bool(self.epoch and self.epoch.costs and not self.epoch.work.sessions)
 
+    @property
+    def drained(self) -> bool:
+        if self._handed_over:  # Its streams are replayed on the next placement.
+            return not self._owes
+        return self.closing.is_finished(owes=self._owes)
+
+    @property
+    def _owes(self) -> bool:
+        """Whether an answer runs, has not reached its gateway, or may yet be resumed."""
+        if (service := self._service) is None:
+            return False
+        awaits_client = self.closing.lingers and not self.closing.closed and service.holding.was_cut
+        return not service.is_empty or service.holding.is_needed or awaits_client
+
     # Epochs
 
     def next_heartbeat(self) -> HeartbeatId:
@@ -336,8 +350,7 @@ class Head:
 
     def tick(self, served_s: float, now: float) -> None:
         """`served_s` is how much of the time since the last tick the ring had a lease for."""
-        empty = not self._service or self._service.is_empty
-        self.closing.tick(served_s if self.serving else 0, empty=empty)
+        self.closing.tick(served_s if self.serving else 0, owes=self._owes)
         epoch = self.epoch
         if epoch is None or self._service is None:
             self._grace_s -= max(served_s, 0)
@@ -436,7 +449,8 @@ class Head:
             preempted=totals.preempted + (work.allocator.preemptions if work else 0),
             rows_done=totals.rows_done,
             closed=self.closing.closed,
-            drained_s=self.closing.served_s,
+            drained=self.drained,
+            drained_s=self.closing.drained_s,
             handed_over=self._handed_over,
         )
         return with_load(report, self._service, self._row_bytes, now) if self._service else report

@@ -20,10 +20,8 @@ from ringserve.head.group import Group
 from ringserve.head.session import Session
 from ringserve.head.states import State
 from ringserve.protocol.sessions import (
-    CUT_S,
     HOLD_S,
     MAX_TRANSCRIPT_BYTES,
-    RETURN_S,
     Tokens,
     transcribed,
 )
@@ -74,17 +72,17 @@ class Holding:
         self._unconfirmed: dict[int, tuple[float, float]] = {}
         """For each gateway that may not have had an answer's end: `now` then, and its `until`."""
         self._readers: dict[int, _Reader] = {}
-        self._awaits_reader = False
         self._allowance = float(SENT_BYTES_PER_S)
         self._since_cut_s = math.inf
 
     @property
     def is_needed(self) -> bool:
-        return bool(self._running or self._unconfirmed or self._awaits_reader)
+        unread = (reader.unread for reader in self._readers.values())
+        return bool(self._running or self._unconfirmed or any(unread))
 
     @property
     def was_cut(self) -> bool:
-        return self._since_cut_s < CUT_S or any(map(_is_cut, self._running.values()))
+        return self._since_cut_s < HOLD_S or any(map(_is_cut, self._running.values()))
 
     def follow(self, session: Session | Group) -> None:
         asked = session.request
@@ -131,6 +129,7 @@ class Holding:
         """Take a session that has lost its gateway, if its client can have an event's id."""
         stream = self._running.get(session.id)
         if stream is None or not stream.transcript:
+            self._since_cut_s = 0  # Its gateway may only be cut off, and will then replay it.
             return False
         stream.until = served_s + HOLD_S
         return True
@@ -157,8 +156,6 @@ class Holding:
             self._forget(self._finished.popleft())
         self._unconfirmed = {g: at for g, at in self._unconfirmed.items() if at[1] >= served_s}
         self._readers = {g: r for g, r in self._readers.items() if served_s < r.heard_s + stall_s}
-        silent = (each for each in self._readers.values() if served_s > each.heard_s + RETURN_S)
-        self._awaits_reader = any(each.unread for each in silent)
         self._since_cut_s += passed_s
         for session, stream in list(self._running.items()):
             if _is_cut(stream):

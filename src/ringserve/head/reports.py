@@ -50,7 +50,5 @@ def with_load(report: RingReport, service: Service, row_bytes: int, now: float) 
         free_cache_rows=work.quota.free_rows,
         mirrored=service.mirrors.share(work.sessions.values()),
         host_cache=work.tier.use,
-        resumable=service.holding.is_needed,
-        was_cut=service.holding.was_cut,
         slow_stages=costs.slow_stages,
     )

@@ -7,7 +7,7 @@ record is taken to concern every host.
 from collections.abc import Iterable
 from functools import cache
 
-from ringserve.loader.assignments import Assignments, differs
+from ringserve.loader.assignments import Assignments, differs, lingering
 from ringserve.loader.journal import records
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review
@@ -25,7 +25,8 @@ class Assigner:
         self._hosts: dict[_Ring, tuple[str, ...]] | None = None
         self._staging: dict[str, list[Staging]] = {}
         self._moves: frozenset[Move] = frozenset()
-        """These three are as they were when assignments were last made."""
+        self._lingering: set[int] = set()
+        """These four are as they were when assignments were last made."""
 
     def due(self, review: Review, signer: Signer) -> list[tuple[int, object]]:
         journal, state, nodes = review.journal, review.state, review.fleet.joined()
@@ -52,7 +53,9 @@ class Assigner:
         self._hosts = {(r.id.generation, r.id.ring): r.all_hosts for r in state.rings()}
         self._staging = staged = staging.by_host(state)
         moves_before, self._moves = self._moves, state.tombstones.moves
-        rings = _touched_rings(written) if self._moves == moves_before else None
+        lingered, self._lingering = self._lingering, lingering(state)
+        is_local = (self._moves, self._lingering) == (moves_before, lingered)
+        rings = _touched_rings(written) if is_local else None
         if hosts_before is None or rings is None or not rings <= hosts_before.keys():
             return set(state.agents)
         restaged = {h for h in staged | staged_before if staged.get(h) != staged_before.get(h)}

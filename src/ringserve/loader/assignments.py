@@ -32,6 +32,7 @@ class Assignments:
             for generation, live in state.live.items()
         }
         self._staging = staging.by_host(state)
+        self._lingering = lingering(state)
         self._for_gateways = self._gateway()
 
     def of(self, role: NodeRole, name: str) -> Assignment:
@@ -89,6 +90,7 @@ class Assignments:
                     incoming = {ring.id.ring: to for ring in own if (to := ring.incoming)}
                     mirrors = {ring.id.ring: on for ring in own if (on := self._mirrors(ring))}
                     assigned = replace(assigned, incoming=incoming, mirrored_to=mirrors)
+                    assigned = replace(assigned, lingers=generation in self._lingering)
                 else:
                     on_trial = frozenset(ring.id.ring for ring in own if state.on_trial(ring))
                     assigned = replace(assigned, on_trial=on_trial)
@@ -97,6 +99,18 @@ class Assignments:
         numbers = self._term, state.sequence, state.highest_generation
         assignment = Assignment(*numbers, tuple(loads), tombstones, addresses)
         return replace(assignment, signers=self._signers)
+
+
+def lingering(state: State) -> set[int]:
+    """See `AssignedLoad.lingers`. Weights that were rolled back take no resumed stream."""
+    loads = state.live.values()
+    hurried = {live.lineage for live in loads if not live.held and live.within(RingState.WAITING)}
+    return {
+        live.generation
+        for live in loads
+        if live.lineage not in hurried and live.generation >= state.intent(live).floor
+        if live.within(RingState.DRAINING) and not live.standing()
+    }
 
 
 def _assigned(

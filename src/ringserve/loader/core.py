@@ -154,7 +154,6 @@ class Loader:
         self._nodes = OrderedDict[int, Node]()
         """By link. The one that has been silent for longest comes first."""
         self._asking: dict[int, Node] = {}
-        self._deserted: tuple[RingId, ...] = ()
         self._recovering: tuple[RingId, ...] = ()
         self._awaited: tuple[RingId, ...] = ()
         self._requests: dict[int, _Request] = {}
@@ -213,10 +212,6 @@ class Loader:
                 self.fleet.hung_up_at[node.name] = now
                 if node.stopping:
                     self.fleet.stopped.add(node.name)
-            if node.role == "gateway" and node.requests:
-                self._review.left_busy[node.name] = now
-            if node.role == "gateway" and now - node.heard_at > SILENT_S:
-                self.fleet.fell_silent[node.name] = node
             self.fleet.rivals.pop((node.role, node.hello.name), None)
             self._news = True
 
@@ -416,8 +411,6 @@ class Loader:
         if node.role == "agent":
             self.fleet.hung_up_at.pop(node.name, None)
             self.fleet.stopped.discard(node.name)
-        if node.role == "gateway":
-            self.fleet.fell_silent.pop(node.name, None)
         node.joined = True
         node.known, node.has_memory = known, join.known is not None
         self._news = True
@@ -428,10 +421,9 @@ class Loader:
         # A new machine may take over a name in DNS too, and so have the same address.
         moved = journal.state.roster(node.role).get(node.name) != join.address
         source = journal.state.sources.get(key, "")
-        was_away = node.role == "gateway" and node.name in journal.state.gateways_away
         if node.role == "gateway" and (moved or source != node.source):
             self._new_names.add(node.name)
-        if moved or was_away or source != node.source:
+        if moved or source != node.source:
             stranger = join.known is None and (moved or source not in ("", node.source))
             journal.write(records.NodeJoined(*key, join.address, stranger, node.source))
         runs.begin(journal, node.hello.incarnation, *key)
@@ -510,7 +502,7 @@ class Loader:
     def _act(self) -> None:
         review = self._review
         retirement.confirm(review)
-        drains.note_absences(review)
+        drains.watch(review)
         drains.note_idle_rings(review)
         self._judge_hosts()
         moves.advance(review)
@@ -531,7 +523,6 @@ class Loader:
         # A node that proves to have its assignment already will bring no news of that.
         self._news |= bool(self._journal.unassigned) or not all(n.sent for n in self.fleet.joined())
         review.messages[:0] = self.sharing.due(review) + self._assigner.due(review, self._signer)
-        self._deserted = drains.deserted(review)
         self._recovering = moves.recovering(review)
         self._awaited = moves.awaited(review, self._recovering)
 
@@ -560,10 +551,7 @@ class Loader:
             if node.asked_at is not None:
                 rings = self._recovering if node.role == "gateway" else ()
                 awaited = self._awaited if rings else ()
-                deserted = self._deserted if node.role == "gateway" else ()
-                current = control.Current(
-                    node.asked_at, rings, unix_time, awaited=awaited, deserted=deserted
-                )
+                current = control.Current(node.asked_at, rings, unix_time, awaited=awaited)
                 self._review.messages.append((node.link, current))
                 node.asked_at = None
         self._asking.clear()
@@ -578,7 +566,7 @@ class Loader:
         if self._has_unconfirmed_change:
             return
         self._outlooks = rollout.advance(self._review)
-        retirement.end_drains(self._review)
+        drains.advance(self._review)
 
     def _hold(self) -> None:
         """Command nothing. Retirements still go out, since they are true on any log."""

@@ -102,8 +102,7 @@ class Node:
     """By generation: the most bytes that the present fetch has had, and when it last grew."""
     device_bytes: int = 0
     host_bytes: int = 0
-    drained: frozenset[RingId] = frozenset()
-    unused: frozenset[RingId] = frozenset()
+    needed: frozenset[RingId] = frozenset()
     healthy: frozenset[RingId] = frozenset()
     unready: dict[int, str] = field(default_factory=dict)
     requests: int = 0
@@ -178,8 +177,7 @@ class Node:
             self.device_bytes = status.device_bytes
             self.host_bytes = status.host_bytes
         else:
-            self.drained = frozenset(status.drained)
-            self.unused = frozenset(status.unused)
+            self.needed = frozenset(status.needed)
             self.healthy = _shared_set(status.healthy)
             self.unready = status.unready
             self.requests = status.requests
@@ -197,10 +195,10 @@ class Node:
 
     def _news(self) -> object:
         states = [(at, stage.state) for at, stage in self.stages.items()]
-        health = [(at, report.healthy) for at, report in self.reports.items()]
+        health = [(at, report.healthy, report.drained) for at, report in self.reports.items()]
         heard = [each.state for each in self.neighbours.values()]
         of_agent = states, health, heard, self.staged, self.problem
-        of_gateway = self.drained, self.unused, self.unready, self.trials, self.healthy
+        of_gateway = self.needed, self.unready, self.trials, self.healthy
         return self.sequence, self.fetching_news, of_agent, of_gateway
 
 
@@ -224,8 +222,6 @@ class Fleet:
         resets. So does a process that ends with data unread, but hardly on all its links."""
         self.stopped: set[str] = set()
         """Hosts whose last agent said that it was ending its stages. A crash says nothing."""
-        self.fell_silent: dict[str, Node] = {}
-        """Gateways that fell silent without closing their link, as they were last heard."""
         self.times_given_up: Counter[str] = Counter()
         self.store_problems: tuple[Problem, ...] = ()
         self.holders: tuple[str, ...] = ()
@@ -238,11 +234,6 @@ class Fleet:
 
     def silent(self, hosts: Iterable[str]) -> list[str]:
         return [host for host in hosts if host not in self.agents]
-
-    def ended(self, crashed_by: float) -> set[str]:
-        """The hosts whose agent was stopped, or is known to have crashed by that time."""
-        orphaned = {host for host, at in self.hung_up_at.items() if at <= crashed_by}
-        return self.stopped | (orphaned & self.closed)
 
     def report(self, ring: LiveRing) -> RingReport | None:
         head = self.agents.get(ring.ring.head)

@@ -1,5 +1,6 @@
 """One look at the journal and the fleet, in which all decisions are made afresh."""
 
+import math
 from collections.abc import Callable, Hashable, Sequence
 from dataclasses import dataclass, field
 from typing import TypeVar, cast
@@ -18,7 +19,6 @@ from ringserve.protocol.fence import RingId
 from ringserve.protocol.operator import Phase, Progress
 from ringserve.protocol.plan.fit import Placed
 from ringserve.protocol.plan.schema import Plan
-from ringserve.protocol.sessions import RETURN_S
 
 NAMES_SHOWN = 5
 DEAD_S = 5.0
@@ -48,6 +48,17 @@ class StandbyChecks:
     """These do not rule a standby out, since the link may be to the host that it would replace."""
 
 
+@dataclass
+class Drain:
+    """What this loader has seen of a ring since it began to drain or rest."""
+
+    began_at: float
+    worked_at: float
+    used_at: float = -math.inf
+    """When a request last ran on it or waited for it."""
+    rows_done: int | None = None
+
+
 class Review:
     def __init__(self, journal: Journal, fleet: Fleet, now: float) -> None:
         self.journal = journal
@@ -67,8 +78,8 @@ class Review:
         """When each phase of each load under way began."""
         self.private_urls: dict[str, str] = {}
         """Each model's URL with the credentials that an operator gave in it."""
-        self.left_busy: dict[str, float] = {}
-        """When each gateway's link last ended while it had requests."""
+        self.drains: dict[tuple[RingId, int], Drain] = {}
+        """By ring id without a placement, and the entry that last changed its state."""
         self.move_progress: dict[RingId, str] = {}
         """What each move waits for."""
         self.judges: dict[RingId, Judge] = {}
@@ -98,6 +109,7 @@ class Review:
         self._now, self.timed = now, False
         self._before = self._since if keep_timers else {}
         self._since = {}
+        self.drains = self.drains if keep_timers else {}
         for node in self.fleet.joined():
             for purpose in set(node.questions) - self._asked if node.questions else ():
                 del node.questions[purpose]
@@ -153,6 +165,11 @@ class Review:
             placed=self.placed(ring),
         )  # fmt: skip
 
+    def missed_hosts(self, ring: LiveRing) -> dict[str, str]:
+        """The hosts that keep a ring from answering, each with the reason."""
+        found = self.suspicions.get(ring.id, ())
+        return {each.hosts[0]: each.reason for each in found if each.stops and len(each.hosts) == 1}
+
     def answering(self, lineage: int) -> list[LiveRing]:
         """The rings that can answer any new request now. With none, the model is down."""
         return list(filter(self.fleet.healthy, self.state.answering(lineage)))
@@ -180,51 +197,6 @@ class Review:
         """None once the connected gateways route by that entry."""
         behind = self.fleet.gateways_behind(sequence)
         return Progress(f"waiting for {listed('gateway', behind)}") if behind else None
-
-    def drained_s(self, ring: LiveRing) -> float:
-        # The journaled time outlives a loader. The review's own survives a wrong clock.
-        return max(self.journal.unix_time - ring.moved_at, self.waited("drain", ring.id))
-
-    def idle(self, ring: LiveRing, sequence: int) -> bool:
-        """Whether a ring that lost its traffic at entry `sequence` owes no answer or resume."""
-        gateways = self.fleet.gateways
-        if ring.outgoing:
-            return False
-        if not all(node.has(sequence) and ring.id in node.drained for node in gateways.values()):
-            return False
-        report = self.fleet.report(ring)
-        # Gateways keep a ring for its held streams. If the last has left, another may yet come.
-        holds = not gateways and report and report.resumable
-        if not holds and all(name in gateways for name in self.state.gateways):
-            return True
-        if self._may_lack_tokens(ring):
-            return False
-        # A silent gateway may still be streaming, and only the head can tell.
-        # A head that is recovering has no sessions, although its streams wait at the gateways.
-        settled = bool(report and report.healthy) and self.waited("settled", ring.id) >= RETURN_S
-        if not (settled and report and self.fleet.agents[ring.ring.head].has(sequence)):
-            return False
-        # The report is old, so it counts only if no request can have begun since.
-        return report.closed and not (report.running or report.waiting or report.resumable)
-
-    def _may_lack_tokens(self, ring: LiveRing) -> bool:
-        """A head may have finished an answer into the link of a gateway that is cut off.
-
-        That gateway waits for `stall_s`. While others would wait too, a ring is kept only on the
-        head's word that it holds such a stream.
-        """
-        stall_s = self.state.live[ring.id.generation].load.plan.limits.stall_s
-        others = self.state.answering(ring.lineage)
-        if self.fleet.gateways and not any(map(self.fleet.healthy, others)):
-            return False
-        # Only the loader before this one knew whether these had requests.
-        unknown = self.state.gateways.keys() - self.state.gateways_away
-        unheard = any(("gateway", name) not in self.fleet.heard for name in unknown)
-        return (unheard and self.now - self.started_at < stall_s) or any(
-            node.requests and ring.id in node.healthy and ring.id not in node.drained
-            for name, node in self.fleet.fell_silent.items()
-            if name in self.state.gateways and self.now - node.heard_at < stall_s
-        )
 
 
 def placement_s(plan: Plan, pin: Pin) -> float:

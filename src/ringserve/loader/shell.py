@@ -449,5 +449,5 @@ def _log(record: records.Record) -> None:
             log.error("this loader is halted, since %s; see `ringserve status`", why)
         case records.Recovery():
             log.warning("an operator has recovered the store")
-        case records.NodeJoined(role, name, address, away=False):
+        case records.NodeJoined(role, name, address):
             log.info("%s %s is at %s", role, name, address)

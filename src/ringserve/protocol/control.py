@@ -89,6 +89,9 @@ class AssignedLoad(Struct, frozen=True):
     """For an agent: the standbys that hold a mirror of each ring's KV cache."""
     rolled_back: bool = False
     """A rollback of its model has served since, so it takes no new request."""
+    lingers: bool = False
+    """For an agent: all its rings drain, and no ring waits for their room. So their heads stay open
+    for clients whose streams were cut."""
 
 
 class Staging(Struct, frozen=True):
@@ -265,8 +268,8 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     asked_at: float
     sequence: int
     """The newest assignment that is in force here."""
-    drained: tuple[RingId, ...] = ()
-    """Draining or resting rings that no request here runs on, waits for, or will be sent to."""
+    needed: tuple[RingId, ...] = ()
+    """The draining or resting rings that some request here runs on or waits for."""
     unready: dict[int, str] = {}
     """Generations whose tokenizer is still loading (empty text) or failed to load (the error)."""
     requests: int = 0
@@ -282,8 +285,6 @@ class GatewayStatus(Struct, frozen=True, tag=True):
     full: bool = False
     """It has lately been at the limit of its one core, and so refused requests."""
     fetching: tuple[Fetching, ...] = ()
-    unused: tuple[RingId, ...] = ()
-    """Broken rings that it keeps only for the streams that may wait at other gateways."""
     lease_s: float | None = None
     """What is left of its lease. None until it has had one."""
 
@@ -305,8 +306,6 @@ class Current(Struct, frozen=True, tag=True):
     answer was confirmed."""
     awaited: tuple[RingId, ...] = ()
     """Those of `recovering` for which nothing is being done: an agent has ended, and may return."""
-    deserted: tuple[RingId, ...] = ()
-    """For a gateway: the rings that every gateway has called `unused` or `drained`."""
     lease_s: float = 0
     """A gateway may admit requests for this long after `asked_at`: see `protocol.lease`."""
 

@@ -13,7 +13,6 @@ import msgspec
 from msgspec.structs import replace
 
 from ringserve.protocol.control import Assignment, Current
-from ringserve.protocol.fence import RingId
 from ringserve.protocol.weights import Shares
 
 ASK_FIRST_S = 1.0
@@ -25,8 +24,6 @@ CLOCK_SLACK_S = 0.1
 class Memo(msgspec.Struct, frozen=True):
     known: Assignment | None = None
     """The assignment in force, with every tombstone since."""
-    drained: tuple[RingId, ...] = ()
-    """The rings that a gateway has promised to use no more."""
     shares: Shares = Shares()
     loader_clock: tuple[float, float] | None = None
     """The least and the most by which the loader's Unix time is ahead of the time since boot."""
@@ -59,10 +56,10 @@ class Memos:
             self._keep(Memo())
         return self.memo
 
-    def note(self, known: Assignment | None, drained: tuple[RingId, ...] = ()) -> None:
-        """Call it before a loader can hear that these are in force."""
-        if known is not self.memo.known or drained != self.memo.drained:
-            self._keep(replace(self.memo, known=known, drained=drained))
+    def note(self, known: Assignment | None) -> None:
+        """Call it before a loader can hear that the assignment is in force."""
+        if known is not self.memo.known:
+            self._keep(replace(self.memo, known=known))
 
     def heard(self, message: object, now: float) -> None:
         """Take any message from a loader."""

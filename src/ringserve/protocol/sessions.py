@@ -20,10 +20,10 @@ from ringserve.protocol.tier import TierUse
 RETURN_S = 2.0
 """After a ring's recovery, its streams are back from their gateways within this long."""
 HOLD_S = 30.0
-"""A stream can be taken up for this long after its gateway was lost, or after its last token."""
-CUT_S = 5.0
-"""A stream whose connection closed may come back, so a drain beside a successor waits this long.
-Most such clients have left for good, and the load waits too."""
+"""A stream can be resumed for this long after it was cut, or after its last token."""
+DRAIN_S = 270.0
+"""A draining ring takes later turns and resends for at most this long. With the time to place a
+ring, a reload then takes at most 5 minutes."""
 MAX_TRANSCRIPT_BYTES = 1 << 20
 """A longer answer is not held. That is about 80,000 tokens, or 1,500 with 20 alternatives each."""
 _TOKEN = struct.Struct("<II")
@@ -217,7 +217,7 @@ class Ended(Struct, frozen=True, tag=True):
     reason: Reason
     """`lost`: the ring lost its state or is not up, so replay. `too_large`: it can never fit.
     `not_held`: there is nothing to resume. `taken_over`: a `Resume` has the session now.
-    `draining`, `rolled_back`: the gateway has not heard that the ring takes no new request."""
+    `draining`, `rolled_back`: the ring takes no new request."""
     retry_after_s: float = 0
     why: str = ""
     """For the client, in place of the reason's usual text. Nothing is decided by it."""
@@ -297,17 +297,15 @@ class RingReport(Struct, frozen=True, tag=True):
     """The share of the running sessions' cache that the standby holds a copy of."""
     host_cache: TierUse = TierUse()
     closed: bool = False
-    """It starts no answer for a gateway that has not heard of a drain or a rest."""
+    """The ring drains or rests, and its head starts no further answer."""
+    drained: bool = False
+    """It is closed or handed over, and owes no token to any gateway or client."""
     drained_s: float = 0
     """How long it has served in its present drain or rest, for a gateway that starts meanwhile."""
     handed_over: bool = False
     """The ring has moved, and this head only finishes the sessions that it has."""
-    resumable: bool = False
-    """Some stream runs, or has ended and its gateway has not been heard from since."""
     tenants: dict[str, Holdings] = {}
     """For one gateway: what each tenant that has limits holds through the other gateways."""
-    was_cut: bool = False
-    """Within `CUT_S`, a stream was closed part way, and its client may have an event's id."""
     strain: float = 0
     """How near the ring is to missing a target for latency, which it does at 1. Gateways route by
     this. It rises at once and falls slowly, so that a sick ring stays avoided."""

@@ -228,7 +228,10 @@ class AgentCore:
                 assigned = loads[member.id.generation]
                 member.head.retiring = assigned.states[member.id.ring] is RingState.DRAINING
                 leaving = member.head.retiring or member.id.ring in assigned.resting
-                member.head.closing.assigned(known.sequence, leaving=leaving)
+                # The streams of the placement before may yet need this one.
+                leaving &= member.id.ring not in assigned.outgoing
+                closing = member.head.closing
+                closing.assigned(known.sequence, leaving=leaving, lingers=assigned.lingers)
         slowdowns = {(ring, index): factor for ring, index, factor in known.slowdowns}
         for key, slot in self._host.slots.items():
             slot.slowdown = slowdowns.get(key, 1.0)
@@ -549,9 +552,10 @@ class AgentCore:
         for transfer in head.take_transfers():
             pipeline.take_transfer(transfer, now)
         leased = member.lease.holds(now)
-        changed = member.health != (leased, head.serving)
+        health = (leased, head.serving, head.drained)
+        changed = member.health != health
         if changed or report:
-            member.health = (leased, head.serving)
+            member.health = health
             news = replace(head.announce(leased, now), gateways=len(self._gateways))
             member.allowances = Allowances(head.work.sessions if head.work else {})
             for gateway in self._gateways:

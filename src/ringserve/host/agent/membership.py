@@ -82,7 +82,7 @@ class Membership:
             if ring.head == host
             else None
         )
-        self.health: tuple[bool, bool] | None = None
+        self.health: tuple[bool, bool, bool] | None = None
         """Whether the head had a lease, and could serve, when gateways were last told."""
         hosts = ring.hosts
         self.hosts = frozenset(hosts)

@@ -56,8 +56,6 @@ def advance(review: Review) -> None:
         standbys = Standbys(review, live)
         rings = live.within(RingState.WAITING, RingState.DRAINING)
         for ring in rings:
-            for host in missed_hosts(review, ring):
-                review.waited("missed", ring.id, host)  # A drain will ask for how long.
             if ring.move and not ring.move.automatic:
                 _follow_operator(review, live, ring, ring.move, standbys)
             elif ring.move or standbys.of(ring):
@@ -66,18 +64,12 @@ def advance(review: Review) -> None:
                 _moves_on(review, live, ring) or _has_drained(review, ring.outgoing)
             ):
                 review.journal.retire_placements(ring.id, ring.ring.stage_hosts)
-        stranded = {ring.id for ring in rings if not ring.move and missed_hosts(review, ring)}
+        stranded = {ring.id for ring in rings if not ring.move and review.missed_hosts(ring)}
         recovered.advance(review, live, stranded)
 
 
 def described(substitutions: dict[str, str]) -> str:
     return ", ".join(f"from {old} to {new}" for old, new in substitutions.items())
-
-
-def missed_hosts(review: Review, ring: LiveRing) -> dict[str, str]:
-    """The hosts that keep a ring from answering, each with the reason."""
-    found = review.suspicions.get(ring.id, ())
-    return {each.hosts[0]: each.reason for each in found if each.stops and len(each.hosts) == 1}
 
 
 def recovering(review: Review) -> tuple[RingId, ...]:
@@ -91,7 +83,7 @@ def recovering(review: Review) -> tuple[RingId, ...]:
         starting = any(
             not stage or stage.state == "starting" for stage in review.fleet.stages(ring)
         )
-        if ring.move or ring.outgoing or (starting and not missed_hosts(review, ring)):
+        if ring.move or ring.outgoing or (starting and not review.missed_hosts(ring)):
             found.append(ring.id)
     return tuple(found)
 
@@ -137,7 +129,7 @@ def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standby
         suspects.narrow(review, live, ring, standby)
     _suspect_slow_returns(review, ring, standbys)
     lost_s = patience_s(review, live, ring)
-    missed = missed_hosts(review, ring)
+    missed = review.missed_hosts(ring)
     found = review.suspicions.get(ring.id, ())
     # A standby may be needed for a host that stops rows, so slow ones wait for their turn.
     reasons = missed or {each.hosts[0]: each.reason for each in found if len(each.hosts) == 1}
@@ -171,7 +163,7 @@ def _suspect_slow_returns(review: Review, ring: LiveRing, standbys: Standbys) ->
     """A host may be back before it is missed, but without its weights, which a standby holds."""
     if ring.state < RingState.SERVING or ring.id not in review.suspicions:
         return
-    missed = list(missed_hosts(review, ring))
+    missed = list(review.missed_hosts(ring))
     stages = list(zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True))
     slow = []
     for host in sorted({at for at, s in stages if s and _is_starting(s)}.difference(missed)):
@@ -254,13 +246,13 @@ def _follow_operator(
     error = findings.error or drained_target(review, ring, move.hosts)
     error = error or _holds_up_a_standby(review, live, ring, standbys)
     lost = review.fleet.silent(ring.substitutions().values())
-    if lost and missed_hosts(review, ring) and review.waited(*purpose, "lost") >= TARGET_LOST_S:
+    if lost and review.missed_hosts(ring) and review.waited(*purpose, "lost") >= TARGET_LOST_S:
         error = f"no contact with {listed('host', lost)}"
     for host, stage in review.fleet.incoming_stages(ring):
         if stage and cannot_start(stage):
             error = f"stage {stage.index} on host {host} failed: {stage.error}"
     obstacle = findings.obstacle
-    if findings.silent_hosts and set(findings.silent_hosts) <= missed_hosts(review, ring).keys():
+    if findings.silent_hosts and set(findings.silent_hosts) <= review.missed_hosts(ring).keys():
         obstacle = ""  # A ring that has lost two hosts is mended one move at a time.
     if not obstacle and (loading := loading_hosts(review.fleet, ring)):
         obstacle = f"loading the stages on {listed('host', loading)}"
@@ -280,7 +272,7 @@ def _follow_operator(
     elif obstacle:
         review.move_progress[ring.id] = obstacle
     else:
-        _finish(review, live, ring, move, gently=not missed_hosts(review, ring))
+        _finish(review, live, ring, move, gently=not review.missed_hosts(ring))
 
 
 def fail(review: Review, ring: LiveRing, move: records.MoveBegan, why: str) -> None:
@@ -290,7 +282,7 @@ def fail(review: Review, ring: LiveRing, move: records.MoveBegan, why: str) -> N
 
 def _holds_up_a_standby(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standbys) -> str:
     """Why an operator's move must give way: the ring is down, and a standby would mend it."""
-    missed = list(missed_hosts(review, ring)) if ring.state >= RingState.SERVING else []
+    missed = list(review.missed_hosts(ring)) if ring.state >= RingState.SERVING else []
     lost_s = patience_s(review, live, ring)
     overdue = [review.waited("suspected", ring.id, host) >= lost_s for host in missed]
     chosen = standbys.choose(ring, missed)
@@ -338,11 +330,7 @@ def _has_drained(review: Review, outgoing: LiveRing) -> bool:
     paused = report and report.intact and not review.fleet.silent(outgoing.hosts)
     if not report or not (report.healthy or paused):
         return review.waited("broken", outgoing.id) >= BROKEN_S
-    # Until the head has heard, a silent gateway may have begun an answer since the report.
-    in_use = report.running or report.waiting or report.resumable
-    empty = not in_use and drains.handed_over(review, outgoing)
-    head_is_done = empty and not review.routed(outgoing.sequence)
-    return head_is_done or drains.is_overdue(review, outgoing)
+    return drains.is_over(review, outgoing)
 
 
 def _note(review: Review, ring: LiveRing, move: records.MoveBegan, action: str, what: str) -> None:

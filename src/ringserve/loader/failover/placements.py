@@ -96,7 +96,7 @@ def stranded_answers(review: Review, lineage: int, plan: Plan) -> tuple[str, ...
         host
         for ring in serving
         if ring.id.generation in broken
-        for host in moves.missed_hosts(review, ring)
+        for host in review.missed_hosts(ring)
     }
     return tuple(
         f"answers that wait for host {host} will fail, unless `ringserve replace {host} "

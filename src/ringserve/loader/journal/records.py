@@ -172,8 +172,6 @@ class NodeJoined(Struct, frozen=True, tag=True):
     """It remembered nothing, and is not where the name was before."""
     source: str = ""
     """The IP address that it dialled from."""
-    away: bool = False
-    """The gateway has gone since, and no ring owes it tokens. Its next join takes that back."""
 
 
 class NodeLeft(Struct, frozen=True, tag=True):

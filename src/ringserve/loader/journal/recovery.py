@@ -285,8 +285,8 @@ def _enrol(review: Review, role: NodeRole, names: tuple[str, ...]) -> None:
     for name in sorted(roster.keys() - set(names)):
         review.journal.write(records.NodeLeft(role, name))
     for name in names:
-        if name not in roster or (role == "gateway" and name in review.state.gateways_away):
-            review.journal.write(records.NodeJoined(role, name, roster.get(name, "")))
+        if name not in roster:
+            review.journal.write(records.NodeJoined(role, name, ""))
 
 
 def renumber_moves(review: Review) -> None:

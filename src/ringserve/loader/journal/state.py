@@ -56,8 +56,6 @@ class State(Struct):
     agents: dict[str, str] = {}
     gateways: dict[str, str] = {}
     """The address of every node that has joined, and not left."""
-    gateways_away: frozenset[str] = frozenset()
-    """See `records.NodeJoined.away`."""
     gateways_unfenced: frozenset[str] = frozenset()
     """Those that may still use a ring of which the last recovery knew nothing."""
     gateways_new: frozenset[str] = frozenset()
@@ -384,9 +382,6 @@ class State(Struct):
             self.gateways_new |= {record.name}
         if record.role == "gateway":
             self._note_return(record)
-            self.gateways_away -= {record.name}
-        if record.away:
-            self.gateways_away |= {record.name}
         self.roster(record.role)[record.name] = record.address
         self.sources[record.role, record.name] = record.source
 
@@ -403,10 +398,8 @@ class State(Struct):
         self.sources.pop((record.role, record.name), None)
         if record.role == "agent":
             self.leftovers.pop(record.name, None)
-        else:
-            self.gateways_away -= {record.name}
-            if record.stopped:
-                self.gateways_unfenced -= {record.name}
+        elif record.stopped:
+            self.gateways_unfenced -= {record.name}
 
     def _note_return(self, record: records.NodeJoined) -> None:
         """A gateway that was forgotten is enrolled again, or another machine has its name."""

@@ -1,4 +1,4 @@
-"""Follows rings out: draining, retired, silenced, and their processes gone.
+"""Follows retired rings until they are silenced, and their processes are gone.
 
 A retired ring is silenced once every gateway has the fence, or once one of its own agents has and
 the lease that the others may still hold has run out. With neither, it is silenced once the lease of
@@ -7,13 +7,9 @@ any gateway that lacks the fence has run out. Forgetting a gateway proves nothin
 That day is counted in the journal, so that it outlasts leaders and rests on no wall clock.
 """
 
-from ringserve.host.keeper.holdings import ORPHAN_S
-from ringserve.loader.failover import moves
 from ringserve.loader.journal import records
 from ringserve.loader.journal.live import LiveRing
-from ringserve.loader.review import Review, cannot_start
-from ringserve.loader.rollout import drains
-from ringserve.protocol.control import RingState
+from ringserve.loader.review import Review
 from ringserve.protocol.lease import LEASE_S
 
 WAIT_S = 600.0
@@ -22,49 +18,6 @@ WAITS = round(LEASE_S / WAIT_S) + 2
 """The first may have begun before the retirement, and one more allows for the clocks' rates."""
 LEASE_SLACK = 2
 """Leases are waited out this many times over, for clocks that run at different rates."""
-RESTART_S = 5.0
-"""A draining ring waits this long for an agent that has ended to start again."""
-
-
-def end_drains(review: Review) -> None:
-    journal = review.journal
-    state = review.state
-    ended = []
-    for live in state.live.values():
-        for ring in live.within(RingState.DRAINING):
-            overdue = drains.is_overdue(review, ring)
-            if overdue or review.idle(ring, ring.sequence) or _cannot_come_back(review, ring):
-                ended.append(ring)
-    journal.move(ended, RingState.RETIRED)
-    for generation, live in list(state.live.items()):
-        if not (live.within(RingState.WAITING, RingState.DRAINING) or state.is_wanted(live)):
-            journal.retire_generations(generation, generation)
-
-
-def _cannot_come_back(review: Review, ring: LiveRing) -> bool:
-    """Whether the ring has lost a host that no standby replaces, and no newer ring waits for.
-
-    A host that is only silent, hung, cut off, reset or crashed may return with its caches, so it
-    is waited for.
-    """
-    missed = set() if ring.move else moves.missed_hosts(review, ring).keys()
-    if not missed:
-        return False
-    staying = [
-        other for other in review.state.rings(ring.lineage) if other.state <= RingState.SERVING
-    ]
-    given_up = missed - {host for other in staying for host in other.hosts}
-    stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
-    failing = {host for host, stage in stages if stage and cannot_start(stage)}
-    grace_s = ORPHAN_S
-    want = review.state.intent(ring).want
-    lacks_room = any(other.state == RingState.WAITING for other in staying)
-    if want and not want.swaps and lacks_room and not review.answering(ring.lineage):
-        # Only a swap may keep the model down for a drain, so an overlap that is to mend an outage
-        # does not wait for the agent whose crash began it.
-        grace_s = min(grace_s, review.drained_s(ring))
-    given_up &= failing | review.fleet.ended(review.now - grace_s)
-    return any(review.waited("missed", ring.id, host) >= RESTART_S for host in given_up)
 
 
 def confirm(review: Review) -> None:

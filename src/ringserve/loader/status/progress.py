@@ -6,7 +6,6 @@ that is done follows the clock and the model's expected load time.
 
 import math
 
-from ringserve.gateway.draining import DRAIN_S
 from ringserve.host.keeper.staging import READERS
 from ringserve.loader.failover.moves import LOADED
 from ringserve.loader.fleet import Node
@@ -15,6 +14,7 @@ from ringserve.loader.rollout import drains
 from ringserve.loader.rollout.checks import LoadChecks
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import LoadProgress, Phase
+from ringserve.protocol.sessions import DRAIN_S
 
 Estimate = tuple[float, float | None]
 """The share of a phase that is done, and the seconds that it still needs, if that can be told."""
@@ -128,7 +128,7 @@ def _drains_left_s(checks: LoadChecks, going: list[LiveRing]) -> float:
     review, times = checks.review, []
     for ring in going:
         if report := review.fleet.report(ring):
-            drained_s = review.drained_s(ring) if ring.state == RingState.DRAINING else 0
+            drained_s = drains.drained_s(review, ring) if ring.state == RingState.DRAINING else 0
             limit_s = drains.limit_s(review.state, ring) - drained_s
             times.append(max(0, min(report.tokens_left * report.lap_s, limit_s)))
     at_a_time = max(1, checks.live.load.plan.reload.rings_at_a_time)
@@ -148,12 +148,12 @@ def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Esti
         return 0, None  # Their answers wait at the gateways, where no head counts them.
     left_s = 0.0
     for ring, report in reports:
-        drained_s, needed_s = review.drained_s(ring), report.tokens_left * report.lap_s
+        drained_s, needed_s = drains.drained_s(review, ring), report.tokens_left * report.lap_s
         begun = report.finished + report.running + report.waiting
         quiet_s = review.stalled_s(("turns", ring.id), (begun,))
         if quiet_s < min(LAST_TURN_S, spent_s - SETTLING_S) and not checks.swaps:
             needed_s = max(needed_s, DRAIN_S - drained_s)
         left_s = max(left_s, min(needed_s, drains.limit_s(review.state, ring) - drained_s))
     if 0 < left_s <= LONGEST_FORECAST_S:
-        return _by_the_clock(min(map(review.drained_s, rings)), left_s)
+        return _by_the_clock(min(drains.drained_s(review, ring) for ring in rings), left_s)
     return 1 - sessions / max(1, sessions, at_first), None

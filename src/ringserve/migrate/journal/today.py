@@ -47,7 +47,6 @@ def imported(state: fold.State, unix_time: float) -> list[records.Record]:
         *(
             records.NodeJoined(
                 role, name, state.roster(role)[name], source=source,
-                away=role == "gateway" and name in state.gateways_away,
             )
             for (role, name), source in state.sources.items()
         ),

@@ -270,7 +270,7 @@ class Gateway(Process):
                 case do.Drain(host):
                     self.after(0.001, partial(self._drained, host))
                 case do.ToLoader(message):
-                    self._memos.note(self.core.rings.in_force, self.core.drained)
+                    self._memos.note(self.core.rings.in_force)
                     self.lease_until = self.core.rings.lease_until
                     self._site.confirmed[self.machine] = self.core.rings.in_force
                     self._loader.send(message)
