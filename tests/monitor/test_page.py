@@ -5,6 +5,7 @@ import pytest
 from msgspec.structs import replace
 
 from ringserve.loader.monitor import tokens
+from ringserve.proof.local import wait_for
 from ringserve.protocol.operator import Event, LoadProgress, Problem
 from tests.monitor.statuses import fleet, takeover
 
@@ -160,7 +161,7 @@ def test_a_swap_counts_the_rings_that_are_out_and_shows_how_far_it_is(served, pa
     page.goto(served.link)
     assert page.inner_text(".figures div:has-text('Rings serving') dd") == "1 / 20"
     assert page.inner_text(".phase").split(" · ") == [
-        *("Staging the weights 25%", "70 GB of 280 GB"),
+        *("Staging the weights 25%", "70 GB of 280 GB in whole slices"),
         *("about 2 min 0 s left", "1 min 5 s since the load began"),
     ]
     assert page.get_attribute("[role=progressbar]", "aria-valuenow") == "25"
@@ -284,3 +285,26 @@ def test_the_token_gap_shows_during_a_long_answer_and_the_title_a_lost_loader(se
     served.status = None
     page.wait_for_selector("#stale")
     assert page.title() == "Out of contact · ringserve"
+
+
+def test_folded_rings_differ_by_name_and_are_found_by_their_only_model(served, page):
+    status, prefix = fleet(20, 12), "a-rather-long-data-centre-"
+    rings = tuple(replace(row, ring=prefix + row.ring) for row in status.rings)
+    stages = tuple(replace(row, ring=prefix + row.ring) for row in status.stages)
+    served.status = replace(status, rings=rings, stages=stages)
+    page.goto(served.link)
+    page.fill("#filter", status.loads[-1].name)
+    names = page.locator(".ring .name")
+    assert len(set(names.all_inner_texts())) == 20
+    assert names.evaluate_all("all => all.every(each => each.scrollWidth <= each.clientWidth)")
+
+
+def test_a_hidden_tab_s_title_follows_the_problems(served, page):
+    served.status = fleet(1, 12)
+    page.clock.install()
+    page.goto(served.link)
+    page.wait_for_selector("#problems.fine")
+    page.evaluate("Object.defineProperty(document, 'hidden', {value: true})")
+    served.status = replace(served.status, problems=(Problem("host_silent", "h1 is silent"),))
+    page.clock.fast_forward(11_000)
+    wait_for(lambda: page.clock.run_for(1000) or page.title() == "1 problem · ringserve", "it")

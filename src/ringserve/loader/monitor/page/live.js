@@ -1,6 +1,7 @@
 // Polls the status, and keeps the document in step with what `view` makes of it.
 
 const POLL_MS = 1000;
+const HIDDEN_POLL_MS = 10000;
 const PATIENCE_MS = 5000;
 const byId = (id) => document.getElementById(id);
 const choices = { filter: "", opened: new Map() };
@@ -81,7 +82,8 @@ async function refresh() {
 }
 
 async function poll() {
-  if (!document.hidden || !latest) await refresh();
+  // A hidden tab's title still shows the problems.
+  if (!document.hidden || !heardAt || Date.now() - heardAt > HIDDEN_POLL_MS) await refresh();
   setTimeout(poll, POLL_MS);
 }
 

@@ -39,15 +39,18 @@ const isLive = (load) => !["retired", "failed"].includes(load.state);
 const isAtFault = (stage) => FAULTS.includes(stage.state);
 
 // Two models may give their rings one name. With only one, its name would be noise.
-function modelOf({ loads }, { generation }) {
-  const names = new Set(loads.filter(isLive).map((load) => load.name));
-  return (names.size > 1 && loads.find((load) => load.generation === generation)?.name) || "";
+function modelOf(status, row) {
+  return new Set(status.loads.filter(isLive).map((load) => load.name)).size > 1 ? nameOf(status, row) : "";
 }
+const nameOf = ({ loads }, { generation }) => loads.find((load) => load.generation === generation)?.name ?? "";
 const ofModel = (status, row) => modelOf(status, row) && ` (${modelOf(status, row)})`;
 
 function view(status, choices) {
   const rings = new Map(
-    status.rings.map((ring) => [keyOf(ring), { ...ring, model: modelOf(status, ring), stages: [] }]),
+    status.rings.map((ring) => [
+      keyOf(ring),
+      { ...ring, model: modelOf(status, ring), modelName: nameOf(status, ring), stages: [] },
+    ]),
   );
   for (const stage of status.stages) {
     if (!OUT_OF_RING.includes(stage.state)) rings.get(keyOf(stage))?.stages.push(stage);
@@ -186,7 +189,7 @@ function endings(row, when) {
 function howFar({ phase, elapsed_s, left_s, fraction, done_bytes, total_bytes }) {
   const words = [
     percent(fraction),
-    total_bytes && `${size(done_bytes)} of ${size(total_bytes)}`,
+    total_bytes && `${size(done_bytes)} of ${size(total_bytes)}${phase === "staging" ? " in whole slices" : ""}`,
     left_s !== null && `about ${minutes(Math.ceil(left_s))} left`,
     `${minutes(elapsed_s)} since the load began`,
   ];
@@ -261,7 +264,7 @@ function urgency(ring) {
 function ringList(rings, { filter, opened }, sick) {
   const matches = (name) => name.toLowerCase().includes(filter);
   const found = rings.filter(
-    (ring) => [ring.ring, ring.model, ...ring.standby, ...ring.stages.map((stage) => stage.host)].some(matches),
+    (ring) => [ring.ring, ring.modelName, ...ring.standby, ...ring.stages.map((stage) => stage.host)].some(matches),
   );
   // A ring that waits for its turn has nothing to draw, and its generation's card counts it.
   const drawn = found.filter((ring) => ring.stages.length);
@@ -299,6 +302,9 @@ function ringList(rings, { filter, opened }, sick) {
   );
 }
 
+// Rings' names tend to differ at their ends.
+const shortened = (name) => (name.length > 9 ? `${name.slice(0, 2)}…${name.slice(-6)}` : name);
+
 function standbyChip(host, marked, [ready, total] = []) {
   const staging = ready === total ? "staged" : `staging ${ready} of ${total}`;
   return chip(marked ? "marked" : "", `standby ${host}${total ? `: ${staging}` : ""}`);
@@ -333,7 +339,7 @@ function ringCard(ring, open, filter, sick) {
     h(
       "button",
       { "data-ring": keyOf(ring), "aria-expanded": String(open) },
-      h("b", { class: "name", title: ring.ring }, ring.ring),
+      h("b", { class: "name", title: ring.ring }, wide ? ring.ring : shortened(ring.ring)),
       ring.model && chip("own", ring.model),
       chip("own", `${wide ? "generation" : "gen"} ${ring.generation}`),
       (wide || state !== "serving") && chip(state === "down" ? "fault" : "", state),
@@ -342,7 +348,9 @@ function ringCard(ring, open, filter, sick) {
         .filter((host) => wide || isSought(host))
         .map((host) => standbyChip(host, isSought(host), new Map(Object.entries(ring.staged)).get(host))),
       wide && ring.cache_lent && chip("slow", `${percent(ring.cache_lent)} of its cache lent`),
-      wide && ring.mirrored && chip("", `cache ${percent(ring.mirrored)} mirrored`),
+      wide &&
+        ring.mirrored &&
+        chip("", `cache ${percent(ring.mirrored)} mirrored${ring.standby.length ? "" : " on a returned host"}`),
       !open && urgency(ring) === 1 && chip("slow", ring.activity ? "recovering" : "slow"),
       h(
         "span",
