@@ -4,8 +4,9 @@
 - Problems come from the short window, so that they show and clear within seconds. A canary is
   judged by the long one, which holds enough of its few requests.
 - A model's long windows begin no earlier than its newest generation's first request, so that its
-  generations are compared over the same time. A canary may slow the generation that it shares hosts
-  with, so that one's long window up to then is kept too.
+  generations are compared over the same time.
+- A canary may slow the generation that it shares hosts with. So each generation has a baseline: the
+  part of its long window in which it was alone, taken when the next generation comes into force.
 """
 
 import math
@@ -41,19 +42,27 @@ class Traffic(Struct, frozen=True):
     long: Window
     long_s: float = LONG_S
     before: Window = field(default_factory=Window)
-    """Its long window when its model's newest generation began."""
+    """Its baseline."""
 
 
 class RecentTraffic:
     def __init__(self) -> None:
         self._slices: defaultdict[tuple[int, int], Window] = defaultdict(Window)
         self._before: dict[int, Window] = {}
+        self._shared: set[tuple[int, int]] = set()
+        """The slices in which their model had another generation in force."""
+        self._in_force = Counter[str]()
         self._models: dict[int, str] = {}
         self._newest: dict[str, int] = {}
         self._newest_since_s: dict[str, float] = {}
 
     def follow(self, models: dict[int, str]) -> None:
         """`models` names each generation in force. Others are kept while they have counts."""
+        for model in {models[new] for new in models.keys() - self._models.keys()}:
+            for older in (n for n, name in self._models.items() if name == model):
+                alone = (key for key in self._slices.keys() - self._shared if key[0] == older)
+                self._before[older] = merged(self._slices[key] for key in alone)
+        self._in_force = Counter(models.values())
         kept = {generation for generation, _ in self._slices} | models.keys()
         self._models = {n: name for n, name in self._models.items() if n in kept} | models
         self._before = {n: window for n, window in self._before.items() if n in kept}
@@ -70,10 +79,6 @@ class RecentTraffic:
         self._newest[model] = generation
         if newest:
             self._newest_since_s[model] = first * SLICE_S
-            numbers = range(first - LONG_S // SLICE_S + 1, first + 1)
-            for older in {n for n, _ in self._slices if self._model(n) == model}:
-                windows = (self._slices.get((older, number)) for number in numbers)
-                self._before[older] = merged(filter(None, windows))
 
     def _model(self, generation: int) -> str:
         return self._models.get(generation, "")
@@ -97,7 +102,10 @@ class RecentTraffic:
 
     def _window(self, now: float, generation: int) -> Window:
         self.began(now, generation)
-        return self._slices[generation, int(now // SLICE_S)]
+        key = generation, int(now // SLICE_S)
+        if self._in_force[self._model(generation)] > 1:
+            self._shared.add(key)
+        return self._slices[key]
 
     def _long_s(self, now: float, generation: int) -> float:
         """Requests with no generation may be for any model, so they follow the latest."""
@@ -111,6 +119,7 @@ class RecentTraffic:
             age_s = now - number * SLICE_S
             if age_s > LONG_S:
                 del self._slices[generation, number]
+                self._shared.discard((generation, number))
             else:
                 ages[generation].append((age_s, window))
         spans = {generation: self._long_s(now, generation) for generation in ages}
