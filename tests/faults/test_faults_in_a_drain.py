@@ -5,10 +5,10 @@ from contextlib import ExitStack, contextmanager
 import httpx
 import pytest
 
+from ringserve.loader.rollout.drains import UNHEARD_S
 from ringserve.proof.history import now
 from ringserve.proof.local import HANG_S, wait_for
 from ringserve.proof.plans import ring
-from ringserve.protocol.sessions import DRAIN_S
 from tests.faults.endless import ENDLESS, event_ids
 from tests.faults.holders import keep_most_copies_off
 
@@ -132,7 +132,7 @@ def test_a_swap_round_a_lost_head_waits_only_stall_s_for_a_silent_gateway(cluste
     keep_most_copies_off(cluster, "h1", "gw2")
     with cluster.paused("h1"), cluster.paused("gw2"):
         cluster.load(cluster.plan(ring("east", "h3 h2", 2), **tables), "--no-wait")
-        assert HANG_S < DRAIN_S
+        assert HANG_S < UNHEARD_S
         wait_for(lambda: state(cluster, -1) == "serving", "generation 2")
 
 

@@ -3,10 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from ringserve.loader.rollout.drains import REJOIN_S
+from ringserve.loader.rollout.drains import REJOIN_S, UNHEARD_S
 from ringserve.protocol import operator as op
 from ringserve.protocol.control import AgentStatus, GatewayStatus, RingState
-from ringserve.protocol.sessions import DRAIN_S
 from tests.loader.scenes import EAST, PAIR, STALL_S, Answering, begin, rings_of
 from tests.loader.world import World, plan, why
 
@@ -135,7 +134,7 @@ def test_a_gateway_and_a_head_that_never_heard_of_the_drain_cannot_prolong_it_fo
     world.run(2)
     world["g2"].cut_from_loader = world["h1"].cut_from_loader = True
     world["g1"].busy = False
-    world.run(DRAIN_S - 1)
+    world.run(UNHEARD_S - 1)
     assert world.states()[1] == "draining"
     world.run(5)
     assert world.states()[1] == "retired"

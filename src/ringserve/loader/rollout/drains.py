@@ -18,10 +18,11 @@ from ringserve.loader.journal.state import State
 from ringserve.loader.review import Drain, Review, cannot_start
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import RingId
-from ringserve.protocol.sessions import DRAIN_S
 
 REJOIN_S = 5.0
 """The time that a client has to turn up at another gateway, and a stopped agent to start again."""
+UNHEARD_S = 180.0
+"""For a head and a gateway that are both silent. They may be destroyed, or may be serving on."""
 
 
 def watch(review: Review) -> None:
@@ -115,7 +116,7 @@ def is_stuck(review: Review, ring: LiveRing) -> bool:
     load = review.state.live[ring.id.generation].load
     patience_s = load.plan.limits.stall_s + 2 * load.pin.load_s
     if _has_silent_gateway(review) and _may_work_unheard(review, ring):
-        patience_s = max(patience_s, DRAIN_S)
+        patience_s = max(patience_s, UNHEARD_S)
     return review.now >= _drain(review, ring).worked_at + patience_s
 
 
