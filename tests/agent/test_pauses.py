@@ -172,9 +172,12 @@ def test_a_paused_step_resumes_and_ends_only_under_a_lease(model):
     stage.lease = 0
     assert stage.run(stop=2, resumes=True) == NotStarted()
     stage.lease = np.inf
-    stage.is_set = lambda flag: setattr(stage, "lease", 0)
-    assert stage.run(stop=2, resumes=True).tokens == Stage(*model).run().tokens
+    leases = iter([np.inf, 0, 0])
+    stage.lease_until = lambda: next(leases, np.inf)
+    stage.is_set = lambda flag: False
+    assert stage.run(stop=2, resumes=True).paused, "no further layer may run"
     assert stage.said == [Held()]
+    assert stage.run(stop=2, resumes=True).tokens == Stage(*model).run().tokens
 
 
 def test_a_back_end_that_cannot_pause_runs_the_whole_step(model):

@@ -193,14 +193,14 @@ class StageCore:
         return work
 
     async def _take_turn(self, work: Work, step: Run, started: float) -> None:
-        """Run at least one layer, and go on until the last or until the step is told to stop."""
+        """Run at least one layer, and go on until the last, a stop or the lease's end."""
         io, rows = self._io, sum(count for _, count, _ in step.batches)
         while True:
             held = next(work.layers, None)
             await io.wait_for_device(started, rows, step.slowdown)
             if held is None:
                 return
-            if step.stop and io.is_set(step.stop):
+            if not self._leased() or (step.stop and io.is_set(step.stop)):
                 work.pause(held)
                 self._paused[step.ring.placement] = work
                 return
