@@ -40,8 +40,8 @@ AFTER_FAILURE_S = 3.0
 SWEEP_S = 60.0
 """How long a member may take to stop its etcd and read its folder."""
 MAX_REQUEST_BYTES = 4096
-TURN_S = 4.0
-"""Members restart etcd for new authorities this far apart, so that two are always running."""
+TURN_S = 1.5
+"""The nth member restarts etcd for new authorities once all three have served for n times this."""
 DEFRAGMENT_S = 60.0
 MAX_FREE_BYTES = 256 << 20
 """etcd reuses the free pages of its file, and is told to give them back past this."""
@@ -247,8 +247,19 @@ def _follow_authorities(member: Member, folder: Path) -> None:
     def read() -> list[bytes]:
         return [(folder / name).read_bytes() for name in ("authority.crt", "clients.crt")]
 
+    def answers(host: str, path: str) -> bool:
+        etcd = Client(member.credential, [host], folders.ETCD_PORT)
+        with suppress(NoAnswerError), closing(etcd):
+            return bool(etcd.ask(path, key=b"started"))
+        return False
+
     def restart() -> None:
-        time.sleep(TURN_S * member.hosts.index(member.host))
+        turn_s, whole_since = TURN_S * (1 + member.hosts.index(member.host)), clock.now()
+        # An etcd that refuses the present credentials is of no use, so it waits for no other.
+        while clock.now() < whole_since + turn_s and answers(member.host, "maintenance/status"):
+            time.sleep(POLL_S)
+            if not all(answers(host, "kv/range") for host in member.hosts):
+                whole_since = clock.now()
         for host in member.hosts:  # With another member away, this one could not start again.
             Client(member.credential, [host], folders.MEMBER_PORT).ask("wait")
         member.worker.submit(member.stop).result()
