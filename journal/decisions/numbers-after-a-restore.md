@@ -27,11 +27,16 @@ by most of them, so one of these witnesses stored it, and knows if it is gone.
 
 - **A copy holder** remembers the extent that it last stored. If its disk is ever behind that, it says so until it restarts, and vouches for nothing.
 - **etcd's members** cannot be put back together without a cold start, since a warm start follows a write by the other two.
-  A cold start already raises etcd's term. It now raises it to 65,536 times the Unix time, and every answer of etcd carries the term.
+  Each member's process replaces a random token in its folder three times a second, so it knows if the folder goes back. A cold start already
+  raises etcd's term. Unless two processes have watched their folders throughout, it now raises it to 65,536 times the Unix time. Every answer of etcd carries the term.
   A leader jumps if its next number is not past that time. So there is no flag to write or clear, no crash can lose it, and one cold start causes one jump.
 
-The price is a jump after two of the three members stop together, even if nothing was lost. A failover, the loss of one member, and
+The price is a jump after the processes of two members stop together, even if nothing was lost. A failover, the loss of one member, and
 a restart of one machine at a time cause none. A snapshot that includes memory leaves no trace anywhere, and stays a stated limit.
 
-A wrong guess: the first test on real processes passed without the fix. The paused host found the lost load in its socket when it woke.
+A wrong guess: that every cold start could count as a restore, with no token. Rotations that come too quickly start the store cold, and the
+numbers then jumped in one run of four. At a load average of 190 even an orderly rotation did, since members restarted on a timer, before the
+last one served again. They now wait for that.
+
+Another: the first test on real processes passed without the fix. The paused host found the lost load in its socket when it woke.
 The test now waits until the loader has dropped that host.

@@ -56,7 +56,7 @@ class Writer:
         self.lost = False
         """An operator let this term start without copies that may have had confirmed records."""
         self.cold_at = 0
-        """The Unix time of the replicated store's last cold start, which any restore needs."""
+        """The Unix time of the replicated store's last cold start that may follow a restore."""
         self.away: tuple[str, ...] = ()
         """The absent holders, while they are so many that nothing can be confirmed."""
         self.needs_node = False

@@ -48,7 +48,7 @@ def stamp(path: Path) -> tuple[int, int, int]:
     return found.st_ino, found.st_size, found.st_ctime_ns
 
 
-def keep_reading(read: Callable[[], None], every_s: float = REREAD_S) -> None:
+def keep_reading(read: Callable[[], object], every_s: float = REREAD_S) -> None:
     """Call `read` again and again for as long as the process lives, on a thread of its own.
 
     An event loop then uses what was last read, so a disk that stalls only delays a change.

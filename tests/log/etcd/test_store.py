@@ -14,6 +14,7 @@ from ringserve.log.etcd import store as replicated
 from ringserve.log.etcd import tail
 from ringserve.log.store import create
 from ringserve.proof.local import HANG_S
+from ringserve.proof.processes import send_signal
 from ringserve.protocol.cluster import Settings
 from ringserve.protocol.link import bind, serve
 from ringserve.system.errors import RingserveError
@@ -133,8 +134,7 @@ def scene(test):
     return wrapper
 
 
-@scene
-async def test_a_leader_learns_when_the_members_last_started_cold(loaders, _):
+async def learns_of_a_restore(loaders, restore):
     async def cold_at():
         for each in loaders.all:
             await each.stop()
@@ -142,20 +142,46 @@ async def test_a_leader_learns_when_the_members_last_started_cold(loaders, _):
             each.start()
         return (await loaders.leader()).writer.cold_at
 
+    def end_every_etcd():
+        send_signal([members.family(each)[1] for each in ALL], signal.SIGKILL)
+        members.assert_whole()
+
     members = loaders.members
     members.kill(leader := members.leader())
     members.start(leader)
     members.assert_whole()
+    end_every_etcd()
     assert await cold_at() == 0
-    members.kill(*ALL)
     stopped_at = int(time.time())
-    members.start(*ALL)
-    members.assert_whole()
+    if restore == "stopped":
+        members.kill(*ALL)
+        members.start(*ALL)
+        members.assert_whole()
+    else:
+        tokens = {path: path.read_bytes() for path in members.root.glob("disk[01]/data/token")}
+        await until(
+            lambda: all(at.read_bytes() not in (b"", old) for at, old in tokens.items())
+        )
+        members.signal(signal.SIGSTOP, *ALL)
+        for path, old in tokens.items():
+            path.write_bytes(old)
+        members.signal(signal.SIGCONT, *ALL)
+        end_every_etcd()
     assert stopped_at <= (first := await cold_at()) <= time.time()
     members.kill(leader := members.leader())
     members.start(leader)
     members.assert_whole()
     assert await cold_at() == first
+
+
+@scene
+async def test_a_leader_learns_that_the_members_processes_were_stopped_together(loaders, _):
+    await learns_of_a_restore(loaders, "stopped")
+
+
+@scene
+async def test_a_leader_learns_that_two_folders_went_back_under_their_processes(loaders, _):
+    await learns_of_a_restore(loaders, "running")
 
 
 @scene

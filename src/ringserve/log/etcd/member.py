@@ -82,6 +82,17 @@ class Member:
         self._etcd: subprocess.Popen[bytes] | None = None
         self._permit = Permit(secrets.token_hex(8), 0)
         self._waiting_since = clock.now()
+        self._token = b""
+
+    def watch(self, *, anew: bool = False) -> bool:
+        """Replace a random token in the folder, unless a restore has changed it since the last."""
+        expected, self._token, path = self._token, b"", self._data / "token"
+        with suppress(OSError):
+            if anew or (expected and path.read_bytes() == expected):
+                make_folder(self._data)
+                path.write_bytes(token := secrets.token_bytes(8))
+                self._token = token
+        return bool(self._token)
 
     def waited_s(self) -> float | None:
         """None while etcd runs."""
@@ -100,7 +111,7 @@ class Member:
 
     def sweep(self) -> Stopped:
         self.stop()
-        return Stopped(self._permit, wal.read(self._data))
+        return Stopped(self._permit, wal.read(self._data), self.watch())
 
     def start_cold(self, permit: Permit, disk: Disk, term: int, new_store: str) -> bool:
         """`new_store` is a token that makes a new store's ids differ from any earlier one's."""
@@ -109,7 +120,7 @@ class Member:
         if new_store:
             self._empty_folder()
         elif term:
-            wal.raise_term(self._data, max(term, int(time.time()) * start_rule.TERMS_PER_S))
+            wal.raise_term(self._data, term)
         log.info("starting cold, with one other member")
         self._start(new_store)
         return True
@@ -151,6 +162,7 @@ class Member:
             "PATH": os.environ.get("PATH", os.defpath),
         }
         self._permit = Permit(secrets.token_hex(8), 0)
+        self.watch(anew=True)
         self._etcd = subprocess.Popen(self._argv, env=settings, pass_fds=[self._lock])
 
     def answer(self, path: str, body: bytes) -> object:
@@ -184,7 +196,8 @@ def start_cold(credential: Credential, hosts: Sequence[str], attempt: int = 0) -
     if not (chosen := start_rule.choose(sweep(), seen := sweep(), attempt)):
         raise NoAnswerError("only one member has data; the store's guide says how to recover")
     new_store = "" if chosen.term else secrets.token_hex(8)
-    for host, term in ((chosen.first, chosen.term), (chosen.partner, 0)):
+    raised = start_rule.dated(chosen.term, seen.values(), time.time())
+    for host, term in ((chosen.first, raised), (chosen.partner, 0)):
         if not members[host].ask("start", SWEEP_S, seen=seen[host], term=term, new_store=new_store):
             raise NoAnswerError(f"{host} has changed since it was stopped")
     return True
@@ -284,5 +297,6 @@ def run(folder: Path, state_dir: Path) -> NoReturn:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     member = Member(folder, state_dir)
     _follow_authorities(member, folder)
+    keep_reading(lambda: member.worker.submit(member.watch).result(), POLL_S)
     keep_reading(partial(_defragment, member), DEFRAGMENT_S)
     _serve(member, Credential(folder / "member", server=True))

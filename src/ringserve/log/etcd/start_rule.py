@@ -16,7 +16,7 @@ from msgspec import Struct
 BOOTSTRAP_TERM = 1
 """The term of the entries that etcd writes into a new folder, before any election."""
 TERMS_PER_S = 1 << 16
-"""A cold start raises the term to this many times the Unix time, so the term dates that start."""
+"""A cold start that may follow a restore raises the term to this many times the Unix time."""
 STUCK_S = 30.0
 """Two running members that commit nothing for this long are stopped, and the store starts cold."""
 
@@ -43,6 +43,8 @@ class Stopped(Struct, frozen=True):
 
     permit: Permit
     disk: Disk
+    is_unbroken: bool = False
+    """Its process has run etcd on this folder, and has watched the folder ever since."""
 
 
 class ColdStart(Struct, frozen=True):
@@ -80,6 +82,12 @@ def choose(
     ]
     term = 0 if is_new else 1 + max(disk.term for disk in disks.values())
     return ColdStart(*pairs[attempt % len(pairs)], term) if pairs else None
+
+
+def dated(term: int, sweep: Collection[Stopped], unix_time: float) -> int:
+    """Two unbroken members have every confirmed commit. Otherwise the term tells the loaders."""
+    is_sure = not term or sum(each.is_unbroken for each in sweep) > 1
+    return term if is_sure else max(term, int(unix_time) * TERMS_PER_S)
 
 
 def keeps_folder(disk: Disk, member_ids: Collection[int], *, has_failed: bool) -> bool:
