@@ -149,6 +149,7 @@ and not all of those have an entry.
 
 - [Accepting a clock's gap later looked like a restored backup](store/accepted-clock-gap-faked-a-restore.md)
 - [A backup halted again after its recovery](store/recovered-backup-halts-again.md)
+- [Two loaders on a database's first image took turns for ever](store/two-loaders-on-a-first-disk-take-turns.md)
 - [The check for an archiver missed one, and refused a safe quorum](store/archiver-check-misjudges.md)
 - [An archiver of the log confirmed commits in the replica's place](store/archiver-confirms-for-the-replica.md)
 - [An archiver of PostgreSQL's log stopped loads and keyed requests](store/archiver-taken-for-a-replica.md)

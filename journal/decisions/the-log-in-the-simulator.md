@@ -58,6 +58,25 @@ The second showed that a node which ran on proves little, since it may have miss
 That leaves the replicated store, which has no holders, and disks that go back under running holders. This is a [known issue](../../docs/reference/known-issues.md),
 and the checker does not excuse it. Numbering every new term from the clock would end it, but every restart of a loader would then make the numbers jump.
 
+### After 0.11.0
+
+| Commit | First seed | Runs | Failed |
+|---|---|---|---|
+| 7d8235ae | 708325282000 | 4,500 | 2 |
+| 7243163d | 290523839000 | 1,500 | 2 |
+
+| Seed | Cause | Outcome |
+|---|---|---|
+| 708325282350 | The simulator did not run a standby's handover of unloads | It does now, and a run is not settled until that is done. The seed passes, with two unloads handed over |
+| 708325283541 | [A backup halted again](../bugs/store/recovered-backup-halts-again.md) | Fixed |
+| 290523840254 | [Two loaders took turns for ever](../bugs/store/two-loaders-on-a-first-disk-take-turns.md) | Fixed |
+| 290523839742 | A stage that woke between two layers ran the next one after its lease had ended. Its output was held | A matter of the stage's pauses, and not of the log |
+
+A profile of six runs showed no cheap way to make them quicker. The agents' invariants take 18% of the time, and no one function takes over 2% by itself.
+
+[Six trials on real processes](../experiments/log_and_weights_under_faults.py) combine rotations, the handover, late copies and restores with
+other faults. One found that [a rotation could stop the replicated store](numbers-after-a-restore.md#the-rule).
+
 ## The checkers
 
 - Gone: the excuses for rows under a recovery's gap, for a number given out twice, and for any key, row or load lost with the loader's disk.

@@ -230,6 +230,31 @@ async def test_the_loaders_disk_alone_confirms_nothing(net):
 
 
 @scene
+async def test_a_loader_on_its_first_disk_awaits_a_node_that_has_shown_it_a_later_log(net):
+    """A standby keeps no links, so two such loaders would otherwise take turns for ever."""
+    put_back = net.snapshot()
+    net.start("a")
+    async with net.leader() as (store, writer):
+        await held_by(store, writer, "a", LOADER)
+        await writer.append("journal", b"load")
+    await net.kill("a")
+    put_back()
+    async with net.leader() as (store, writer):
+        net.start("a")
+        with pytest.raises(StoreError, match="agent a knows a later log"):
+            await writer.ended()
+        await store.resign()
+        await net.kill("a")
+        await until(lambda: "agent a" not in store._peers)
+        starting = asyncio.create_task(lead(store))
+        await until(lambda: store.awaited() or starting.done())
+        assert store.awaited() == ("agent a",)
+        net.start("a")
+        await starting
+        assert await payloads(store) == [b"load"]
+
+
+@scene
 async def test_a_node_whose_disk_failed_once_is_chosen_if_there_is_no_other(net):
     net.start("a")
     async with net.leader() as (store, writer):

@@ -73,6 +73,8 @@ class Peers(dict[str, Peer]):
         self.seals = seals
         self.out: list[tuple[str, Request]] = []
         self.forgotten: set[str] = set()
+        self.knew_better: set[str] = set()
+        """The nodes that have ended the last term by showing a later log."""
         self.enrolled: frozenset[str] | None = None
         """The nodes that may become holders. None stands for all."""
 

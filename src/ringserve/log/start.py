@@ -66,6 +66,8 @@ class Start:
         best = _outline(source) if source else Outline()
         holders = Holders.of(best.own[-1])
         witnesses = {name for name, peer in peers.items() if best.lacks(peer.extent.witness)}
+        if holders.named == {LOADER}:  # It needs no node, so it could start before any has dialled.
+            witnesses |= peers.knew_better - heard.keys()
         self.witnesses = tuple(sorted(witnesses))
         self.awaited = self._awaited(holders, heard, witnesses) if source else (LOADER,)
         if self.awaited and not self.gives_up:
@@ -87,6 +89,7 @@ class Start:
         if self.gives_up or witnesses or self._unheard(holders, bound):
             eras = (peer.extent.witness.era for peer in peers.values())
             new_era = max(int(self._unix_time), 1 + max(best.own[-1].era, *eras))
+        peers.knew_better = set()
         return Started(self._term, self._last, Outline(best.own[1:], best.last), new_era)
 
     def _unheard(self, holders: Holders, heard: dict[str, Peer]) -> set[str]:
