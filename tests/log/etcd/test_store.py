@@ -159,9 +159,7 @@ async def learns_of_a_restore(loaders, restore):
         members.assert_whole()
     else:
         tokens = {path: path.read_bytes() for path in members.root.glob("disk[01]/data/token")}
-        await until(
-            lambda: all(at.read_bytes() not in (b"", old) for at, old in tokens.items())
-        )
+        await until(lambda: all(at.read_bytes() not in (b"", old) for at, old in tokens.items()))
         members.signal(signal.SIGSTOP, *ALL)
         for path, old in tokens.items():
             path.write_bytes(old)
