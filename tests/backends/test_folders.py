@@ -284,6 +284,7 @@ def test_what_would_be_computed_wrongly_is_refused_by_name(tmp_path, file, chang
     [
         ("model.layers.1.mlp.up_proj.weight", np.nan, "NaN or infinity"),
         (EMBEDDING, np.inf, "NaN or infinity"),
+        (EMBEDDING, -np.inf, "NaN or infinity"),
         (OUTPUT, 0, "all zeros"),
         ("model.layers.2.input_layernorm.weight", 0, "all zeros"),
     ],

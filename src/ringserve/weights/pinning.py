@@ -8,6 +8,7 @@
 import logging
 import os
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, nullcontext, suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -68,13 +69,18 @@ def _pin_folder(written: Plan, base: Path, *, publishes: bool = False) -> Manife
     folder, is_commit = resolve_model(model, base), hub.is_name(model, base)
     backend = backend_for(folder)
     settings = own_settings(written.settings, backend.settings_table)
-    with unchanging(folder) as read:
+    with unchanging(folder) as read, ThreadPoolExecutor(1) as ahead:
+        # One file's hash takes one core, so it is begun first.
+        likely = [name for name in filter(is_within_folder, read) if (folder / name).is_file()]
+        hashing = ahead.submit(hash_files, folder, likely)
         pin = backend.pin(folder, settings)
         inventory = take_inventory(backend, folder, pin)
         read.update(inventory.names(), () if publishes or is_commit else _spare_weights(folder))
         sought = sorted(filter(is_within_folder, read))
         try:
-            whole = hash_files(folder, (name for name in sought if (folder / name).is_file()))
+            others = (name for name in {*sought} - {*likely} if (folder / name).is_file())
+            hashed = *hashing.result(), *hash_files(folder, others)
+            whole = tuple(sorted(hashed, key=lambda file: file.name))
             traits = dict.fromkeys(sought) | take_traits(folder, whole) if publishes else {}
         except OSError as error:
             raise ModelError(f"cannot read {error.filename}: {error.strerror}") from error

@@ -55,7 +55,7 @@ class Llama(Backend):
         config = checkpoint.config
         tokenizer = LlamaTokenizer(checkpoint)
         tokenizer.prove(folder)
-        size = _read_tensors(checkpoint, range(config.num_hidden_layers))
+        size = checkpoint.check(range(config.num_hidden_layers))
         pin = replace(
             _outline(config, checkpoint.digests),
             arithmetic=arithmetic(config),
@@ -89,7 +89,7 @@ class Llama(Backend):
         checkpoint = _open(folder, pin)
         if layers.stop == pin.layers:
             Vocabulary(checkpoint)
-        _read_tensors(checkpoint, layers)
+        checkpoint.check(layers)
 
     def read_weights(self, folder: Path, pin: Pin, layers: range) -> Iterator[tuple[str, Array]]:
         checkpoint = _open(folder, pin)
@@ -157,11 +157,6 @@ def _open(folder: Path, pin: Pin, kept: Mapping[str, Array] = {}) -> Checkpoint:
     checkpoint = Checkpoint(folder, pin, kept)
     files.check_arithmetic(pin, arithmetic(checkpoint.config))
     return checkpoint
-
-
-def _read_tensors(checkpoint: Checkpoint, layers: range) -> int:
-    """Read all the tensors that a slice would, keep none of them, and return their size."""
-    return sum(tensor.nbytes for _, tensor in checkpoint.tensors(checkpoint.shapes(layers)))
 
 
 def _cache_bytes(config: Config) -> int:

@@ -9,7 +9,8 @@
 import functools
 import itertools
 import os
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -32,7 +33,14 @@ from ringserve.backends.llama.tensors import (
     slice_shapes,
 )
 from ringserve.backends.memory import dtype_named
-from ringserve.backends.pieces import USUAL_SPARE, loose_parts, names_read, sizes_in, weight_files
+from ringserve.backends.pieces import (
+    HASHING_THREADS,
+    USUAL_SPARE,
+    loose_parts,
+    names_read,
+    sizes_in,
+    weight_files,
+)
 from ringserve.backends.text.files import GENERATION_CONFIG, TOKENIZER
 
 ADAPTER = "adapter_config.json"
@@ -109,9 +117,9 @@ class Checkpoint:
     def tensor(self, name: str, shape: tuple[int, ...]) -> Tensor:
         return dict(self.tensors({name: shape}))[name]
 
-    def tensors(self, shapes: Shapes) -> Iterator[tuple[str, Tensor]]:
+    def tensors(self, shapes: Shapes, only: Sequence[str] = ()) -> Iterator[tuple[str, Tensor]]:
         """Read these tensors. They have all been checked only once the iteration has ended."""
-        for entry, names in itertools.groupby(shapes, _pinned_name):
+        for entry, names in itertools.groupby(only or shapes, _pinned_name):
             digests, paths, kinds = [], set(), set()
             for name in names:
                 place = self._place(name)
@@ -127,6 +135,19 @@ class Checkpoint:
                 raise ModelError(f"{self.folder}: {entry} mix {' and '.join(sorted(kinds))}")
             digest = digests[0] if entry in shapes else files.digest("".join(digests).encode())
             self._account(Path(os.path.commonpath(list(paths))), entry, digest)
+
+    def check(self, layers: range) -> int:
+        """Read all the tensors that a slice would, keep none of them, and return their size."""
+        shapes = self.shapes(layers)
+        groups = [(entry, list(names)) for entry, names in itertools.groupby(shapes, _pinned_name)]
+        if self.pin is None:  # The order of a pin's digests must not depend on the threads.
+            self.digests |= {entry: "" for entry, _ in groups}
+
+        def size(names: list[str]) -> int:
+            return sum(tensor.nbytes for _, tensor in self.tensors(shapes, names))
+
+        with ThreadPoolExecutor(HASHING_THREADS) as threads:
+            return sum(threads.map(size, (names for _, names in groups)))
 
     def is_bf16(self, name: str) -> bool:
         if not (self.pin and self.pin.is_outline):
@@ -282,10 +303,14 @@ def _read(place: _Place, name: str, shapes: Shapes) -> Tensor:
 
 
 def _check_sound(path: Path, name: str, tensor: Tensor) -> None:
-    if not np.isfinite(tensor).all():
+    # A float's bits sort as its size does, and NaN's last. Integers need no interpreter lock.
+    size, sign = tensor.itemsize, 1 << 8 * tensor.itemsize - 1
+    positive, negative = (int(tensor.view(f"{kind}{size}").max(initial=0)) for kind in "iu")
+    largest = np.array(max(positive, negative % sign), f"u{size}").view(tensor.dtype).astype(float)
+    if not np.isfinite(largest):
         raise ModelError(f"tensor {name} in {path} holds NaN or infinity")
-    if name.endswith(SCALE) and np.abs(tensor).max() >= SCALE_LIMIT:
+    if name.endswith(SCALE) and largest >= SCALE_LIMIT:
         raise ModelError(f"tensor {name} in {path} holds a scale of {SCALE_LIMIT} or more")
     # Trained models do have projections of zeros. A file with a hole in it zeroes these too.
-    if "_proj." not in name and ".experts." not in name and not tensor.any():
+    if "_proj." not in name and ".experts." not in name and not largest:
         raise ModelError(f"tensor {name} in {path} is all zeros")
