@@ -177,6 +177,7 @@ def test_a_paused_step_resumes_and_ends_only_under_a_lease(model):
     stage.is_set = lambda flag: False
     assert stage.run(stop=2, resumes=True).paused, "no further layer may run"
     assert stage.said == [Held()]
+    assert stage.run(stop=2, resumes=True) == NotStarted(), "it has lost the device meanwhile"
     assert stage.run(stop=2, resumes=True).tokens == Stage(*model).run().tokens
 
 
