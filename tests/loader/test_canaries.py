@@ -70,7 +70,7 @@ def test_abort_lets_the_canary_finish_its_answers(world):
 
 def test_a_new_load_withdraws_a_canary(world):
     world.load(plan("b"), share=0.05)
-    assert world.load(plan("c"), share=0.05) == op.Settled(3, held=True)
+    assert world.load(plan("c"), share=0.05, force=True) == op.Settled(3, held=True)
     world.run(1)
     assert world.states() == {1: "serving", 2: "retired", 3: "serving"}
 

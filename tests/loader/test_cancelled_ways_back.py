@@ -39,7 +39,7 @@ def test_cancelling_a_swap_restores_no_weights_that_were_unloaded_beside_it():
     world = loaded("a")
     world.load(plan("a", EAST), share=0.5, force=True)
     world["h2"].slow_starts.add("a")
-    begin(world, plan("a", PAIR, strategy="swap"))
+    begin(world, plan("a", PAIR, strategy="swap"), force=True)
     world.run(5)
     world.ask(op.Unload(2))
     cancel(world, 3)

@@ -72,4 +72,4 @@ def test_the_load_that_withdraws_a_canary_bounds_its_drain():
     world.load(plan("a", EAST))
     world.load(plan("b", EAST), share=0.5)
     world["g1"].busy = True
-    assert world.load(plan("c", EAST, strategy="swap", drain_s=2)) == op.Settled(3)
+    assert world.load(plan("c", EAST, strategy="swap", drain_s=2), force=True) == op.Settled(3)

@@ -59,7 +59,7 @@ def test_rollback_leaves_out_an_amendment_that_never_completed(world):
     assert world.ask(op.Wait(1)) == op.Settled(1)
     world.ask(op.Amend(plan("a", {"south": "mistyped"}), PIN))
     assert "no agent has joined" in world.ask(op.Wait(1)).message
-    world.load(plan("b"))
+    world.load(plan("b"), force=True)
     assert world.ask(op.GetLoad("previous")).load.plan == served
 
 

@@ -116,6 +116,6 @@ def test_an_unload_rejects_no_weights_that_a_later_load_names():
     world = loaded("a")
     world.load(plan("a", EAST), share=0.5, force=True)
     world["h2"].slow_starts.add("a")
-    begin(world, plan("a", {"east": "h1 h2"}, strategy="swap"))
+    begin(world, plan("a", {"east": "h1 h2"}, strategy="swap"), force=True)
     world.ask(op.Unload(2))
     assert world.ask(op.Wait(3)).restores == 4

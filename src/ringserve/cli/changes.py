@@ -14,6 +14,7 @@ from ringserve.protocol.operator import (
     Saved,
     Settled,
     Unloaded,
+    Until,
     Wait,
 )
 from ringserve.protocol.plan.parse import DAY_S
@@ -81,7 +82,7 @@ def control(args: argparse.Namespace, *, patient: bool = False) -> Control:
     return Control(Client(args.cluster, patient=patient))
 
 
-def add_no_wait(parser: argparse.ArgumentParser) -> None:
+def add_no_wait(parser: argparse._ActionsContainer) -> None:
     parser.add_argument("--no-wait", action="store_true", help="return once the change is saved")
 
 
@@ -126,7 +127,12 @@ def change(args: argparse.Namespace) -> Change:
 
 
 def see_through(
-    client: LoaderLink, args: argparse.Namespace, saved: Saved, done: str, plan: Plan | None = None
+    client: LoaderLink,
+    args: argparse.Namespace,
+    saved: Saved,
+    done: str,
+    plan: Plan | None = None,
+    until: Until = "complete",
 ) -> None:
     """Report a change that is saved, and unless told not to, wait until it has taken effect."""
     result: dict[str, object] = {"generation": saved.generation}
@@ -141,7 +147,7 @@ def see_through(
         return
     say("; ".join((f"{name} {done}", *saved.notes)))
     try:
-        settled = client.call(Wait(saved.generation, plan=plan), Settled)
+        settled = client.call(Wait(saved.generation, plan=plan, until=until), Settled)
     except KeyboardInterrupt:
         say(f"stopped waiting, but {name} goes on: `ringserve status` follows it")
         raise
@@ -152,6 +158,9 @@ def see_through(
         outcome = _follow_way_back(client, args, error.restores)
         raise RingserveError(f"{error}; {outcome}") from error
     lines = [f"{name} is serving"]
+    if later := settled.superseded_by:
+        result["superseded_by"] = later
+        lines = [f"{name} has served, and generation {later} has superseded it"]
     if settled.held:
         result["held"] = True
         lines = [f"{name} is held as a canary; `ringserve promote` or `ringserve abort` ends that"]

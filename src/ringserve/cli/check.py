@@ -223,8 +223,12 @@ def _compare(folder: Path, plan: Plan, pin: Pin, *, replace: bool) -> Comparison
             f"running answers also waits for those{limit}."
         )
     comparison.advice += [f"{move} --keep-hosts stays there." for move in moves]
-    if diff.only_hosts_differ(load.plan, plan) and diff.same_model(load.pin, pin):
+    if found.amends and diff.only_hosts_differ(load.plan, plan):
         comparison.advice.append("`load --amend` would move only these stages, and cut no answer.")
+    elif found.amends:
+        comparison.advice.append("`load --amend` would make this change with no reload.")
+    if found.undoes:
+        comparison.advice.append(f"`load` needs --force, since it would {found.undoes}.")
     return comparison
 
 

@@ -15,10 +15,27 @@ FILES_SHOWN = 40
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     changes.add_plan(parser)
-    changes.add_no_wait(parser)
+    waits = parser.add_mutually_exclusive_group()
+    changes.add_no_wait(waits)
+    waits.add_argument(
+        "--until",
+        choices=("saved", "serving", "complete"),
+        default="complete",
+        help="return once it is saved, once new conversations get it, or (default) once no older "
+        "generation can answer",
+    )
+    parser.add_argument(
+        "--next",
+        action="store_true",
+        help="let a load that is under way serve first; of several that wait, the newest starts",
+    )
+    parser.add_argument("--label", default="", help="a name for the weights, which answers carry")
     kind = parser.add_mutually_exclusive_group()
     kind.add_argument(
-        "--force", action="store_true", help="make a new generation even if nothing has changed"
+        "--force",
+        action="store_true",
+        help="make a new generation even if nothing has changed, or if that withdraws a canary or "
+        "drops rings that an amendment added",
     )
     kind.add_argument(
         "--amend",
@@ -38,7 +55,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run(args: argparse.Namespace) -> None:
-    check_load(args.hold, amend=args.amend, replaces=args.replace)
+    check_load(args.hold, amend=args.amend, replaces=args.replace, label=args.label, next=args.next)
+    args.no_wait |= args.until == "saved"
     connect = partial(changes.control, args, patient=True)
     plan, pin = read_plan(args.plan, args.manifest, lambda source: connect().link.last_read(source))
     control = connect()
@@ -48,13 +66,14 @@ def run(args: argparse.Namespace) -> None:
     saved = control.save(
         plan, pin, private_url(args.plan), changes.change(args), hold=args.hold, amend=args.amend,
         force=args.force, beside=args.beside, replaces=args.replace, awaits_moves=not args.no_wait,
+        label=args.label, next=args.next,
     )  # fmt: skip
     done = "is amended" if args.amend else "is saved"
     if serving and serving.generation != saved.generation and not args.amend:
         _say_changed_files(serving, pin)
     if saved.joined:
         done = "already has this plan and these weights, so nothing has changed"
-    changes.see_through(control.link, args, saved, done, plan)
+    changes.see_through(control.link, args, saved, done, plan, args.until)
 
 
 def _say_changed_files(serving: Load, pin: Pin) -> None:

@@ -127,13 +127,16 @@ def _loads(status: Status, everything: bool) -> list[str]:
         up = [r.healthy for r in status.rings if r.generation == row.generation and _in_service(r)]
         return text + (", DOWN" if up and not any(up) else "")
 
+    def weights(row: LoadRow) -> str:
+        return f"{row.model} ({row.label})" if row.label else row.model
+
     def cost(row: LoadRow) -> str:
         return f"{row.step_s * 1e3:,.0f} ms + {row.row_s * 1e6:,.0f} us a row" if row.step_s else ""
 
     return table(
         ("GENERATION", "STATE", "NAME", "OWN COST", "MODEL", "OUTCOME"),
         (
-            (row.generation, state(row), row.name, cost(row), row.model, row.outcome)
+            (row.generation, state(row), row.name, cost(row), weights(row), row.outcome)
             for row in status.loads
             if everything or row.state not in ("retired", "failed") or row is status.loads[-1]
         ),

@@ -105,9 +105,13 @@ class Control:
         return plan_toml(load.plan, backend_named(load.pin.backend).settings_table)
 
     @operation("GET", "read")
-    def wait(self, generation: Number) -> operator.Settled:
-        """Wait until no older generation can answer, or until a canary serves."""
-        return self.link.call(operator.Wait(generation), operator.Settled)
+    def wait(self, generation: Number, until: operator.Until = "complete") -> operator.Settled:
+        """Wait until no older generation can answer, or until a canary serves.
+
+        `serving` waits only until new conversations get it. If it served and a later load then
+        took over, `superseded_by` names that one.
+        """
+        return self.link.call(operator.Wait(generation, until=until), operator.Settled)
 
     @operation("GET", "bills")
     def usage(
@@ -141,14 +145,17 @@ class Control:
         keep_hosts: bool = False,
         beside: bool = False,
         replace: bool = False,
+        label: str = "",
+        next: bool = False,
         **change: Unpack[Change],
     ) -> Saved:
         """Save a load, which then goes on by itself.
 
         `plan` is a plan's text, by default that in force. `weights` is a folder or URL to use in
         place of the plan's `model`. The loader reads it, unless `manifest` has its manifest's text.
+        `label` names the weights. With `next`, a load that is under way serves first.
         """
-        check_load(hold, amend=amend, replaces=replace)
+        check_load(hold, amend=amend, replaces=replace, label=label, next=next)
         if not (plan or weights):
             raise OptionError("give `weights`, a `plan`, or both")
         pinned, pin, private_url = pinning.pin(
@@ -158,7 +165,7 @@ class Control:
             pinned = self.on_running_hosts(pinned, amend=amend, replaces=replace)
         return self.save(
             pinned, pin, private_url, change, hold=hold, amend=amend, force=force,
-            beside=beside, replaces=replace,
+            beside=beside, replaces=replace, label=label, next=next,
         )  # fmt: skip
 
     def save(
@@ -174,6 +181,8 @@ class Control:
         beside: bool = False,
         replaces: bool = False,
         awaits_moves: bool = False,
+        label: str = "",
+        next: bool = False,
     ) -> Saved:
         """The rest of `load`, for a model that this process has pinned."""
         link = self.link
@@ -182,7 +191,7 @@ class Control:
             return link.call(amendment, Saved)
         save = structs.replace(link.new_save(plan, pin), force=force, share=hold, **change)
         save = structs.replace(save, beside=beside, replaces=replaces, private_url=private_url)
-        return link.call(save, Saved)
+        return link.call(structs.replace(save, label=label, next=next), Saved)
 
     @operation("POST", "release")
     def rollback(
@@ -351,9 +360,13 @@ class Control:
         raise RefusedError("no load is held; `ringserve load PLAN --hold 5%` starts a canary")
 
 
-def check_load(hold: float | None, *, amend: bool, replaces: bool) -> None:
-    if amend and hold is not None:
-        raise OptionError("--amend makes no new generation, so there is none to --hold")
+def check_load(hold: float | None, *, amend: bool, replaces: bool, label: str, next: bool) -> None:
+    if amend and (hold is not None or label or next):
+        raise OptionError(
+            "--amend makes no new generation, so it takes no --hold, --label or --next"
+        )
+    if next and hold is not None:
+        raise OptionError("a canary always waits for the load before it, so it takes no --next")
     if replaces and (amend or hold is not None):
         raise OptionError("--replace gives a model another name, which takes a plain load")
 

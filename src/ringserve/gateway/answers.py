@@ -327,12 +327,12 @@ class Answers:
         if request.announced or not request.arrival.ask.stream:
             return
         request.announced = True
-        name = None
+        name, label = None, ""
         if request.ring and request.ring.healthy and not request.must_bind:
             load = request.ring.generation.load
             request.fixed, name = load.generation, request.completion_id(load)
-            request.is_named = True
-        self._out.append(Announce(request.arrival.client, name))
+            request.is_named, label = True, load.label
+        self._out.append(Announce(request.arrival.client, name, label))
 
     def _release(self, now: float, request: Request, draft: Draft) -> None:
         # Safeguard: nothing leaves until the key is bound
@@ -351,7 +351,7 @@ class Answers:
             heading = draft.prompt.heading(name, load.plan.name, cached, draft.tokens)
             if not draft.finish:
                 self._out.append(usage_of(request, draft, "unknown", is_last=False))
-            self._out.append(Begin(client, heading, draft.known))
+            self._out.append(Begin(client, heading, draft.known, load.label))
         made = len(draft.tokens)
         notes = draft.text.take_notes()
         if draft.finish:

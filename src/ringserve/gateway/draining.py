@@ -8,6 +8,7 @@ which there is no room, and resends of its own answers, as long as they will end
 - While the successor needs the ring's memory, as in a swap or when both caches are nearly full, it
   is the end of the ring's longest running answer. So no cheap turn prolongs the shortage.
   A long history still waits for room: it needs the same memory on both rings, and is dear to read.
+- While a further load waits to start, it is that answer's end for every turn.
 - A plan's `drain_s` can only bring it nearer.
 
 An answer's length is judged by its `max_tokens`, or by the `lengths` of recent ones if that is
@@ -55,7 +56,8 @@ class Drains:
             return False
         is_short = max(_spare_cache_rows(old), _spare_cache_rows(new)) < 0
         is_cheap = _is_cheap(new, _lacking_rows(home, new))
-        if is_short and is_cheap and not self.fits_in_drain(now, request, old):
+        is_in_the_way = any(not (each.begun or each.is_canary) for each in self._newer(old))
+        if (is_in_the_way or (is_short and is_cheap)) and not self.fits_in_drain(now, request, old):
             return False
         return not _has_room(home, old, new)
 

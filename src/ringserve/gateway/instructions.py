@@ -23,6 +23,7 @@ class Announce(Struct, frozen=True):
     client: int
     name: CompletionId | None
     """None while it is open which generation will answer."""
+    label: str = ""
 
 
 class Placed(Struct, frozen=True):
@@ -37,6 +38,7 @@ class Begin(Struct, frozen=True):
     heading: Heading
     known: str = ""
     """Of a resumed stream: the text of the tokens before `Position.start`."""
+    label: str = ""
 
 
 class Text(Struct, frozen=True, gc=False):

@@ -16,7 +16,10 @@ ANY = "*"
 _ORIGIN = re.compile(r"[a-z][a-z0-9+.-]*://(\[[0-9a-f:.]+\]|[a-z0-9._-]+)(:[0-9]{1,5})?")
 _LOCAL = re.compile(rb"https?://(localhost|127\.0\.0\.1|\[::1\])(:[0-9]+)?")
 _HEADER_NAMES = re.compile(rb"[\w.,\t -]*")
-_EXPOSED = b"Access-Control-Expose-Headers: Ringserve-Generation, Retry-After, X-Request-Id\r\n"
+_EXPOSED = (
+    b"Access-Control-Expose-Headers: "
+    b"Ringserve-Generation, Ringserve-Label, Retry-After, X-Request-Id\r\n"
+)
 
 
 class Origins:

@@ -97,6 +97,7 @@ class Reply:
         self.arrival = arrival
         self.heading: Heading | None = None
         self.streaming = False
+        self.label = ""
         """Its status line has gone, and that of a stream."""
         self.silent_since = 0.0
         """0 if something has been written since the site last looked."""
@@ -126,7 +127,7 @@ class Reply:
             asked = self.connection.current
             is_python = asked.headers.get(b"x-stainless-lang") == b"python"
             self._marks_cuts = asked.http_1_0 and is_python
-            self.connection.begin_response(EVENTS + (_names(name) if name else b""))
+            self.connection.begin_response(EVENTS + (_names(name, self.label) if name else b""))
 
     def keep_alive(self) -> None:
         comment = KEEP_ALIVE if self.arrival.ask.event_ids else KEEP_ALIVE + b"\n"
@@ -195,7 +196,7 @@ class Reply:
     def _add_body(self, text: Text) -> None:
         assert self.heading
         body, held = self._writer.whole(text)
-        self.connection.begin_response(JSON + _names(self.heading.id), len(body))
+        self.connection.begin_response(JSON + _names(self.heading.id, self.label), len(body))
         ends = range(BODY_PIECE_BYTES, len(body), BODY_PIECE_BYTES)
         start = 0
         for tokens, alike in groupby(islice(held, len(ends))):
@@ -227,5 +228,7 @@ class Reply:
             self.connection.stream(self._marked(data), tokens)
 
 
-def _names(name: CompletionId) -> bytes:
-    return b"Ringserve-Generation: %d\r\n" % name.generation + APIS[name.endpoint].naming(str(name))
+def _names(name: CompletionId, label: str) -> bytes:
+    headers = b"Ringserve-Generation: %d\r\n" % name.generation
+    headers += b"Ringserve-Label: %s\r\n" % label.encode() if label else b""
+    return headers + APIS[name.endpoint].naming(str(name))

@@ -263,6 +263,7 @@ class Site:
 
     def announce(self, instruction: Announce) -> None:
         client = self._clients[instruction.client]
+        client.label = instruction.label
         client.announce(instruction.name)
         client.keep_alive()  # A proxy may hold a head back until some body comes.
 
@@ -270,7 +271,9 @@ class Site:
         self._clients[instruction.client].placed(instruction.ring)
 
     def begin(self, instruction: Begin) -> None:
-        self._clients[instruction.client].begin(instruction.heading, instruction.known)
+        client = self._clients[instruction.client]
+        client.label = instruction.label
+        client.begin(instruction.heading, instruction.known)
 
     def text(self, instruction: Text) -> None:
         client = self._clients[instruction.client]

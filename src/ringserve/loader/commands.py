@@ -3,7 +3,7 @@
 from ringserve.loader.failover import maintenance, placements
 from ringserve.loader.journal import recovery
 from ringserve.loader.review import Review
-from ringserve.loader.rollout import amendments, loads
+from ringserve.loader.rollout import amendments, loads, lookup
 from ringserve.loader.status import summary
 from ringserve.protocol import operator
 from ringserve.protocol.operator import LoaderToOperator, OperatorToLoader
@@ -31,7 +31,7 @@ def handle(
         case operator.Unload():
             return loads.unload(review, request)
         case operator.GetLoad():
-            return loads.fetch(review, request)
+            return lookup.fetch(review, request)
         case operator.Drain():
             return maintenance.drain(review, request, link, begun)
         case operator.Undrain():

@@ -236,7 +236,8 @@ class LocalCluster:
         done = self.run("load", plan, *options, "--json", check=False, within_s=within_s)
         said = json.loads(done.stdout or "{}")
         error = (done.stderr or "failed") if done.returncode else ""
-        complete = not error and not {"--no-wait", "--hold"} & set(options)
+        is_early = {"--no-wait", "--hold", "saved", "serving"} & set(options)
+        complete = not (error or is_early or "superseded_by" in said)
         saved = [None, *map(int, re.findall(r"generation (\d+) is saved", done.stderr))]
         generation = said.get("generation", saved[-1])
         amends = "--amend" in options

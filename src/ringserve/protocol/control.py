@@ -63,6 +63,8 @@ class Load(Struct, frozen=True):
     """The placement number of each ring that has moved. `plan` has the hosts that are in force."""
     revision: int = 0
     """Raised with each change of its plan, so that a host reads again what it had failed to."""
+    label: str = ""
+    """The operator's name for the weights."""
 
     def ring_id(self, ring: str) -> RingId:
         return RingId(self.generation, self.load_id, ring, self.placements.get(ring, 0))

@@ -20,6 +20,8 @@ from ringserve.protocol.plan.schema import Plan
 from ringserve.protocol.tier import TierUse
 
 LoadState = Literal["placing", "serving", "draining", "retired", "failed"]
+Until = Literal["serving", "complete"]
+MAX_LABEL_CHARACTERS = 128
 Phase = Literal["fetching", "staging", "placing", "draining"]
 
 
@@ -43,6 +45,7 @@ class Save(Change, frozen=True):
     plan: Plan
     pin: Pin
     force: bool = False
+    """Never join, and let it withdraw a canary or drop rings that an amendment added."""
     share: float | None = None
     """Hold the load as a canary, with this share of new conversations (0 to 1)."""
     at_least: int = 0
@@ -53,6 +56,9 @@ class Save(Change, frozen=True):
     """A new name takes the place of another model."""
     private_url: str = ""
     """The plan's model with its credentials. The loader passes them on, and stores them nowhere."""
+    label: str = ""
+    next: bool = False
+    """Let a load that is under way serve first, and take the place of any other that waits."""
 
 
 class Rollback(Change, frozen=True):
@@ -108,6 +114,8 @@ class Wait(Struct, frozen=True, tag=True):
     """Wait for it as the way back from a failure, which may be that of its own amendment."""
     plan: Plan | None = None
     """Fail if another amendment takes the place of this one, which the command has asked for."""
+    until: Until = "complete"
+    """`serving` is once every gateway in contact gives new conversations these weights."""
 
 
 class Settled(Struct, frozen=True, tag=True):
@@ -121,6 +129,8 @@ class Settled(Struct, frozen=True, tag=True):
     """Every ring is drained for maintenance, so none answers."""
     notes: tuple[str, ...] = ()
     """How the load differs from what its plan suggests, such as a standby in use."""
+    superseded_by: int = 0
+    """It has served, and this later load was saved before it was complete."""
 
 
 class Share(Change, frozen=True):
@@ -263,6 +273,10 @@ class Fetched(Struct, frozen=True, tag=True):
     """A load of what is compared would only repeat the newest one."""
     stops_all: bool = False
     """It would be a swap that stops every ring which answers."""
+    undoes: str = ""
+    """What it would undo, so that it needs `force`."""
+    amends: bool = False
+    """An amendment would do as well."""
 
 
 class GetOffer(Struct, frozen=True, tag=True):
@@ -368,6 +382,7 @@ class LoadRow(Struct, frozen=True):
     row_s: float = 0
     """What its own stages take in all for a step and for each row, in its median ring. Waiting for
     a device that it shares with another generation is not counted. Both are 0 until measured."""
+    label: str = ""
 
 
 class Activity(Struct, frozen=True):

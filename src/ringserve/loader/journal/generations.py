@@ -71,11 +71,13 @@ def save(
     share: float | None = None,
     rolls_back: int = 0,
     notes: tuple[str, ...] = (),
+    label: str = "",
 ) -> None:
     """Journal a new generation. It starts only once the caller names it in an intent."""
     load = Load(
         target.generation, load_id, target.plan, pin, share, review.journal.unix_time,
         change.by, change.reason, rolls_back, follows=models.newest(review.state, lineage),
+        label=label,
     )  # fmt: skip
     review.journal.write(records.LoadSaved(load, target, lineage))
     note(review, change, "load", target.generation, "; ".join((target.plan.model, *notes)))

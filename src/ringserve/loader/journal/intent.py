@@ -55,6 +55,8 @@ class Intent(Struct, frozen=True):
     """The new number of a canary that served before an upgrade. The loader keeps trying it."""
     fell_back: bool = False
     """`good` is the loader's own rollback. An operator's joins it, until another load settles."""
+    queued: Target | None = None
+    """A load that becomes `want` once the change that is under way has served or failed."""
 
     @property
     def pending(self) -> bool:
@@ -62,11 +64,15 @@ class Intent(Struct, frozen=True):
         return self.want is not None and self.want != self.good
 
     @property
+    def under_way(self) -> bool:
+        return self.pending or self.rollback > self.floor
+
+    @property
     def newest(self) -> Target | None:
         return self.canary or self.want
 
     def targets(self) -> Iterator[Target]:
-        return filter(None, (self.good, self.want, self.canary))
+        return filter(None, (self.good, self.want, self.canary, self.queued))
 
     def wanted(self) -> Iterator[Target]:
         """Those that are to have stages."""
@@ -74,7 +80,11 @@ class Intent(Struct, frozen=True):
 
 
 def load(intent: Intent, target: Target) -> Intent:
-    return replace(intent, want=target, canary=None, canary_before=None)
+    return replace(intent, want=target, canary=None, canary_before=None, queued=None)
+
+
+def load_next(intent: Intent, target: Target) -> Intent:
+    return replace(abort(intent), queued=target) if intent.under_way else load(intent, target)
 
 
 def hold(intent: Intent, target: Target, share: float) -> Intent:
@@ -164,6 +174,7 @@ def unload(intent: Intent, generation: int) -> Intent:
         good=kept(intent.good),
         canary=kept(intent.canary),
         canary_before=kept(intent.canary_before),
+        queued=kept(intent.queued),
         previous=0 if intent.previous == generation else intent.previous,
         rollback=intent.floor if intent.rollback == generation else intent.rollback,
     )
@@ -205,7 +216,7 @@ def renumber(intent: Intent, old: int, new: int) -> Intent:
 
 def edit(intent: Intent, change: Callable[[Target], Target]) -> Intent:
     """Make one change in every target, as a move does."""
-    names = "want", "good", "canary", "canary_before", "layout"
+    names = "want", "good", "canary", "canary_before", "layout", "queued"
     targets = {name: getattr(intent, name) for name in names}
     return replace(intent, **{name: change(each) for name, each in targets.items() if each})
 

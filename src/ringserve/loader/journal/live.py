@@ -128,6 +128,8 @@ class LiveLoad(Struct):
     """If it or its amendment failed after disturbing service: the generation that came back."""
     stopped_at: float = 0
     """When it got its `outcome`, in Unix time."""
+    added: frozenset[str] = frozenset()
+    """Its rings that an amendment added, to this load or to one before it."""
 
     @property
     def generation(self) -> int:
@@ -140,6 +142,10 @@ class LiveLoad(Struct):
     @property
     def held(self) -> bool:
         return self.load.share is not None
+
+    @property
+    def has_served(self) -> bool:
+        return any(ring.served for ring in self.rings.values())
 
     def planned(self) -> list[LiveRing]:
         """The latest ring of each name in its plan."""
@@ -175,7 +181,7 @@ class LiveLoad(Struct):
         load = self.load
         return LoadRow(
             load.generation, state, load.plan.name, load.plan.model, load.share, self.complete,
-            load.saved_at, load.by, load.reason, self.outcome,
+            load.saved_at, load.by, load.reason, self.outcome, label=load.label,
         )  # fmt: skip
 
 

@@ -95,6 +95,10 @@ class State(Struct):
     def is_wanted(self, live: LiveLoad) -> bool:
         return any(target.generation == live.generation for target in self.intent(live).wanted())
 
+    def is_queued(self, live: LiveLoad) -> bool:
+        queued = self.intent(live).queued
+        return queued is not None and queued.generation == live.generation
+
     def roster(self, role: NodeRole) -> dict[str, str]:
         return self.agents if role == "agent" else self.gateways
 
@@ -193,6 +197,8 @@ class State(Struct):
                 self._raise_numbers(load.generation, 0)
                 live = LiveLoad(load, record.target, record.lineage, self.sequence)
                 live.was_held = live.held
+                own = (each.added for each in self.live.values() if each.lineage == live.lineage)
+                live.added = frozenset().union(*own).intersection(record.target.ring_names)
                 self.live[load.generation] = live
             case records.Intended():
                 self._intend(record.lineage, record.intent)
@@ -315,6 +321,8 @@ class State(Struct):
                 share = intent.share if is_canary else None
             load_now = replace(live.load, plan=plans.get(live.generation, live.load.plan))
             if (load_now := replace(load_now, share=share)) != live.load:
+                before = {ring.name for ring in live.load.plan.rings} - live.added
+                live.added = frozenset(ring.name for ring in load_now.plan.rings) - before
                 live.load = replace(load_now, revision=live.load.revision + 1)
                 live.sequence = self.sequence
                 self._follow_plan(live)
@@ -511,7 +519,7 @@ class State(Struct):
 
     def _end(self, live: LiveLoad) -> None:
         intent = self.intent(live)
-        if self.is_wanted(live):  # A node's tombstone has ended it, so take that for an unload.
+        if self.is_wanted(live) or self.is_queued(live):  # Take a node's tombstone for an unload.
             self.intents[live.lineage] = intents.unload(intent, live.generation)
         elif not live.outcome and (successor := intent.newest if live.held else intent.want):
             live.outcome = f"replaced by generation {successor.generation}"
@@ -522,7 +530,7 @@ class State(Struct):
     def _forget_old_loads(self) -> None:
         """Failed tries must not push out the last good load, nor good loads the last try."""
         ended = sorted(self.recent)
-        served = [g for g in ended if any(ring.served for ring in self.recent[g].rings.values())]
+        served = [g for g in ended if self.recent[g].has_served]
         kept = {*ended[-KEPT_PLANS:], *served[-KEPT_PLANS:]}
         in_use = {live.lineage for live in self.live.values()}
         for lineage, intent in self.intents.items():

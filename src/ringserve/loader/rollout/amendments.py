@@ -38,7 +38,7 @@ def verify_folder(review: Review, request: operator.Amend, link: int) -> Progres
     pin = request.pin
     if live.load.plan.model == request.plan.model:
         return None
-    plan, _ = _checked(review, request, live)
+    plan, _ = checked(review, request, live)
     findings = preflight.ask(review, link, plan, pin, weights=True)
     for host in sorted({host for ring in plan.rings for host in ring.standby}):
         if agent := review.fleet.agents.get(host):
@@ -57,7 +57,7 @@ def amend(
     if begun:
         plan, notes = placements.as_placed(review, live.lineage, request.plan)
     else:
-        plan, notes = _checked(review, request, live)
+        plan, notes = checked(review, request, live)
     # Standbys and lost hosts may change while it waits, but the moves that it began do not.
     plan, notes = review.first(("amend", link), (plan, notes))
     running = live.standing()
@@ -82,12 +82,14 @@ def amend(
     return Saved(live.generation, joined=not (changed or begun), notes=notes)
 
 
-def _checked(
+def checked(
     review: Review, request: operator.Amend, live: LiveLoad
 ) -> tuple[Plan, tuple[str, ...]]:
     """The plan as it would be placed, and notes on that."""
     state = review.state
     models.guard(state, request, live.lineage)
+    if queued := state.intent(live).queued:
+        raise RingserveError(f"generation {queued.generation} is next, and would undo an amendment")
     loads.check_rings(request.plan)
     plan, notes = placements.as_placed(review, live.lineage, request.plan)
     _check_settings(live, plan, request.pin)

@@ -72,7 +72,8 @@ def advance(review: Review) -> None:
     draining = (ring for ring in state.rings() if ring.state == RingState.DRAINING)
     journal.move([ring for ring in draining if is_over(review, ring)], RingState.RETIRED)
     for generation, live in list(state.live.items()):
-        if not (live.within(RingState.WAITING, RingState.DRAINING) or state.is_wanted(live)):
+        is_named = state.is_wanted(live) or state.is_queued(live)
+        if not (is_named or live.within(RingState.WAITING, RingState.DRAINING)):
             journal.retire_generations(generation, generation)
 
 

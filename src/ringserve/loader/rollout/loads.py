@@ -22,8 +22,16 @@ from ringserve.loader.rollout.checks import can_fail
 from ringserve.loader.status.outlook import Outlook
 from ringserve.protocol import operator
 from ringserve.protocol.control import RingState
-from ringserve.protocol.operator import Change, Failure, Progress, Saved, Settled, Unloaded
-from ringserve.protocol.plan.diff import swap_stops_all
+from ringserve.protocol.operator import (
+    MAX_LABEL_CHARACTERS,
+    Change,
+    Failure,
+    Progress,
+    Saved,
+    Settled,
+    Unloaded,
+)
+from ringserve.protocol.plan.diff import same_weights
 from ringserve.protocol.plan.fit import check_fit
 from ringserve.protocol.plan.parse import check_depth
 from ringserve.protocol.plan.schema import Plan
@@ -54,6 +62,8 @@ def _save(review: Review, request: operator.Save, link: int) -> Saved | Progress
     if same:
         return _join(review, request, same)
     models.guard(state, request, lineage)
+    if not request.force and (undone := undoes(state, lineage, plan, request.share)):
+        raise RingserveError(f"this load would {undone}; pass --force to do that")
     intent = state.intents.get(lineage) or ways_back.inherited(state, plan.name)
     if request.share is not None and (progress := _await_rest(review, lineage, request, link)):
         return progress
@@ -64,14 +74,42 @@ def _save(review: Review, request: operator.Save, link: int) -> Saved | Progress
     target = Target(number, number, plan, request.plan)
     generations.save(
         review, request, lineage, target, request.load_id, request.pin,
-        share=request.share, notes=notes,
+        share=request.share, notes=notes, label=request.label or _label_of(state, request.pin),
     )  # fmt: skip
-    if request.share is None:
-        _supersede(review, lineage, intents.load(intent, target), number)
+    if request.share is not None:
+        intent = intents.hold(intent, target, request.share)
     else:
-        _supersede(review, lineage, intents.hold(intent, target, request.share), number)
+        intent = (intents.load_next if request.next else intents.load)(intent, target)
+    _supersede(review, lineage, intent, number)
     _keep_drains(review, lineage, plan.name)
     return Saved(number, notes=notes, warnings=placements.stranded_answers(review, lineage, plan))
+
+
+def undoes(state: State, lineage: int, plan: Plan, share: float | None = None) -> str:
+    """What a load of the plan would take back of another operator's work, or empty text."""
+    intent = state.intents.get(lineage, Intent())
+    found = [f"withdraw the canary, generation {intent.canary.generation}"] if intent.canary else []
+    added = {name for each in intent.wanted() for name in state.live[each.generation].added}
+    dropped = sorted(added.difference(ring.name for ring in plan.rings))
+    if dropped and share is None:  # A canary drops none until `promote`, which asks then.
+        found.append(f"drop {listed('ring', dropped)}, which an amendment added")
+    return " and ".join(found)
+
+
+def _label_of(state: State, pin: Pin) -> str:
+    """A load that changes only the plan keeps the name of its weights."""
+    loads = (live.load for live in reversed(state.live.values()))
+    return next((load.label for load in loads if same_weights(load.pin, pin)), "")
+
+
+def _check_label(label: str) -> None:
+    """It goes into an HTTP header as it is."""
+    is_plain = label.isascii() and label.isprintable() and label == label.strip()
+    if len(label) > MAX_LABEL_CHARACTERS or not is_plain:
+        raise RingserveError(
+            f"a label is at most {MAX_LABEL_CHARACTERS} printable ASCII characters, "
+            "with no space at either end"
+        )
 
 
 def examine(
@@ -81,6 +119,7 @@ def examine(
     be placed, notes on that, and the newest load if the request only repeats it."""
     state = review.state
     check_rings(request.plan)
+    _check_label(request.label)
     if request.share is not None and not 0 <= request.share <= 1:
         raise RingserveError(f"a share must be from 0 to 1, not {request.share}")
     lineage = models.live(state).get(request.plan.name, 0)
@@ -94,7 +133,7 @@ def examine(
     if same and same.held and request.share is None:
         held = f"this plan is held as generation {same.generation}"
         raise RingserveError(f"{held}; promote or abort it")
-    if same:
+    if same and request.label in ("", same.load.label):
         return lineage, same.load.plan, (), same
     plan, notes = placements.as_placed(review, lineage, request.plan)
     if request.share is not None and plan.reload.strategy == "swap":
@@ -162,6 +201,9 @@ def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
         )
     if live.held and request.share is not None:
         _set_share(review, request, live, request.share)
+    intent = review.state.intent(live)
+    if intent.queued and not request.next:  # Asked for again, it is to wait no longer.
+        _supersede(review, live.lineage, intents.load(intent, intent.queued), live.generation)
     try_again(review, live)
     return Saved(live.generation, joined=True)
 
@@ -171,7 +213,7 @@ def _await_rest(review: Review, lineage: int, request: operator.Save, link: int)
     state = review.state
     intent = state.intents[lineage]
     assert intent.want
-    if intent.pending:
+    if intent.pending or intent.queued:
         return Progress(f"waiting for generation {intent.want.generation} to settle")
     own = state.live[intent.want.generation].planned()
     late = [r for r in map(review.see, own) if r.state < RingState.SERVING]
@@ -192,9 +234,9 @@ def _supersede(review: Review, lineage: int, new: Intent, by: int) -> None:
     old = state.intents.get(lineage, Intent())
     review.journal.intend(lineage, new)
     outcome = f"superseded by generation {by}"
-    for target in old.wanted():
+    for target in filter(None, (*old.wanted(), old.queued)):
         live = state.live[target.generation]
-        if state.is_wanted(live):
+        if state.is_wanted(live) or state.is_queued(live):
             continue
         if old.good and old.good.generation == target.generation:
             if old.pending:
@@ -247,7 +289,7 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     )
     generations.save(
         review, replace(request, reason=reason), lineage, target, request.load_id, pin,
-        rolls_back=origin.generation, notes=notes,
+        rolls_back=origin.generation, notes=notes, label=earlier.load.label,
     )  # fmt: skip
     _supersede(review, lineage, intents.roll_back(intent, target), number)
     _keep_drains(review, lineage, target.plan.name)
@@ -348,15 +390,31 @@ def wait(
         outlook = outlooks.get(generation, Outlook())
         if outlook.error:
             return Failure(f"generation {generation}: {outlook.error}")
-        return outlook.settled or Progress(outlook.progress, outlook.load)
+        serving = outlook.serving if request.until == "serving" else None
+        return outlook.settled or serving or Progress(outlook.progress, outlook.load)
+    if load and state.is_queued(load):
+        ahead = state.intent(load).want
+        return Progress(f"waiting for generation {ahead and ahead.generation} to serve first")
     row = load.row() if load else past.row if past else None
     if row and row.complete and row.state != "failed" and row.outcome != UNLOADED:
         return Settled(generation)
+    if load and not request.goes_back and (successor := _successor(state, load)):
+        return Settled(generation, superseded_by=successor)
     hosts = [host for host, left in state.leftovers.items() if generation in left]
     stopping = any(host in review.fleet.agents for host in hosts)
     if stopping and review.waited("failed", generation) < UNLOAD_WAIT_S:
         return Progress("stopping its stages")
     return Failure(_ending(state, generation), load.restores if load else 0)
+
+
+def _successor(state: State, load: LiveLoad) -> int:
+    """The later load that took over from one which served, or 0. A rollback rejects it instead."""
+    intent = state.intent(load)
+    is_rejected = load.failed or load.held or load.outcome.startswith(UNLOADED)
+    if is_rejected or not (load.has_served and intent.want):
+        return 0
+    later = intent.want.generation
+    return later if intent.rollback <= load.generation < later else 0
 
 
 def _is_overtaken(review: Review, load: LiveLoad, plan: Plan) -> bool:
@@ -484,37 +542,3 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
         if waiting := review.routed(state.retired_at):
             return waiting
     return Unloaded(generation, tuple(sorted(unconfirmed | lost_machines)))
-
-
-def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
-    """With several models live and none named, there is no load, and the caller picks a model."""
-    state = review.state
-    names = models.live(state)
-    load, target = None, None
-    if isinstance(request.which, int):
-        load = state.load(request.which)
-    elif request.which == "read":
-        for _, each in sorted((state.recent | state.live).items()):
-            if each.load.plan.model == request.model and not each.load.rolls_back:
-                load = each
-    elif request.model in models.known(state) if request.model else len({*names.values()}) < 2:
-        lineage = models.chosen(state, request.model)
-        intent = state.intents.get(lineage, Intent())
-        if request.which == "previous":
-            load = way_back(state, lineage)
-        elif target := intent.newest if request.which == "newest" else intent.layout or intent.want:
-            load = state.load(target.generation)
-        elif serving := state.answering(lineage):  # It was given up, with nothing in its place.
-            load = state.live[serving[-1].id.generation]
-    if load is None:
-        return operator.Fetched(None, tuple(names))
-    target = target or load.target
-    moved = {ring.name: ring.id.placement for ring in load.planned() if ring.id.placement}
-    fetched = replace(load.load, plan=target.plan, placements=moved)
-    if request.compared is None:
-        return operator.Fetched(fetched, tuple(names))
-    plan, pin = request.compared
-    joins = sameness.repeated(review, load.lineage, plan, pin) is load
-    answering = (ring.ring for ring in review.answering(load.lineage))
-    stops_all = swap_stops_all(answering, review.undrained(plan))
-    return operator.Fetched(fetched, tuple(names), joins, stops_all)

@@ -94,7 +94,7 @@ def _renew(review: Review, lineage: int) -> None:
     loads = [live for live in state.live.values() if live.lineage == lineage]
     outdated = [live for live in loads if renewed(live.load.pin) != live.load.pin]
     for live in outdated:
-        if state.is_wanted(live):
+        if state.is_wanted(live) or state.is_queued(live):
             why = f"generation {live.generation} again, under this release's rules"
             number = _save_again(review, lineage, live.target, why, share=live.load.share)
             moved = intents.renumber(state.intents[lineage], live.generation, number)
@@ -115,5 +115,6 @@ def _save_again(
     generations.save(
         review, Change(by=BY_LOADER, reason=why), lineage, replace(target, generation=number),
         load_id, renewed(source.load.pin), share=share, rolls_back=target.generation,
+        label=source.load.label,
     )  # fmt: skip
     return number

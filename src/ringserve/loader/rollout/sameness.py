@@ -20,7 +20,8 @@ from ringserve.system.errors import RingserveError
 
 def repeated(review: Review, lineage: int, plan: Plan, pin: Pin) -> LiveLoad | None:
     """The model's newest load, if a load of this plan and pin would only repeat it."""
-    newest = review.state.intents.get(lineage, Intent()).newest
+    intent = review.state.intents.get(lineage, Intent())
+    newest = intent.queued or intent.newest
     if newest is None:
         return None
     live = review.state.live[newest.generation]

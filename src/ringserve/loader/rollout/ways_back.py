@@ -80,7 +80,7 @@ def after_outcome(state: State, before: Intent, after: Intent) -> Intent:
         ended = (n for n, each in state.recent.items() if each.lineage == restored.lineage)
         if (unloaded := max(ended, default=0)) > good.generation:
             want = state.recent[unloaded].target
-            is_cancelled = not _has_served(state.recent[unloaded])
+            is_cancelled = not state.recent[unloaded].has_served
         # A default that is the good load itself must follow it to its new number.
         is_cancelled &= before.previous != good.generation
     if is_cancelled or _changes_only_the_plan(state, before, want):
@@ -92,19 +92,15 @@ def after_outcome(state: State, before: Intent, after: Intent) -> Intent:
 def _has_given_way(state: State, good: LiveLoad) -> bool:
     """Once other weights have served in its place, a return to it is a true rollback."""
     return any(
-        _has_served(each) and not each.held and not _are_alike(state, number, good.generation)
+        each.has_served and not each.held and not _are_alike(state, number, good.generation)
         for number, each in (state.recent | state.live).items()
         if each.lineage == good.lineage and number > good.generation
     )
 
 
-def _has_served(load: LiveLoad) -> bool:
-    return any(ring.served for ring in load.rings.values())
-
-
 def _is_to_restore(state: State, copy: int, generation: int) -> bool:
     """Whether the loader itself saved the generation again as `copy`, which has yet to serve."""
-    while (each := state.load(copy)) and each.load.by == BY_LOADER and not _has_served(each):
+    while (each := state.load(copy)) and each.load.by == BY_LOADER and not each.has_served:
         if (copy := each.load.rolls_back) == generation:
             return True
     return False
@@ -123,7 +119,7 @@ def after_unload(state: State, generation: int) -> dict[int, Intent]:
     unloaded = (
         number
         for number, each in (state.recent | state.live).items()
-        if number in (generation, *named) and _has_served(each)
+        if number in (generation, *named) and each.has_served
     )
     rejected = max((n for n in unloaded if _are_alike(state, n, generation)), default=0)
     heirs = {load.lineage, *map(models.known(state).get, _names(state, load.lineage))}

@@ -4,6 +4,8 @@ from collections.abc import Iterable
 from dataclasses import dataclass
 from itertools import chain, pairwise
 
+from msgspec.structs import replace
+
 from ringserve.loader.failover import moves
 from ringserve.loader.journal import records
 from ringserve.loader.journal.live import LiveLoad, LiveRing
@@ -12,7 +14,7 @@ from ringserve.loader.review import STOP_S, Review, listed
 from ringserve.loader.rollout import fetching, trials
 from ringserve.loader.rollout.checks import LoadChecks, only_drained
 from ringserve.loader.rollout.retirement import WAIT_S, WAITS, unfenced_gateways, witnesses
-from ringserve.loader.status.progress import progress
+from ringserve.loader.status.progress import lacks_room, progress
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import LoadProgress, LoadRow, Settled
 
@@ -25,6 +27,8 @@ class Outlook:
     error: str = ""
     settled: Settled | None = None
     load: LoadProgress | None = None
+    serving: Settled | None = None
+    """For a command that does not wait for the older generations to end."""
 
 
 def outlook(checks: LoadChecks) -> Outlook:
@@ -51,17 +55,27 @@ def outlook(checks: LoadChecks) -> Outlook:
     under_way = checks.waits and (moving or not (live.complete or live.held))
     if not under_way:
         review.phases.pop(live.generation, None)
-    if checks.waits or checks.error:
-        count = f"{len(serving)} of {len(rings)} rings serve"
-        text = "; ".join([count, *checks.waits[:1]])
-        # While the change can fail, only the reconciler may say that it has, and it then ends it.
-        error = "" if checks.can_fail else checks.error
-        return Outlook(text, error, load=progress(checks, going) if under_way else None)
     missing = tuple(ring.name for ring in dead)
     unconfirmed = tuple(sorted(_hosts_with_leftovers(state, live)))
     notes = _notes(review, live)
     settled = Settled(live.generation, live.held, missing, unconfirmed, drained, notes)
-    return Outlook(settled=settled)
+    if not (checks.waits or checks.error):
+        return Outlook(settled=settled)
+    text = "; ".join([f"{len(serving)} of {len(rings)} rings serve", *checks.waits[:1]])
+    # While the change can fail, only the reconciler may say that it has, and it then ends it.
+    error = "" if checks.can_fail else checks.error
+    early = replace(settled, unconfirmed_hosts=()) if _takes_all(checks, going) else None
+    return Outlook(text, error, None, progress(checks, going) if under_way else None, early)
+
+
+def _takes_all(checks: LoadChecks, going: list[LiveRing]) -> bool:
+    """Whether every gateway in contact gives new conversations this load, which cannot fail now."""
+    live, fleet = checks.live, checks.fleet
+    if live.held or checks.can_fail or any(ring.state < RingState.DRAINING for ring in going):
+        return False
+    serving = live.within(RingState.SERVING)
+    last = max([live.sequence, *(ring.sequence for ring in serving + going)])
+    return any(map(fleet.healthy, serving)) and not fleet.gateways_behind(last)
 
 
 def _is_same_model(one: LiveLoad | LiveRing, other: LiveLoad) -> bool:
@@ -90,7 +104,10 @@ def _await_rings(checks: LoadChecks, alive: list[LiveRing], going: list[LiveRing
             checks.wait(problem, "trial", ring.id)
     if draining := [str(ring.id) for ring in going if ring.state == RingState.DRAINING]:
         more = f" and {len(draining) - 1} more" if len(draining) > 1 else ""
-        checks.waits.append(f"draining {draining[0]}{more}")
+        why = "draining"
+        if lacks_room(review, checks.live):
+            why = "the new rings have no room until the answers end on"
+        checks.waits.append(f"{why} {draining[0]}{more}")
     elif going:
         checks.waits.append(f"{going[0].id} stays until the new rings answer")
     if not serving or (len(serving) < len(alive) and not held):

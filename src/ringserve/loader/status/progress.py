@@ -9,9 +9,11 @@ import math
 from ringserve.host.keeper.staging import READERS
 from ringserve.loader.failover.moves import LOADED
 from ringserve.loader.fleet import Node
-from ringserve.loader.journal.live import LiveRing
+from ringserve.loader.journal.live import LiveLoad, LiveRing
+from ringserve.loader.review import Review
 from ringserve.loader.rollout import drains
 from ringserve.loader.rollout.checks import LoadChecks
+from ringserve.loader.rollout.room import Room
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import LoadProgress, Phase
 from ringserve.protocol.sessions import DRAIN_S
@@ -37,9 +39,10 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
     readers = [node for node in review.fleet.agents.values() if number in node.staged]
     staged = [node.staged[number] for node in readers]
     draining = [ring for ring in going if ring.state == RingState.DRAINING]
-    has_begun = draining or any(ring.state > RingState.WAITING for ring in rings)
+    has_begun = (draining and checks.swaps) or any(ring.state > RingState.WAITING for ring in rings)
     phase: Phase = "placing"
-    if draining and (len(rings) == 1 or (draining == going and not live.within(RingState.WAITING))):
+    is_last = draining == going and not live.within(RingState.WAITING)
+    if draining and (is_last or (draining == going and len(rings) == 1) or _is_blocked(checks)):
         phase = "draining"
     elif not has_begun and any(each.done_bytes < each.total_bytes for each in fetches):
         phase = "fetching"
@@ -80,6 +83,20 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
     if not (live.complete or live.was_held):  # The journal's time outlives a change of loader.
         elapsed_s = max(elapsed_s, review.journal.unix_time - live.load.saved_at)
     return LoadProgress(phase, elapsed_s, left_s, done, done_bytes, total_bytes, phases_s)
+
+
+def lacks_room(review: Review, live: LiveLoad) -> bool:
+    """Whether it has waiting rings, and none of them fits beside the rings on its hosts."""
+    waiting = live.within(RingState.WAITING)
+    rings = review.state.rings(live.lineage) if waiting else ()
+    room = Room(review.state.intent(live), map(review.see, rings))
+    return bool(waiting) and not any(room.fits(review.see(ring)) for ring in waiting)
+
+
+def _is_blocked(checks: LoadChecks) -> bool:
+    """Whether an earlier load's drain holds the room. A swap's own drains are part of placing."""
+    has_begun = any(ring.state > RingState.WAITING for ring in checks.live.planned())
+    return not (has_begun or checks.swaps) and lacks_room(checks.review, checks.live)
 
 
 def _by_the_clock(spent_s: float, left_s: float) -> Estimate:
@@ -146,12 +163,13 @@ def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Esti
     at_first = review.first(("sessions", checks.live.generation), sessions)
     if rings and not any(report.healthy for _, report in reports):
         return 0, None  # Their answers wait at the gateways, where no head counts them.
+    is_pressed = checks.swaps or checks.live.within(RingState.WAITING)
     left_s = 0.0
     for ring, report in reports:
         drained_s, needed_s = drains.drained_s(review, ring), report.tokens_left * report.lap_s
         begun = report.finished + report.running + report.waiting
         quiet_s = review.stalled_s(("turns", ring.id), (begun,))
-        if quiet_s < min(LAST_TURN_S, spent_s - SETTLING_S) and not checks.swaps:
+        if quiet_s < min(LAST_TURN_S, spent_s - SETTLING_S) and not is_pressed:
             needed_s = max(needed_s, DRAIN_S - drained_s)
         left_s = max(left_s, min(needed_s, drains.limit_s(review.state, ring) - drained_s))
     if 0 < left_s <= LONGEST_FORECAST_S:

@@ -139,7 +139,7 @@ class Operator(Process):
         share = 0.5 if hold else None
         pin = replace(_pin(Path(plan.model)), sizes=self._site.sizes or UNSET)
         save = say.Save(self._load_id(), plan, pin, force, share, self._at_least(), beside=True)
-        self._save(replace(save, replaces=self._site.renames), plan)
+        self._save(replace(save, replaces=self._site.renames, next=save.load_id % 4 == 0), plan)
 
     def roll_back(self) -> None:
         """Mostly with no number, and so to whatever the loader chooses."""
@@ -166,7 +166,7 @@ class Operator(Process):
 
         def note(plan: Plan, generation: int | None, answer: say.Answer) -> None:
             error = answer.message if isinstance(answer, say.Failure) else ""
-            complete = isinstance(answer, say.Settled) and not answer.held
+            complete = isinstance(answer, say.Settled) and not (answer.held or answer.superseded_by)
             world.history.append(
                 LoadCommand(
                     began_at, world.now, plan.model, plan.rings, generation, complete, error,

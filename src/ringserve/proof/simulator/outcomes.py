@@ -18,7 +18,7 @@ def require_in_force(state: State, plan: Plan, settled: Settled) -> None:
         return
     said = f"generation {live.generation} was reported as a success"
     assert replace(live.load.plan, rings=plan.rings) == plan, f"{said}, with other settings"
-    if not state.is_wanted(live):  # It was complete, and a later load has replaced it since.
+    if not state.is_wanted(live):  # It has served, and a later load has replaced it since.
         return
     rings = live.standing()
     assert rings.keys() == {ring.name for ring in plan.rings}, f"{said}, with rings {[*rings]}"

@@ -1,0 +1,53 @@
+"""Finds a load for a command, and says what loading another plan in its place would do."""
+
+from contextlib import suppress
+
+from msgspec.structs import replace
+
+from ringserve.loader import models
+from ringserve.loader.journal.intent import Intent
+from ringserve.loader.review import Review
+from ringserve.loader.rollout import amendments, sameness
+from ringserve.loader.rollout.loads import undoes, way_back
+from ringserve.protocol import operator
+from ringserve.protocol.plan.diff import swap_stops_all
+from ringserve.system.errors import RingserveError
+
+
+def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
+    """With several models live and none named, there is no load, and the caller picks a model."""
+    state = review.state
+    names = models.live(state)
+    load, target = None, None
+    if isinstance(request.which, int):
+        load = state.load(request.which)
+    elif request.which == "read":
+        for _, each in sorted((state.recent | state.live).items()):
+            if each.load.plan.model == request.model and not each.load.rolls_back:
+                load = each
+    elif request.model in models.known(state) if request.model else len({*names.values()}) < 2:
+        lineage = models.chosen(state, request.model)
+        intent = state.intents.get(lineage, Intent())
+        if request.which == "previous":
+            load = way_back(state, lineage)
+        elif target := intent.newest if request.which == "newest" else intent.layout or intent.want:
+            load = state.load(target.generation)
+        elif serving := state.answering(lineage):  # It was given up, with nothing in its place.
+            load = state.live[serving[-1].id.generation]
+    if load is None:
+        return operator.Fetched(None, tuple(names))
+    target = target or load.target
+    moved = {ring.name: ring.id.placement for ring in load.planned() if ring.id.placement}
+    fetched = replace(load.load, plan=target.plan, placements=moved)
+    if request.compared is None:
+        return operator.Fetched(fetched, tuple(names))
+    plan, pin = request.compared
+    joins = sameness.repeated(review, load.lineage, plan, pin) is load
+    answering = (ring.ring for ring in review.answering(load.lineage))
+    stops_all = swap_stops_all(answering, review.undrained(plan))
+    amends = False
+    with suppress(RingserveError):
+        amendments.checked(review, operator.Amend(plan, pin), amendments.amended(state, plan))
+        amends = True
+    undone = undoes(state, load.lineage, plan)
+    return operator.Fetched(fetched, tuple(names), joins, stops_all, undone, amends)
