@@ -5,7 +5,7 @@ import pytest
 from ringserve.protocol import operator as op
 from ringserve.protocol.plan.diff import on_running_hosts
 from tests.loader.scenes import in_force, loaded, lose, pause, with_standbys
-from tests.loader.world import PIN, plan
+from tests.loader.world import PIN, World, plan
 
 
 @pytest.mark.parametrize("keeps_hosts", [False, True])
@@ -63,7 +63,8 @@ def test_a_replace_after_keep_hosts_leaves_the_recovered_host_a_spare():
     world = with_standbys("h3", rings)
     pause(world, "h2", 20)
     world.run(70)
-    world.load(plan("b", {"east": "h1 h3"}, "h3"))
+    today = world.ask(op.GetLoad("today")).load.plan
+    world.load(on_running_hosts(plan("b", rings, "h3"), today))
     assert world.ask(op.Replace("h3", "h7")) == op.Done()
     lose(world, "h3")
     lose(world, "h1", 20)
@@ -83,3 +84,26 @@ def test_a_plan_loads_though_one_standby_was_the_last_to_relieve_both_its_lost_h
     assert in_force(world, 2) == (2, "h7 h8")
     assert isinstance(world.load(plan("c", rings, "h7 h8")), op.Settled)
     assert sorted(in_force(world, 3)[1].split()) == ["h7", "h8"]
+
+
+def test_a_returned_host_stands_by_for_every_ring_that_shared_its_stand_in():
+    world = World("h1 h2 h3 h4 h5")
+    world.load(plan("a", {"east": "h1 h2", "west": "h3 h4"}, "h5"))
+    pause(world, "h2", 20)
+    world.run(70)
+    assert in_force(world) == (1, "h1 h5") and not world["h2"].running()
+    lose(world, "h4", 70)
+    assert [each.ring for each in world["h2"].running()] == ["west"]
+
+
+def test_a_host_that_recovers_after_a_load_gets_no_stage_of_a_ring_that_does_not_name_it():
+    world = World("h1 h2 h3 h4")
+    world.load(plan("a", {"east": "h2 h4"}, "h1"))
+    lose(world, "h2", 20)
+    assert in_force(world) == (1, "h1 h4")
+    world.load(plan("b", {"east": "h1 h3"}, "h1"))
+    assert in_force(world, 2) == (0, "h1 h3")
+    lose(world, "h3")
+    world["h2"].up = True
+    world.run(140)
+    assert not world["h2"].running()

@@ -26,7 +26,8 @@ class Assigner:
         self._staging: dict[str, list[Staging]] = {}
         self._moves: frozenset[Move] = frozenset()
         self._lingering: set[int] = set()
-        """These four are as they were when assignments were last made."""
+        self._standbys: dict[_Ring, tuple[str, ...]] = {}
+        """These are as they were when assignments were last made."""
 
     def due(self, review: Review, signer: Signer) -> list[tuple[int, object]]:
         journal, state, nodes = review.journal, review.state, review.fleet.joined()
@@ -52,12 +53,15 @@ class Assigner:
         hosts_before, staged_before = self._hosts, self._staging
         self._hosts = {(r.id.generation, r.id.ring): r.all_hosts for r in state.rings()}
         self._staging = staged = staging.by_host(state)
+        standbys_before = self._standbys
+        self._standbys = {(r.id.generation, r.id.ring): r.ring.standby for r in state.rings()}
         moves_before, self._moves = self._moves, state.tombstones.moves
         lingered, self._lingering = self._lingering, lingering(state)
         is_local = (self._moves, self._lingering) == (moves_before, lingered)
         rings = _touched_rings(written) if is_local else None
         if hosts_before is None or rings is None or not rings <= hosts_before.keys():
             return set(state.agents)
+        rings.update(at for at, _ in self._standbys.items() - standbys_before.items())
         restaged = {h for h in staged | staged_before if staged.get(h) != staged_before.get(h)}
         # What a standby or a returned host stages decides whether its rings have a mirror.
         has_returned = not restaged.isdisjoint(state.given_up)

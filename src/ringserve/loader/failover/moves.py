@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from ringserve.host.health.judge import Suspicion
 from ringserve.host.health.links import Link, links
 from ringserve.loader.failover import recovered, suspects
-from ringserve.loader.failover.standbys import Standbys, name_standbys
+from ringserve.loader.failover.standbys import Standbys
 from ringserve.loader.fleet import Fleet, StandbyFailure
 from ringserve.loader.journal import records
 from ringserve.loader.journal.live import LiveLoad, LiveRing
@@ -58,7 +58,7 @@ def advance(review: Review) -> None:
         for ring in rings:
             if ring.move and not ring.move.automatic:
                 _follow_operator(review, live, ring, ring.move, standbys)
-            elif ring.move or standbys.of(ring):
+            elif ring.move or ring.ring.standby:
                 _fail_over(review, live, ring, standbys)
             if ring.outgoing and (
                 _moves_on(review, live, ring) or _has_drained(review, ring.outgoing)
@@ -309,13 +309,6 @@ def _finish(
         review.journal.write(records.HandedOver(live.generation, ring.id.ring))
     else:
         review.journal.retire_placements(ring.next_id, move.hosts)
-    # A standby that was given up must prove itself like any other host. One that the operator has
-    # replaced may be about to be switched off, so it stays a standby only if the plan says so.
-    written = {each.name: each.standby for each in live.target.written.rings}.get(ring.name, ())
-    struck = given_up or left.difference(written)
-    if struck.intersection(ring.ring.standby) and ring in live.standing().values():
-        standby = tuple(host for host in ring.ring.standby if host not in struck)
-        name_standbys(review, live, {ring.name: standby})
 
 
 def _moves_on(review: Review, live: LiveLoad, ring: LiveRing) -> bool:

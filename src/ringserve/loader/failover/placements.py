@@ -10,10 +10,9 @@ from msgspec.structs import replace
 
 from ringserve.loader import models
 from ringserve.loader.failover import moves
-from ringserve.loader.failover.standbys import dismiss, has_left
+from ringserve.loader.failover.standbys import dismiss
 from ringserve.loader.journal import records
 from ringserve.loader.journal.generations import note
-from ringserve.loader.journal.intent import Intent
 from ringserve.loader.journal.live import LiveRing
 from ringserve.loader.review import STOP_S, Review, listed, placement_s, trouble
 from ringserve.protocol import operator
@@ -28,7 +27,7 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
     replaced = review.state.replaced
     own_hosts = {host for ring in review.state.rings(lineage) for host in ring.hosts}
     busy = review.state.resting_hosts | (review.state.hosts_of_others(lineage) - own_hosts)
-    kept_up = {each.generation for each in review.state.intents.get(lineage, Intent()).targets()}
+    planned = {host for ring in plan.rings for host in ring.hosts}
     notes = {}
     rings = []
     for ring in plan.rings:
@@ -41,7 +40,7 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
         for old in (host for host in ring.hosts if host in replaced and host not in in_use):
             new = replaced[old]
             # A host of the plan may have come back as the standby, and then taken these stages.
-            named = unclaimed if new in ring.hosts else {new}.intersection(ring.standby)
+            named = unclaimed if new in planned else {new}.intersection(ring.standby)
             if new in substitutions.values():  # It took over from both, so another has stages too.
                 named = [host for host in unclaimed if host in in_use]
             taken = {*ring.hosts, *substitutions.values(), *busy}
@@ -58,30 +57,7 @@ def as_placed(review: Review, lineage: int, plan: Plan) -> tuple[Plan, tuple[str
                     "still silent; edit the plan, or pass --keep-hosts to use today's hosts "
                     "(if you did, the move has only just ended: run the command again)"
                 )
-        placed = ring.placed_on([substitutions.get(host, host) for host in ring.stage_hosts])
-        # A list may name a host for other reasons than that it has recovered since it left.
-        # One that no target names is not kept up, so it may still have a host that was given up.
-        proven = dict.fromkeys(
-            host
-            for each in namesakes
-            if each.id.generation in kept_up
-            for host in each.ring.standby
-            if host not in each.hosts and has_left(review.state, each, host)
-        )
-        # A plan on today's hosts has the standby in use already, and no word of the host it freed.
-        # Nor does it say which of its other hosts stand in, having come back as standbys.
-        standbys = ring.standby
-        if namesakes and not set(ring.hosts).isdisjoint(standbys):
-            returned = (host for host in namesakes[-1].ring.standby if host in ring.hosts)
-            standbys = tuple(dict.fromkeys((*standbys, *returned)))
-        stand_ins = set(placed.hosts).intersection(standbys)
-        freed = {
-            host
-            for host in review.state.given_up
-            if host in substitutions or replaced.get(host) in stand_ins
-        }
-        spares = tuple(host for host in proven if host in freed and host not in ring.standby)
-        rings.append(replace(placed, standby=standbys + spares))
+        rings.append(ring.placed_on([substitutions.get(host, host) for host in ring.stage_hosts]))
     return replace(plan, rings=tuple(rings)), tuple(notes.values())
 
 

@@ -1,4 +1,4 @@
-"""Makes a host that the loader gave up a standby of the rings that it left, once it is sound.
+"""Makes a host that the loader gave up a standby again, once it is sound.
 
 - It must have been in contact for `spare_after_s` without a break, with its old stages gone. That
   time doubles whenever the same host is given up again.
@@ -17,10 +17,10 @@ from msgspec.structs import replace
 
 from ringserve.host.health.judge import SLOW_LINK
 from ringserve.host.health.links import links
-from ringserve.loader.failover.standbys import name_standbys, returning
 from ringserve.loader.fleet import Node
 from ringserve.loader.journal import records
 from ringserve.loader.journal.live import LiveLoad, LiveRing
+from ringserve.loader.journal.spares import Spares
 from ringserve.loader.review import Review
 from ringserve.loader.rollout import preflight
 from ringserve.protocol.control import BY_LOADER, RingState
@@ -34,14 +34,16 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
     state = review.state
     after_s = live.load.plan.limits.spare_after_s
     is_named = any(target.generation == live.generation for target in state.intent(live).targets())
-    for host in state.given_up if after_s and is_named else ():
+    unproven = sorted(state.given_up.keys() - state.recovered) if after_s and is_named else ()
+    for host in unproven:
+        spares = Spares(state)
         agent = review.fleet.agents.get(host)
         rings = [
             ring
             for ring in live.planned()
             if ring.state <= RingState.SERVING
             and (ring.served or ring.id in stranded)
-            and host in returning(state, ring)
+            and host in spares.returning(ring)
         ]
         if not (agent and rings) or agent.problem or agent.disk_stalled_s:
             continue
@@ -58,7 +60,8 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
             agent.failed_proofs += 1
             agent.unproven = fault
         elif fault is not None:
-            name_standbys(review, live, {r.name: (*r.ring.standby, host) for r in rings})
+            resting = state.resting_hosts, state.resting_rings
+            review.journal.write(records.RestingSet(*resting, recovered=host))
             what = f"host {host} has recovered, and is a standby"
             event = Event(review.journal.unix_time, "spare", live.generation, what, BY_LOADER, "")
             review.journal.write(records.Noted(event))
@@ -75,9 +78,10 @@ def _fault(
         return weights.error if weights else None
     report = review.fleet.report(ring)
     slowest = min((speed for _, speed in report.link_bytes_per_s), default=0) if report else 0
-    back = [
-        agent.name if h == review.state.replaced[agent.name] else h for h in ring.ring.stage_hosts
-    ]
+    # A ring that only shares the standby has no place of this host's, so its last one is tried.
+    place = review.state.replaced[agent.name]
+    place = place if place in ring.hosts else ring.hosts[-1]
+    back = [agent.name if host == place else host for host in ring.ring.stage_hosts]
     suspected = {host for each in review.suspicions.get(ring.id, ()) for host in each.hosts}
     for start, end in sorted(links(ring.ring.placed_on(back))):
         if agent.name in (start, end) and suspected.isdisjoint((start, end)):

@@ -1,6 +1,6 @@
 """Which of a ring's standby hosts can take a lost host's stages.
 
-- Only a host that the plan names as a standby is chosen, in the plan's order. One that is still
+- Standbys are chosen in the order of the ring's list (see `journal.spares`). One that is still
   fetching the weights comes last, even if a move to it has begun.
 - A standby's weights and links are checked as soon as a load names it. A spare with the wrong
   files or address is then found on a quiet day, and not when it is needed.
@@ -14,15 +14,13 @@ from itertools import dropwhile
 from msgspec.structs import replace
 
 from ringserve.loader.fleet import Node, StandbyFailure
-from ringserve.loader.journal import intent as intents
 from ringserve.loader.journal import records
-from ringserve.loader.journal.intent import Target
 from ringserve.loader.journal.live import LiveLoad, LiveRing
+from ringserve.loader.journal.spares import Spares
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review, StandbyChecks, placement_s
 from ringserve.loader.rollout import preflight
 from ringserve.protocol.control import RingState
-from ringserve.protocol.plan.schema import Ring
 
 RETRY_FAILED_S = 60.0
 """A standby whose stages failed to start is passed over for this long."""
@@ -32,88 +30,19 @@ BRIEF_ABSENCE_S = 15.0
 """A reload waits this long for a standby whose agent restarts, or whose link or fetch fails."""
 
 
-def name_standbys(review: Review, live: LiveLoad, standbys: dict[str, tuple[str, ...]]) -> None:
-    """Give each of these rings that list, in every target of the load."""
-
-    def named(target: Target) -> Target:
-        if target.generation != live.generation:
-            return target
-        rings = (replace(r, standby=standbys.get(r.name, r.standby)) for r in target.plan.rings)
-        return replace(target, plan=replace(target.plan, rings=tuple(rings)))
-
-    review.journal.intend(live.lineage, intents.edit(review.state.intent(live), named))
-
-
 def dismiss(review: Review, host: str) -> None:
-    """A host that an operator has replaced is a standby only where a written plan says so."""
+    """Forget that the host was given up, so that it stands by only where a plan says so."""
     state = review.state
-
-    def without_it(target: Target) -> Target:
-        named = {ring.name for ring in target.written.rings if host in ring.standby}
-        rings = (
-            replace(ring, standby=tuple(h for h in ring.standby if h != host or ring.name in named))
-            for ring in target.plan.rings
-        )
-        return replace(target, plan=replace(target.plan, rings=tuple(rings)))
-
     review.journal.write(records.RestingSet(state.resting_hosts, state.resting_rings, host))
-    for lineage, intent in state.intents.items():
-        review.journal.intend(lineage, intents.edit(intent, without_it))
 
 
 def dismiss_unplanned(review: Review) -> None:
-    """Once every plan has dropped a host that was given up, no later plan may inherit it."""
+    """Dismiss the hosts that no plan names any more, and that have no stages left to move."""
     state = review.state
-    if not state.given_up:
-        return
-    layouts = filter(None, (intent.layout for intent in state.intents.values()))
-    targets = (*layouts, *(each for intent in state.intents.values() for each in intent.targets()))
-    written = [ring for target in targets for ring in target.written.rings]
-    named = {host for ring in written for host in ring.hosts + ring.standby}
-    named.update(host for ring in state.rings() for host in ring.hosts)
-    named.update(host for target in targets for ring in target.plan.rings for host in ring.standby)
-    heirs = {host for ring in written if _is_on_todays_hosts(ring) for host in ring.hosts}
-    for host in sorted(state.given_up.keys() - named):
-        is_inherited = state.replaced.get(host) in heirs
-        if not (is_inherited or any(has_left(state, ring, host) for ring in state.rings())):
+    if state.given_up:
+        in_use = (ring.hosts for ring in state.rings())
+        for host in sorted(set(state.given_up).difference(Spares(state).named, *in_use)):
             dismiss(review, host)
-
-
-def _is_on_todays_hosts(written: Ring) -> bool:
-    """Such a plan has a standby in use, and no word of the host that it freed."""
-    return any(host in written.hosts for host in written.standby)
-
-
-def has_left(state: State, ring: LiveRing, host: str) -> bool:
-    """A later plan that gives the replacement stages of its own has no more use for the host."""
-    replacement, written = state.replaced.get(host), _written(state, ring)
-    inherits = replacement in ring.ring.standby and _is_on_todays_hosts(written)
-    is_named = host in ring.first_hosts + written.hosts + written.standby
-    return replacement in ring.hosts and (is_named or inherits)
-
-
-def _written(state: State, ring: LiveRing) -> Ring:
-    rings = state.live[ring.id.generation].target.written.rings
-    return next((each for each in rings if each.name == ring.name), ring.ring)
-
-
-def _is_dismissed(state: State, ring: LiveRing, host: str) -> bool:
-    """A `replace` edits only the targets, so a ring on its way out may still list the host."""
-    if host not in state.replaced or host in state.given_up:
-        return False
-    kept_up = (each for target in state.intent(ring).targets() for each in target.plan.rings)
-    return not any(host in each.standby for each in (_written(state, ring), *kept_up))
-
-
-def returning(state: State, ring: LiveRing) -> list[str]:
-    """The hosts that the ring gave up, and that have since come back and stopped their stages."""
-    return [
-        host
-        for host in state.given_up
-        if has_left(state, ring, host)
-        and host not in ring.hosts + ring.ring.standby
-        and not (host in state.leftovers or host in state.resting_hosts)
-    ]
 
 
 def busy_hosts(state: State, live: LiveLoad) -> set[str]:
@@ -132,7 +61,8 @@ class Standbys:
         self._review = review
         self._live = live
         self._rings = live.within(RingState.WAITING, RingState.DRAINING)
-        named = dict.fromkeys(host for ring in self._rings for host in self.of(ring))
+        self._plan = replace(live.load.plan, rings=tuple(ring.ring for ring in self._rings))
+        named = dict.fromkeys(host for ring in self._rings for host in ring.ring.standby)
         self._checks = StandbyChecks(idle=named.keys() - busy_hosts(review.state, live))
         review.standby_checks[live.generation] = self._checks
         for host in named:
@@ -141,20 +71,9 @@ class Standbys:
             if host in self._checks.idle and self._is_staging(host):
                 self._checks.staging.append(host)
 
-    def of(self, ring: LiveRing) -> tuple[str, ...]:
-        """A draining ring's list is not kept up, so it learns from others who has recovered."""
-        state = self._review.state
-        own = tuple(host for host in ring.ring.standby if not _is_dismissed(state, ring, host))
-        if ring.state != RingState.DRAINING:
-            return own
-        wanted = [each for target in state.intent(ring).wanted() for each in target.plan.rings]
-        proven = (h for h in returning(state, ring) if any(h in each.standby for each in wanted))
-        begun = ring.substitutions().values() if ring.move and ring.move.automatic else ()
-        return tuple(dict.fromkeys((*own, *proven, *begun)))
-
     def idle(self, ring: LiveRing) -> list[str]:
         """The ring's standbys that are free and in contact, whether or not they are fit."""
-        return [h for h in self.of(ring) if h in self._checks.idle and self._is_available(h)]
+        return [h for h in ring.ring.standby if h in self._checks.idle and self._is_available(h)]
 
     def first(self, ring: LiveRing) -> str | None:
         """The standby that the ring would use next."""
@@ -173,9 +92,9 @@ class Standbys:
                 stands_in_for[state.replaced[old]] = old
         chosen: dict[str, str] = {}
         for old in lost:
-            begun = [host for host in self.of(ring) if stands_in_for.get(host) == old]
+            begun = [host for host in ring.ring.standby if stands_in_for.get(host) == old]
             unclaimed = self._checks.idle - stands_in_for.keys()
-            free = [host for host in self.of(ring) if host in unclaimed]
+            free = [host for host in ring.ring.standby if host in unclaimed]
             usable = [host for host in begun + free if self._can_take(ring, old, host)]
             if not usable:
                 return {}
@@ -188,7 +107,7 @@ class Standbys:
 
     def has_next(self, ring: LiveRing, standby: str) -> bool:
         """Only later ones count, or standbys that are all slow would take turns for ever."""
-        later = dropwhile(lambda host: host != standby, self.of(ring))
+        later = dropwhile(lambda host: host != standby, ring.ring.standby)
         old = next(old for old, new in ring.substitutions().items() if new == standby)
         taken = {
             new for each in self._review.state.rings() for new in each.substitutions().values()
@@ -248,8 +167,8 @@ class Standbys:
         review = self._review
         load = self._live.load
         purpose = ("standby", load.generation)
-        answer = preflight.ask_standby(review, purpose, load.plan, load.pin, agent)
-        links = preflight.ask_standby_links(review, purpose, load.plan, load.pin, agent)
+        answer = preflight.ask_standby(review, purpose, self._plan, load.pin, agent)
+        links = preflight.ask_standby_links(review, purpose, self._plan, load.pin, agent)
         if links.failed_dial:
             self._checks.failed_dials[agent.name] = links.failed_dial
         failure = agent.standby_failures.get(load.generation)

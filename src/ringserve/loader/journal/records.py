@@ -197,6 +197,8 @@ class RestingSet(Struct, frozen=True, tag=True):
     """Each model's name and ring's name."""
     dismissed: str = ""
     """A host that the loader gave up and an operator has since replaced, so it is not to return."""
+    recovered: str = ""
+    """A host that the loader gave up, and that has proved sound."""
 
 
 class ChangeBegan(Struct, frozen=True, tag=True):

@@ -12,6 +12,7 @@ from ringserve.loader.journal import records
 from ringserve.loader.journal.intent import Intent, Target
 from ringserve.loader.journal.live import FORMER, LiveLoad, LiveRing, NodeRole, PastLoad, Standing
 from ringserve.loader.journal.records import Entry
+from ringserve.loader.journal.spares import Spares
 from ringserve.protocol.control import RingState
 from ringserve.protocol.fence import Move, Tombstones
 from ringserve.protocol.operator import Event
@@ -22,6 +23,10 @@ KEPT_PLANS = 50
 KEPT_EVENTS = 1000
 OPEN = 2**62
 """The end of the term that has no successor yet."""
+_MAY_CHANGE_STANDBYS = (
+    records.Imported | records.Intended | records.RingsAdded | records.RingsMoved
+    | records.HandedOver | records.Retired | records.RestingSet
+)  # fmt: skip
 
 
 class State(Struct):
@@ -67,6 +72,8 @@ class State(Struct):
     """Each host whose stages have moved away, and where they are now, until it serves again."""
     given_up: dict[str, str] = {}
     """Each host in `replaced` whose stages the loader itself moved away, and why."""
+    recovered: frozenset[str] = frozenset()
+    """Those of them that have since proved sound."""
     slowdowns: dict[tuple[str, str, int], records.Slowed] = {}
     """By model, ring and stage."""
     resting_hosts: frozenset[str] = frozenset()
@@ -269,6 +276,7 @@ class State(Struct):
                 self.resting_hosts = record.hosts
                 self.resting_rings = record.rings
                 self.given_up.pop(record.dismissed, None)
+                self.recovered |= {record.recovered}
                 if before != [self.rests(ring) for ring in self.rings()]:
                     self.rested_at = self.sequence
                 self._note_busy()
@@ -281,6 +289,15 @@ class State(Struct):
                 del self.events[:-KEPT_EVENTS]
             case _:
                 assert_never(record)
+        if isinstance(record, _MAY_CHANGE_STANDBYS):
+            self._derive_standbys()
+
+    def _derive_standbys(self) -> None:
+        self.recovered = self.recovered.intersection(self.given_up)
+        spares = Spares(self)
+        for ring in self.rings():
+            if (standby := spares.of(ring)) != ring.ring.standby:
+                ring.ring = replace(ring.ring, standby=standby)
 
     def _raise_numbers(self, highest: int, following: int) -> None:
         self.highest_generation = max(self.highest_generation, highest)
@@ -328,12 +345,8 @@ class State(Struct):
                 self._follow_plan(live)
 
     def _follow_plan(self, live: LiveLoad) -> None:
-        plan = live.load.plan
-        standbys = {ring.name: ring.standby for ring in plan.rings}
-        for name, ring in live.standing().items():
-            ring.ring = replace(ring.ring, standby=standbys.get(name, ring.ring.standby))
         for ring in live.rings.values():
-            ring.lease_s = max(ring.lease_s, plan.lease_s(ring.ring))
+            ring.lease_s = max(ring.lease_s, live.load.plan.lease_s(ring.ring))
 
     def _add(self, live: LiveLoad, record: records.RingsAdded) -> None:
         for ring in record.rings:
@@ -454,6 +467,7 @@ class State(Struct):
             self.replaced |= forwarded | {old: new}
             if move and move.automatic and move.hosts == hosts:
                 self.given_up[old] = move.reason
+                self.recovered -= {old}
         self._note_in_use(hosts)
         # A placement that this journal has missed may have had none of these hosts.
         stayed = set(ring.hosts) if placement == ring.id.placement + 1 else set()

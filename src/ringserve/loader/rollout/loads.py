@@ -271,7 +271,8 @@ def roll_back(review: Review, request: operator.Rollback) -> Saved | Progress:
     if request.old_hosts or not intent.layout:
         plan, notes = placements.as_placed(review, lineage, target.plan)
         target = replace(target, plan=plan)
-    moved = sameness.as_run(target.plan).rings != sameness.as_run(origin.target.plan).rings
+    now, then = (sameness.as_run(state, each.plan) for each in (target, origin.target))
+    moved = now.rings != then.rings
     saved_as = Saved(number, False, notes, (), origin.generation, moved and not request.old_hosts)
     if intent.good and _is_rolled_back_to(state, lineage, target):
         live = state.live[intent.good.generation]

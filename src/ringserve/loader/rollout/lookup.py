@@ -5,12 +5,14 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from ringserve.loader import models
-from ringserve.loader.journal.intent import Intent
+from ringserve.loader.journal.intent import Intent, Target
+from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review
 from ringserve.loader.rollout import amendments, sameness
 from ringserve.loader.rollout.loads import undoes, way_back
 from ringserve.protocol import operator
 from ringserve.protocol.plan.diff import swap_stops_all
+from ringserve.protocol.plan.schema import Plan, Ring
 from ringserve.system.errors import RingserveError
 
 
@@ -38,7 +40,7 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
         return operator.Fetched(None, tuple(names))
     target = target or load.target
     moved = {ring.name: ring.id.placement for ring in load.planned() if ring.id.placement}
-    fetched = replace(load.load, plan=target.plan, placements=moved)
+    fetched = replace(load.load, plan=_with_freed_hosts(state, target), placements=moved)
     if request.compared is None:
         return operator.Fetched(fetched, tuple(names))
     plan, pin = request.compared
@@ -51,3 +53,17 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
         amends = True
     undone = undoes(state, load.lineage, plan)
     return operator.Fetched(fetched, tuple(names), joins, stops_all, undone, amends)
+
+
+def _with_freed_hosts(state: State, target: Target) -> Plan:
+    """A plan on today's hosts names those that were given up as standbys, or it would lose them."""
+    named = {ring.name: ring.hosts for ring in target.written.rings}
+
+    def extended(ring: Ring) -> Ring:
+        freed = (host for host in named.get(ring.name, ()) if host in state.given_up)
+        return replace(ring, standby=tuple(dict.fromkeys((*ring.standby, *freed))))
+
+    plan = target.plan
+    return (
+        replace(plan, rings=tuple(map(extended, plan.rings))) if plan.limits.spare_after_s else plan
+    )

@@ -60,7 +60,7 @@ def has_plan(review: Review, lineage: int, target: Target, plan: Plan) -> bool:
         placed, _ = placements.as_placed(review, lineage, plan)
     except RingserveError:
         return False
-    return as_run(placed) == as_run(target.plan)
+    return as_run(review.state, placed) == as_run(review.state, target.plan)
 
 
 def _follows(review: Review, written: Ring, running: Ring) -> bool:
@@ -69,16 +69,16 @@ def _follows(review: Review, written: Ring, running: Ring) -> bool:
     left = set(written.hosts) - set(running.hosts)
     allowed = {*written.hosts, *written.standby}
     stand_in = bool(left) and left <= given_up and allowed.issuperset(running.hosts)
-    busy = {*given_up, *running.hosts}
-    free, free_now = ([h for h in ring.standby if h not in busy] for ring in (written, running))
     same_hosts = written.stage_hosts == running.stage_hosts
-    return written.same_slices(running) and (same_hosts or stand_in) and free == free_now
+    return written.same_slices(running) and (same_hosts or stand_in)
 
 
-def as_run(plan: Plan) -> Plan:
-    """The plan without those standbys that a takeover has made hosts of their ring."""
-    rings = (
-        replace(ring, standby=tuple(host for host in ring.standby if host not in ring.hosts))
-        for ring in plan.rings
-    )
+def as_run(state: State, plan: Plan) -> Plan:
+    """The plan without the standbys that a takeover has put to use, or has freed."""
+
+    def idle(ring: Ring) -> Ring:
+        hosts = (h for h in ring.standby if h not in ring.hosts and h not in state.given_up)
+        return replace(ring, standby=tuple(hosts))
+
+    rings = map(idle, plan.rings)
     return replace(plan, rings=tuple(rings))

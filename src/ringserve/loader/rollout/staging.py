@@ -9,8 +9,9 @@
 
 from msgspec.structs import replace
 
-from ringserve.loader.failover.standbys import busy_hosts, returning
+from ringserve.loader.failover.standbys import busy_hosts
 from ringserve.loader.journal.live import LiveLoad, LiveRing
+from ringserve.loader.journal.spares import Spares
 from ringserve.loader.journal.state import State
 from ringserve.protocol.control import RingState, Staging
 from ringserve.protocol.plan.schema import Stage
@@ -60,13 +61,16 @@ def mirrors(state: State, staged: dict[str, list[Staging]], ring: LiveRing) -> t
 def _candidates(state: State, ring: LiveRing) -> tuple[str, ...]:
     """The ring's standbys, and the hosts that are about to be, unless others have use for them."""
     limits = state.live[ring.id.generation].load.plan.limits
-    if not (limits.spare_after_s and (hosts := returning(state, ring))):
+    if not (limits.spare_after_s and state.given_up.keys() - state.recovered):
         return ring.ring.standby
     taken: set[str] = set()
     for each in state.rings():
         taken.update(each.hosts, each.outgoing.hosts if each.outgoing else ())
         taken.update(each.ring.standby if each.lineage != ring.lineage else ())
-    return (*ring.ring.standby, *(host for host in hosts if host not in taken))
+    return (
+        *ring.ring.standby,
+        *(host for host in Spares(state).returning(ring) if host not in taken),
+    )
 
 
 def _claim(state: State, live: LiveLoad) -> tuple[bool, bool, int]:

@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 
 from ringserve.loader import models
-from ringserve.loader.failover import moves, standbys
+from ringserve.loader.failover import moves
+from ringserve.loader.journal.spares import Spares
 from ringserve.loader.review import Review, cannot_reach, listed
 from ringserve.protocol.control import RingState
 from ringserve.protocol.operator import Problem
@@ -57,12 +58,12 @@ def _moves(review: Review) -> Iterator[Problem]:
 
 def _rings_with_no_standby(review: Review) -> Iterator[Problem]:
     """Only those that have had one. A standby that is free but unfit has a problem of its own."""
-    state = review.state
+    state, spares = review.state, Spares(review.state)
     for ring in state.rings():
         checks = review.standby_checks.get(ring.id.generation)
         if ring.state != RingState.SERVING or not checks or checks.idle & set(ring.ring.standby):
             continue
-        left = [host for host in state.given_up if standbys.has_left(state, ring, host)]
+        left = spares.unproven(ring)
         if ring.ring.standby or left:
             text = f"{ring.id.unplaced} has no standby left"
             for agent in filter(None, map(review.fleet.agents.get, left)):
@@ -102,9 +103,9 @@ def uncovered(review: Review) -> Iterator[Problem]:
 
 def returned(review: Review) -> Iterator[Problem]:
     """Hosts that were given up and are back, but in no ring's list yet."""
-    state = review.state
+    state, spares = review.state, Spares(review.state)
     serving = (ring for ring in state.rings() if ring.state == RingState.SERVING)
-    for host in sorted({host for ring in serving for host in standbys.returning(state, ring)}):
+    for host in sorted({host for ring in serving for host in spares.returning(ring)}):
         if agent := review.fleet.agents.get(host):
             text = f"host {host} is back, and becomes a standby once it has stayed sound"
             yield Problem("returned", text + (agent.unproven and f"; now {agent.unproven}"), host)

@@ -75,17 +75,22 @@ def only_hosts_differ(old: Plan, new: Plan) -> bool:
 
 
 def on_running_hosts(plan: Plan, running: Plan) -> Plan:
-    """The plan, with each ring on the hosts that the running ring of its name has now."""
+    """The plan, with each ring on the hosts that the running ring of its name has now.
+
+    A host of the plan that stands by for that ring now goes on doing so.
+    """
     namesakes = {ring.name: ring for ring in running.rings}
     rings = []
     for ring in plan.rings:
-        hosts = namesakes.get(ring.name, ring).stage_hosts
+        now = namesakes.get(ring.name, ring)
+        hosts = now.stage_hosts
         if len(hosts) != len(ring.stages):
             raise PlanError(
                 f"--keep-hosts: ring {ring.name} has {len(ring.stages)} stages in the plan, "
                 f"but runs with {len(hosts)}; write its hosts in the plan instead"
             )
-        rings.append(ring.placed_on(hosts))
+        freed = (h for h in now.standby if h in ring.hosts and h not in hosts + ring.standby)
+        rings.append(replace(ring.placed_on(hosts), standby=(*ring.standby, *freed)))
     return replace(plan, rings=tuple(rings))
 
 

@@ -1,0 +1,61 @@
+"""Derives each ring's standbys from the plans and from the hosts that the loader has given up.
+
+- A ring's standbys are those that its plan names, in that order.
+- A host that was given up follows them, in the ring whose plan names it, and in every ring that
+  shares the standby which took its stages.
+- A host that was given up counts only once it has proved sound: see `failover.recovered`.
+
+No list is stored, so none can be out of date.
+"""
+
+from typing import TYPE_CHECKING
+
+from ringserve.loader.journal.live import LiveRing
+from ringserve.protocol.plan.schema import Ring
+
+if TYPE_CHECKING:
+    from ringserve.loader.journal.state import State
+
+
+class Spares:
+    def __init__(self, state: "State") -> None:
+        self._state = state
+        self._written: dict[tuple[int, str], Ring] = {}
+        for number, live in state.live.items():
+            wanted = (each for each in state.intent(live).wanted() if each.generation == number)
+            for target in (live.target, *wanted):
+                self._written |= {(number, ring.name): ring for ring in target.written.rings}
+        self.named: dict[str, bool] = {}
+        """Each given-up host that a plan names, and whether a standby of its ring took over."""
+        for ring in self._written.values() if state.given_up else ():
+            for host in state.given_up.keys() & {*ring.hosts, *ring.standby}:
+                self.named[host] = self.named.get(host) or state.replaced.get(host) in ring.standby
+
+    def of(self, ring: LiveRing) -> tuple[str, ...]:
+        """Its standbys, with those that are in use."""
+        state = self._state
+        hosts = self._all(ring)
+        return tuple(h for h in hosts if h not in state.given_up or h in state.recovered)
+
+    def unproven(self, ring: LiveRing) -> list[str]:
+        """The hosts that are to be its standbys once they are sound."""
+        state = self._state
+        return [h for h in self._all(ring) if h in state.given_up and h not in state.recovered]
+
+    def returning(self, ring: LiveRing) -> list[str]:
+        """Those of them that have come back and stopped their stages."""
+        away = self._state.leftovers.keys() | self._state.resting_hosts | set(ring.hosts)
+        return [host for host in self.unproven(ring) if host not in away]
+
+    def _all(self, ring: LiveRing) -> tuple[str, ...]:
+        written = self._written.get((ring.id.generation, ring.name))
+        if written is None:  # An amendment has removed it.
+            return ring.ring.standby
+        freed = (
+            host
+            for host, is_shared in self.named.items()
+            if host not in ring.hosts
+            if host in written.hosts
+            or (is_shared and self._state.replaced[host] in written.standby)
+        )
+        return tuple(dict.fromkeys((*written.standby, *sorted(freed))))
