@@ -15,17 +15,17 @@ def handle(
     """Each review calls this again, until the answer is no longer `Progress`."""
     match request:
         case operator.Save():
-            return loads.save(review, request, link)
+            return loads.save(review, request)
         case operator.Rollback():
             return loads.roll_back(review, request)
         case operator.Amend():
-            return amendments.amend(review, request, link, amended, begun)
+            return amendments.amend(review, request, amended, begun)
         case operator.Replace():
-            return placements.replace_host(review, request, link, begun)
+            return placements.replace_host(review, request, begun)
         case operator.Share():
             return loads.share(review, request, begun)
         case operator.Promote():
-            return loads.promote(review, request, link)
+            return loads.promote(review, request)
         case operator.Abort():
             return loads.abort(review, request)
         case operator.Unload():
@@ -33,7 +33,7 @@ def handle(
         case operator.GetLoad():
             return lookup.fetch(review, request)
         case operator.Drain():
-            return maintenance.drain(review, request, link, begun)
+            return maintenance.drain(review, request, begun)
         case operator.Undrain():
             return maintenance.undrain(review, request, begun)
         case operator.Forget():

@@ -28,6 +28,7 @@ from ringserve.host.health.slowness import SAMPLE_S
 from ringserve.idempotency.rules import Facts
 from ringserve.loader import commands
 from ringserve.loader.assigner import Assigner
+from ringserve.loader.deadlines import Deadlines
 from ringserve.loader.failover import moves, standbys, suspects
 from ringserve.loader.fleet import UNSIGNED, Fleet, Node
 from ringserve.loader.instructions import Close as Close
@@ -103,6 +104,7 @@ _NOT_OF_LOADS = (
 class _Request:
     message: OperatorToLoader
     told_at: float
+    deadlines: Deadlines
     begun: bool = False
     """Its change is made once. Two open requests could otherwise undo each other for ever."""
     amended: int = 0
@@ -175,6 +177,7 @@ class Loader:
         self._unsnapshotted = replayed
         self._committing = False
         self._news = True
+        self._is_timing = False
         self._listen_until = now
         self._listen(now)
         self._journal.write(records.TermBegan(name, self.term, inherited or 0))
@@ -244,7 +247,7 @@ class Loader:
                 self.fleet.caught_up.add(node.name)
 
     def operator_asked(self, now: float, link: int, request: OperatorToLoader) -> None:
-        self._requests[link] = _Request(request, now)
+        self._requests[link] = _Request(request, now, self._review.new_deadlines())
         self._news = True
 
     @property
@@ -454,16 +457,19 @@ class Loader:
             over = now >= min(self._listen_until, self._listen_limit)
             is_first = not (self._confirmed_term or self._is_alone)  # Its term has yet to begin.
             self.listening = is_first or not (over or (present and self._expected))
-        self._review.begin(now, keep_timers=not stalled, keep_questions=self.listening)
+        acts = self.sure and not self.listening
+        self._review.begin(now, keep_deadlines=acts, keep_questions=self.listening)
         self._news = False
         if self.listening:
             for link, request in self._requests.items():
+                request.deadlines.keep_only()
                 self._tell(link, request, Progress("the loader is waiting for the nodes to report"))
         else:
             if not (self._has_listened or self.state.halted or self.marks.is_vouched(self.fleet)):
                 self.skip_numbers()
             self._has_listened = True
             self._act() if self.sure else self._hold()
+        self._is_timing = self._review.is_timing
 
     def _has_reported(self, role: records.NodeRole, name: str) -> bool:
         node = self.fleet.nodes[role].get(name)
@@ -527,23 +533,20 @@ class Loader:
         self._awaited = moves.awaited(review, self._recovering)
 
     def _judge_hosts(self) -> None:
-        review = self._review
-        # The judges always read the clock. That matters only once they have something to follow.
-        timed, timers = review.timed, review.timers
-        suspects.find(review)
-        self._judged_at = review.now
-        review.timed = timed or review.timers > timers or any(review.suspicions.values())
+        suspects.find(self._review)
+        self._judged_at = self._review.now
 
     def _is_review_due(self, now: float) -> bool:
-        """A review that changed nothing and read no clock would only repeat itself, until news."""
+        """A review that changed nothing and left no deadline would repeat itself, until news."""
         review = self._review
         has_news = self._news or self._journal.unassigned or self._requests
-        if has_news or review.timed or self.listening or not self.sure:
+        if has_news or self._is_timing or self.listening or not self.sure:
             return True
         review.now = now
         if now - self._judged_at >= min(max(SAMPLE_S, JUDGE_S * len(self._nodes)), STATUS_S):
             self._judge_hosts()
-        return review.timed
+            self._is_timing = review.is_timing
+        return self._is_timing
 
     def _confirm_nodes(self, now: float) -> None:
         unix_time = self.unix_time(now)
@@ -581,6 +584,7 @@ class Loader:
 
     def _answer(self, link: int, request: _Request) -> None:
         sequence = self.state.sequence
+        self._review.request = request.deadlines
         try:
             reply = request.held_reply or self._carry_out(link, request)
         except RingserveError as error:

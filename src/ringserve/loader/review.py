@@ -1,18 +1,18 @@
 """One look at the journal and the fleet, in which all decisions are made afresh."""
 
 import math
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterator, Sequence
 from dataclasses import dataclass, field
-from typing import TypeVar, cast
 
 from msgspec.structs import replace
 
 from ringserve.backends.interface import Pin
 from ringserve.host.health.judge import Judge, Suspicion
 from ringserve.host.health.judge import cannot_start as cannot_start
+from ringserve.loader.deadlines import Deadlines
 from ringserve.loader.fleet import Fleet, Node, Question
 from ringserve.loader.journal.journal import Journal
-from ringserve.loader.journal.live import LiveRing
+from ringserve.loader.journal.live import LiveRing, MoveBegan
 from ringserve.loader.rollout.room import Room, Seen
 from ringserve.protocol.control import Unreachable, Verified, Verify
 from ringserve.protocol.fence import RingId
@@ -29,7 +29,8 @@ VERIFY_AGAIN_S = 10.0
 STOP_S = 10.0
 """How long a change waits for a reachable host to be rid of stages that are already silenced."""
 
-T = TypeVar("T")
+Owner = int | RingId | MoveBegan | None
+"""A live generation, a placement of a ring, a move, or the cluster."""
 
 
 @dataclass
@@ -64,9 +65,11 @@ class Review:
         self.journal = journal
         self.state = journal.state
         self.fleet = fleet
-        self._now = now
-        self.timed = False
-        """This review has read the clock, so a later one may decide otherwise with no news."""
+        self.now = now
+        self.polls = False
+        """This review awaits a time that no deadline of `deadlines` stands for."""
+        self.request = self.new_deadlines()
+        """The deadlines of the request that is being answered."""
         self.started_at = now
         self.counted_at: float | None = None
         """When the time began that the next `Waited` record will stand for."""
@@ -87,29 +90,15 @@ class Review:
         self.suspicions: dict[RingId, list[Suspicion]] = {}
         self.standby_checks: dict[int, StandbyChecks] = {}
         """By generation."""
-        self._since: dict[Hashable, object] = {}
-        self._before: dict[Hashable, object] = {}
+        self._deadlines: dict[tuple[Owner, str], Deadlines] = {}
         self._asked: set[Hashable] = set()
         self._questions = 0
 
-    @property
-    def now(self) -> float:
-        self.timed = True
-        return self._now
-
-    @now.setter
-    def now(self, now: float) -> None:
-        self._now = now
-
-    @property
-    def timers(self) -> int:
-        return len(self._since)
-
-    def begin(self, now: float, *, keep_timers: bool, keep_questions: bool = False) -> None:
-        self._now, self.timed = now, False
-        self._before = self._since if keep_timers else {}
-        self._since = {}
-        self.drains = self.drains if keep_timers else {}
+    def begin(self, now: float, *, keep_deadlines: bool, keep_questions: bool = False) -> None:
+        self.now, self.polls = now, False
+        owners = set(self._owners()) if keep_deadlines else set()
+        self._deadlines = {key: each for key, each in self._deadlines.items() if key[0] in owners}
+        self.drains = self.drains if keep_deadlines else {}
         for node in self.fleet.joined():
             for purpose in set(node.questions) - self._asked if node.questions else ():
                 del node.questions[purpose]
@@ -120,20 +109,24 @@ class Review:
         self.tried_at = {g: at for g, at in self.tried_at.items() if g in self.state.live}
         self.phases = {g: at for g, at in self.phases.items() if g in self.state.live}
 
-    def waited(self, *key: Hashable) -> float:
-        """For how long every review has asked about `key`."""
-        return self.now - self.first(key, self.now)
+    def deadlines(self, purpose: str, owner: Owner = None) -> Deadlines:
+        if (owner, purpose) not in self._deadlines:
+            self._deadlines[owner, purpose] = self.new_deadlines()
+        return self._deadlines[owner, purpose]
 
-    def stalled_s(self, key: Hashable, progress: tuple[int, ...]) -> float:
-        """Since `progress` last passed its best, so that work which is done again gains no time."""
-        best, since = self.first(key, (progress, self.now))
-        if progress > best:
-            _, since = self._since[key] = progress, self.now
-        return self.now - since
+    def new_deadlines(self) -> Deadlines:
+        return Deadlines(lambda: self.now)
 
-    def first(self, key: Hashable, value: T) -> T:
-        """The value that `key` came with first, for as long as every review asks about it."""
-        return cast(T, self._since.setdefault(key, self._before.get(key, value)))
+    def _owners(self) -> Iterator[Owner]:
+        yield from (None, *self.state.live, *(ring.id for ring in self.state.unsilenced.values()))
+        for ring in self.state.rings():
+            yield from (ring.id, ring.move, ring.outgoing.id if ring.outgoing else None)
+
+    @property
+    def is_timing(self) -> bool:
+        """Whether a later review may decide otherwise with no news."""
+        is_open = self.polls or self.drains or self.counted_at is not None
+        return bool(is_open) or any(self._deadlines.values()) or any(self.suspicions.values())
 
     def verify(self, purpose: Hashable, node: Node, make: Callable[[], Verify]) -> Verified | None:
         """The node's answer, or None until it has given one. It stands while each review asks."""
@@ -144,6 +137,7 @@ class Review:
             question = Question(self._questions)
             node.questions[purpose] = question
         elif question.failed_at is None or self.now - question.failed_at < VERIFY_AGAIN_S:
+            self.polls |= question.failed_at is not None
             return question.answer
         question.failed_at = None
         self.messages.append((node.link, replace(make(), question=question.number)))
@@ -155,13 +149,14 @@ class Review:
         silent = not heard_well and bool(fleet.silent(ring.hosts))
         # It may be the loader that is cut off from the head, so a gateway's word counts too.
         healthy = heard_well or any(ring.id in node.healthy for node in fleet.gateways.values())
+        health = self.deadlines("health", ring.id)
         return Seen(
             ring.id, frozenset(ring.all_hosts), ring.state,
             held=self.state.live[ring.id.generation].held,
             drained=self.state.rests(ring),
             healthy=healthy,
-            dead=silent and self.waited("silent", ring.id) >= DEAD_S,
-            broken=not healthy and self.waited("unhealthy", ring.id) >= BROKEN_S,
+            dead=health.passed("silent", DEAD_S, holds=silent),
+            broken=health.passed("unhealthy", BROKEN_S, holds=not healthy),
             placed=self.placed(ring),
         )  # fmt: skip
 

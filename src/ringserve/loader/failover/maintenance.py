@@ -65,7 +65,7 @@ def _relied_on(review: Review, lineage: int) -> set[RingId]:
     return answering or {r.id for r in coming if r.state <= RingState.SERVING and not r.drained}
 
 
-def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Done | Progress:
+def drain(review: Review, request: operator.Drain, begun: bool) -> Done | Progress:
     state = review.state
     named = "" if begun else _check_names(review, request)
     hosts = set(request.hosts)
@@ -93,7 +93,7 @@ def drain(review: Review, request: operator.Drain, link: int, begun: bool) -> Do
         remark = f"no agent has joined as {listed('host', unknown)}: check the name"
         return review.routed(state.rested_at) or Done(remark if unknown else "")
     busy = list(dict.fromkeys(ring.name for ring in answering_still))
-    waited_s = review.waited("request", link)
+    waited_s = review.request.elapsed_s("answers")
     moving = [ring for ring in answering_still if not drains.is_stuck(review, ring)]
     if all(waited_s >= drains.limit_s(state, ring) for ring in moving):
         raise RingserveError(
@@ -213,7 +213,7 @@ def check_hosts(review: Review, request: operator.CheckHosts, link: int) -> Host
         findings.unanswered += links.unanswered
         failed_dials[agent.name] = links.failed_dial
     limit_s = placement_s(plan, request.pin)
-    if findings.unanswered and review.waited("request", link) < limit_s:
+    if findings.unanswered and not review.request.passed("answers", limit_s):
         return Progress(
             f"verifying {listed('node', sorted({node.name for node in findings.unanswered}))}"
         )

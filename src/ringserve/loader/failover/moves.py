@@ -13,7 +13,7 @@ comes between the two, and lets the running answers finish where they are.
   it cannot break a ring that works. It is called off if a standby must take over.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -60,6 +60,8 @@ def advance(review: Review) -> None:
                 _follow_operator(review, live, ring, ring.move, standbys)
             elif ring.move or ring.ring.standby:
                 _fail_over(review, live, ring, standbys)
+            else:
+                review.deadlines("failover", ring.id).keep_only()
             if ring.outgoing and (
                 _moves_on(review, live, ring) or _has_drained(review, ring.outgoing)
             ):
@@ -133,10 +135,11 @@ def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standby
     found = review.suspicions.get(ring.id, ())
     # A standby may be needed for a host that stops rows, so slow ones wait for their turn.
     reasons = missed or {each.hosts[0]: each.reason for each in found if len(each.hosts) == 1}
+    suspected_s = _suspected_s(review, ring, {*reasons, *ring.substitutions()})
     for host in ring.substitutions():
-        if host not in reasons and not _takes_back(review, ring, host, lost_s):
+        if host not in reasons and not _takes_back(review, ring, host, suspected_s[host] < lost_s):
             reasons = reasons | {host: "it came back too late"}
-    overdue = [review.waited("suspected", ring.id, host) >= lost_s for host in reasons]
+    overdue = [suspected_s[host] >= lost_s for host in reasons]
     obstacle = _standby_obstacle(review, live, ring, standbys)
     chosen = standbys.choose(ring, [host for host in ring.hosts if host in reasons])
     if chosen == ring.substitutions():
@@ -155,6 +158,10 @@ def _fail_over(review: Review, live: LiveLoad, ring: LiveRing, standbys: Standby
         review.journal.write(records.MoveCalledOff(live.generation, ring.id.ring, why))
 
 
+def _suspected_s(review: Review, ring: LiveRing, hosts: Iterable[str]) -> dict[str, float]:
+    return review.deadlines("failover", ring.id).track("suspected", hosts)
+
+
 def _is_starting(stage: StageStatus) -> bool:
     return stage.state == "starting" and not stage.awaits_room
 
@@ -166,8 +173,8 @@ def _suspect_slow_returns(review: Review, ring: LiveRing, standbys: Standbys) ->
     missed = list(review.missed_hosts(ring))
     stages = list(zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True))
     slow = []
-    for host in sorted({at for at, s in stages if s and _is_starting(s)}.difference(missed)):
-        waited_s = review.waited("starting", ring.id, host)
+    starting = sorted({at for at, s in stages if s and _is_starting(s)}.difference(missed))
+    for host, waited_s in review.deadlines("failover", ring.id).track("starting", starting).items():
         # After a power cut some host is the last to load, and no stage has a cost yet.
         others = [s and s.state in LOADED and s.row_s for at, s in stages if at != host]
         if standbys.fetches(host, {ring.id.generation}):
@@ -182,7 +189,7 @@ def _suspect_slow_returns(review: Review, ring: LiveRing, standbys: Standbys) ->
         review.suspicions[ring.id] += (Suspicion((host,), reason, stops=True) for host in slow)
 
 
-def _takes_back(review: Review, ring: LiveRing, host: str, lost_s: float) -> bool:
+def _takes_back(review: Review, ring: LiveRing, host: str, is_in_time: bool) -> bool:
     """Whether a host that is no longer suspected keeps its stages."""
     if review.state.is_off(ring):
         return True
@@ -191,7 +198,7 @@ def _takes_back(review: Review, ring: LiveRing, host: str, lost_s: float) -> boo
     stages = zip(ring.ring.stage_hosts, review.fleet.stages(ring), strict=True)
     kept_its_stages = all(stage and stage.state in LOADED for at, stage in stages if at == host)
     # After a reboot it must load them again, and the standby has had a long start.
-    return kept_its_stages or review.waited("suspected", ring.id, host) < lost_s
+    return kept_its_stages or is_in_time
 
 
 def _new_links(fleet: Fleet, ring: LiveRing) -> Iterator[tuple[Link, str, str, Neighbour | None]]:
@@ -208,26 +215,34 @@ def _standby_obstacle(review: Review, live: LiveLoad, ring: LiveRing, standbys: 
     """What the standbys of a move still lack. One that has failed is noted as unfit."""
     fleet = review.fleet
     failures = {}
+    starting = {}
     for host, stage in fleet.incoming_stages(ring):
         if stage and cannot_start(stage):
             error = f"stage {stage.index} failed: {stage.error}"
             failures[host] = StandbyFailure(review.now, error)
         elif stage and _is_starting(stage) and not standbys.fetches(host, {live.generation}):
-            waited_s = review.waited("starting", ring.next_id, host)
-            start_s = START_S if standbys.is_staged(host) else live.load.plan.reload.place_s
-            if waited_s >= start_s + 2 * live.load.pin.load_s and standbys.has_next(ring, host):
-                failures[host] = StandbyFailure(review.now, f"stage {stage.index} does not start")
+            starting[host] = StandbyFailure(review.now, f"stage {stage.index} does not start")
+    deadlines = review.deadlines("failover", ring.id)
+    for host, waited_s in deadlines.track("standby starting", starting).items():
+        start_s = START_S if standbys.is_staged(host) else live.load.plan.reload.place_s
+        if waited_s >= start_s + 2 * live.load.pin.load_s and standbys.has_next(ring, host):
+            failures.setdefault(host, starting[host])
     new = set(ring.substitutions().values())
     unlinked = ""
     judge = review.judges.get(ring.id.unplaced)
-    for link, host, other, word in _new_links(fleet, ring):
-        if word is None or word.state != "heard":
-            unlinked = f"host {host} gets no full-size probes from host {other} yet"
-            is_starved = judge and judge.was_starved(host) and judge.was_starved(other)
-            limit_s = STARVED_UNLINKED_S if is_starved else UNLINKED_S
-            if review.waited("unlinked", ring.id, host, other) >= limit_s:
-                failure = StandbyFailure(review.now, unlinked.removesuffix(" yet"), link)
-                failures = dict.fromkeys(new & {host, other}, failure) | failures
+    unheard = {
+        (host, other): link
+        for link, host, other, word in _new_links(fleet, ring)
+        if word is None or word.state != "heard"
+    }
+    for (host, other), waited_s in deadlines.track("unlinked", unheard).items():
+        unlinked = f"host {host} gets no full-size probes from host {other} yet"
+        is_starved = judge and judge.was_starved(host) and judge.was_starved(other)
+        if waited_s >= (STARVED_UNLINKED_S if is_starved else UNLINKED_S):
+            failure = StandbyFailure(
+                review.now, unlinked.removesuffix(" yet"), unheard[host, other]
+            )
+            failures = dict.fromkeys(new & {host, other}, failure) | failures
     for host in failures.keys() & fleet.agents.keys():
         fleet.agents[host].standby_failures[live.generation] = failures[host]
     loading = loading_hosts(fleet, ring)
@@ -246,7 +261,8 @@ def _follow_operator(
     error = findings.error or drained_target(review, ring, move.hosts)
     error = error or _holds_up_a_standby(review, live, ring, standbys)
     lost = review.fleet.silent(ring.substitutions().values())
-    if lost and review.missed_hosts(ring) and review.waited(*purpose, "lost") >= TARGET_LOST_S:
+    deadlines = review.deadlines("move", move)
+    if deadlines.passed("lost", TARGET_LOST_S, holds=bool(lost and review.missed_hosts(ring))):
         error = f"no contact with {listed('host', lost)}"
     for host, stage in review.fleet.incoming_stages(ring):
         if stage and cannot_start(stage):
@@ -265,7 +281,8 @@ def _follow_operator(
     lag = fetching.lag(load, new)
     obstacle, error = lag.why or obstacle, lag.why if lag.final else error
     stalled_s = fetching.stalled_s(review, load, new)
-    if obstacle and not error and min(review.waited(*purpose), stalled_s) >= limit_s:
+    is_late = deadlines.passed(purpose, limit_s, holds=bool(obstacle))
+    if is_late and not error and stalled_s >= limit_s:
         error = f"gave up after {limit_s:g} s (place_s, and twice the load time): {obstacle}"
     if error:
         fail(review, ring, move, error)
@@ -284,7 +301,7 @@ def _holds_up_a_standby(review: Review, live: LiveLoad, ring: LiveRing, standbys
     """Why an operator's move must give way: the ring is down, and a standby would mend it."""
     missed = list(review.missed_hosts(ring)) if ring.state >= RingState.SERVING else []
     lost_s = patience_s(review, live, ring)
-    overdue = [review.waited("suspected", ring.id, host) >= lost_s for host in missed]
+    overdue = [seconds >= lost_s for seconds in _suspected_s(review, ring, missed).values()]
     chosen = standbys.choose(ring, missed)
     if not (chosen and all(overdue)) or chosen.items() <= ring.substitutions().items():
         return ""
@@ -314,16 +331,18 @@ def _finish(
 def _moves_on(review: Review, live: LiveLoad, ring: LiveRing) -> bool:
     """Whether the next move needs the last one to end. A passing suspicion does not."""
     if ring.move and ring.move.automatic:
-        return review.waited("moving", ring.id) >= patience_s(review, live, ring)
+        return review.deadlines("move", ring.move).passed(
+            "patience", patience_s(review, live, ring)
+        )
     return ring.move is not None
 
 
 def _has_drained(review: Review, outgoing: LiveRing) -> bool:
     report = review.fleet.report(outgoing)
     paused = report and report.intact and not review.fleet.silent(outgoing.hosts)
-    if not report or not (report.healthy or paused):
-        return review.waited("broken", outgoing.id) >= BROKEN_S
-    return drains.is_over(review, outgoing)
+    is_broken = not (report and (report.healthy or paused))
+    is_late = review.deadlines("health", outgoing.id).passed("broken", BROKEN_S, holds=is_broken)
+    return is_late if is_broken else drains.is_over(review, outgoing)
 
 
 def _note(review: Review, ring: LiveRing, move: records.MoveBegan, action: str, what: str) -> None:

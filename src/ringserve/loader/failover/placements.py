@@ -131,9 +131,7 @@ def follow(
     return None
 
 
-def replace_host(
-    review: Review, request: operator.Replace, link: int, begun: bool
-) -> Done | Progress:
+def replace_host(review: Review, request: operator.Replace, begun: bool) -> Done | Progress:
     state = review.state
     old = request.old
     new = request.new
@@ -141,7 +139,7 @@ def replace_host(
     unmoved = [ring for ring in state.rings() if old in ring.hosts] + arriving
     # Once a ring has moved, the freed host may come back into it at once, as its standby.
     hosts_now = {ring.id.unplaced: ring.ring.stage_hosts for ring in unmoved}
-    concerned = review.first(("replace", link), hosts_now)
+    concerned = review.request.first("hosts", hosts_now)
     at_first = hosts_now | concerned
     unmoved = [ring for ring in unmoved if at_first[ring.id.unplaced] == ring.ring.stage_hosts]
     if not begun:
@@ -178,11 +176,11 @@ def replace_host(
         if new in ring.hosts and ring.state >= RingState.SERVING and not review.fleet.healthy(ring):
             load = state.live[ring.id.generation].load
             why = f"{ring.id} has moved, but does not answer yet: {trouble(review.fleet, ring)}"
-            if review.waited("request", link) >= placement_s(load.plan, load.pin):
+            if review.request.passed("health", placement_s(load.plan, load.pin)):
                 raise RingserveError(why)
             return Progress(why)
     stopping = old in state.leftovers and old in review.fleet.agents
-    if stopping and review.waited("request", link, "stop") < STOP_S:
+    if stopping and not review.request.passed("stop", STOP_S):
         return Progress(f"waiting for {listed('host', [old])} to stop its stages")
     unconfirmed = f"not yet confirmed by {old}: its stages serve nothing, and stop at next contact"
     if waiting := review.routed(state.retired_at):

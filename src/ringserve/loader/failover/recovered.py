@@ -35,6 +35,7 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
     after_s = live.load.plan.limits.spare_after_s
     is_named = any(target.generation == live.generation for target in state.intent(live).targets())
     unproven = sorted(state.given_up.keys() - state.recovered) if after_s and is_named else ()
+    deadlines, attempts = review.deadlines("spares", live.generation), []
     for host in unproven:
         spares = Spares(state)
         agent = review.fleet.agents.get(host)
@@ -53,7 +54,8 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
         if needy := [ring for ring in rings if ring.id in stranded]:
             rings = needy
             wait_s = min(wait_s, 2 ** min(repeats + agent.failed_proofs, MOST_DOUBLINGS) - 1)
-        if review.waited(*attempt) < wait_s:
+        attempts.append(attempt)
+        if not deadlines.passed(attempt, wait_s):
             continue
         fault = _fault(review, (*attempt, live.generation), live, rings[0], agent)
         if fault:
@@ -65,6 +67,7 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
             what = f"host {host} has recovered, and is a standby"
             event = Event(review.journal.unix_time, "spare", live.generation, what, BY_LOADER, "")
             review.journal.write(records.Noted(event))
+    deadlines.keep_only(attempts)
 
 
 def _fault(

@@ -65,11 +65,17 @@ class Standbys:
         named = dict.fromkeys(host for ring in self._rings for host in ring.ring.standby)
         self._checks = StandbyChecks(idle=named.keys() - busy_hosts(review.state, live))
         review.standby_checks[live.generation] = self._checks
+        self._deadlines = review.deadlines("standbys", live.generation)
+        self._absent_s = self._deadlines.track("absent", review.fleet.silent(self._checks.idle))
+        reading: list[object] = ["absent"]
         for host in named:
             if host in self._checks.idle and host in review.fleet.agents:
                 self._verify(review.fleet.agents[host])
-            if host in self._checks.idle and self._is_staging(host):
-                self._checks.staging.append(host)
+            if host in self._checks.idle and self._lacks_weights(host):
+                reading.append(("reading", host))
+                if self._makes_progress(host):
+                    self._checks.staging.append(host)
+        self._deadlines.keep_only(reading)
 
     def idle(self, ring: LiveRing) -> list[str]:
         """The ring's standbys that are free and in contact, whether or not they are fit."""
@@ -135,26 +141,27 @@ class Standbys:
     def _is_fit(self, host: str) -> bool:
         return self._is_available(host) and host not in self._checks.faults
 
-    def _is_staging(self, host: str) -> bool:
-        """False for a standby that stays silent, has failed to read a slice, or has stalled."""
-        live = self._live
+    def _lacks_weights(self, host: str) -> bool:
+        """False also for a standby that has failed to read a slice."""
         agent = self._review.fleet.agents.get(host)
-        if agent:
-            staged = agent.staged.get(live.generation)
-            is_reading = staged and staged.ready < staged.total and not staged.error
-            if agent.has(live.sequence) and not is_reading:
-                return False
+        staged = agent.staged.get(self._live.generation) if agent else None
+        is_reading = staged and staged.ready < staged.total and not staged.error
+        return bool(is_reading) or not (agent and agent.has(self._live.sequence))
+
+    def _makes_progress(self, host: str) -> bool:
+        """False for a standby that stays silent or has stalled."""
+        live, agent = self._live, self._review.fleet.agents.get(host)
         fetched = sum(each.done_bytes for each in agent.fetching.values()) if agent else 0
         read = sum(each.ready for each in agent.staged.values()) if agent else 0
-        stalled_s = self._review.stalled_s(("staging", live.generation, host), (fetched, read))
-        absent_s = 0 if agent else self._review.waited("standby absent", host)
+        stalled_s = self._deadlines.stalled_s(("reading", host), (fetched, read))
         if stalled_s >= placement_s(live.load.plan, live.load.pin):
             return False
         if agent and (fetch := agent.fetching.get(live.generation)) and fetch.error:
             return not fetch.final and stalled_s < BRIEF_ABSENCE_S
-        return host in self._review.state.agents and absent_s < BRIEF_ABSENCE_S
+        return host in self._review.state.agents and self._absent_s.get(host, 0) < BRIEF_ABSENCE_S
 
     def _is_over(self, failure: StandbyFailure) -> bool:
+        self._review.polls = True
         age_s = self._review.now - failure.at
         if not failure.link or age_s >= RETRY_FAILED_S:
             return age_s >= RETRY_FAILED_S

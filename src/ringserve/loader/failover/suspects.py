@@ -45,9 +45,12 @@ def find(review: Review) -> None:
     rings = [ring for ring in review.state.rings() if not review.state.is_off(ring)]
     before = review.judges
     review.judges = {}
+    new = (host for ring in rings if not ring.served for host in review.fleet.silent(ring.hosts))
+    silent_s = review.deadlines("new rings").track("silent", new)
+    late = {host for host, seconds in silent_s.items() if seconds >= LATE_S}
     for ring in rings:
         judge = review.judges[ring.id.unplaced] = before.get(ring.id.unplaced) or Judge()
-        review.suspicions[ring.id] = judge.suspicions(_evidence(review, ring), review.now)
+        review.suspicions[ring.id] = judge.suspicions(_evidence(review, ring, late), review.now)
     _excuse_heads(review, rings)
     for ring in rings:
         if not review.suspicions[ring.id] and (cut := _gateways_cut_off(review, ring)):
@@ -90,6 +93,7 @@ def take_sides(review: Review, live: LiveLoad, ring: LiveRing, standbys: list[st
     """Where links are cut, suspect the hosts that no working links join to any standby."""
     found = review.suspicions.get(ring.id, [])
     others = [each for each in found if not each.cut]
+    is_late = review.deadlines("failover", ring.id).passed("side", TIMING_S, holds=others != found)
     if others == found:
         return
     agents = review.fleet.agents
@@ -100,7 +104,7 @@ def take_sides(review: Review, live: LiveLoad, ring: LiveRing, standbys: list[st
         for standby in standbys
         for host in sorted(hosts)
     ]
-    if review.waited("side", ring.id) < TIMING_S and any(None in ways for _, ways in dials):
+    if not is_late and any(None in ways for _, ways in dials):
         return
     far = set(hosts)
     near = {host for host, ways in dials if all(ways)}
@@ -116,15 +120,20 @@ def take_sides(review: Review, live: LiveLoad, ring: LiveRing, standbys: list[st
 def narrow(review: Review, live: LiveLoad, ring: LiveRing, standby: str) -> None:
     """Replace the suspicion of a link by that of one end, as soon as that is known."""
     found = review.suspicions.get(ring.id, [])
+    timed = ((each.hosts, standby) for each in found if len(each.hosts) == 2)
+    timed_s = review.deadlines("failover", ring.id).track("ends", timed)
     for position, suspicion in enumerate(found):
         if len(suspicion.hosts) == 2:
+            is_late = timed_s[suspicion.hosts, standby] >= TIMING_S
             sender, receiver = suspicion.hosts
             ways = links(ring.ring) & {(sender, receiver), (receiver, sender)}
-            if end := _faulty_end(review, live, [(sender, receiver), *ways], standby):
+            if end := _faulty_end(review, live, [(sender, receiver), *ways], standby, is_late):
                 found[position] = replace(suspicion, hosts=(end,))
 
 
-def _faulty_end(review: Review, live: LiveLoad, ways: list[Link], standby: str) -> str | None:
+def _faulty_end(
+    review: Review, live: LiveLoad, ways: list[Link], standby: str, is_late: bool
+) -> str | None:
     """Each end is as good as the worst of its part in the ways, of which the first is suspect."""
     purpose = ("end", *ways[0], standby)
     tests = [(start, (start, standby)) for start, _ in ways]
@@ -133,12 +142,12 @@ def _faulty_end(review: Review, live: LiveLoad, ways: list[Link], standby: str) 
         (host, preflight.time_link(review, (purpose, link), live.load, *link))
         for host, link in tests
     ]
-    if review.waited(*purpose) < TIMING_S and any(speed is None for _, speed in speeds):
+    if not is_late and any(speed is None for _, speed in speeds):
         return None
     return min(ways[0], key=lambda end: min(speed or 0 for host, speed in speeds if host == end))
 
 
-def _evidence(review: Review, ring: LiveRing) -> Evidence:
+def _evidence(review: Review, ring: LiveRing, late: set[str]) -> Evidence:
     fleet = review.fleet
     agents = [fleet.agents[host] for host in ring.hosts if host in fleet.agents]
     newest = max((agent.heard_at for agent in agents), default=0)
@@ -150,7 +159,7 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
         host
         for host in fleet.silent(ring.hosts)
         if review.now - fleet.hung_up_at.get(host, since) >= RESTART_S
-        and (ring.served or _is_more_than_late(review, host))
+        and (ring.served or host in late or _is_known_lost(review, host))
         # A misspelt name fails the load instead.
         and (host in review.state.agents or ring.state >= RingState.SERVING)
     ]
@@ -161,10 +170,10 @@ def _evidence(review: Review, ring: LiveRing) -> Evidence:
     return Evidence(ring.ring, gone, words, stages, unseen, starved, fleet.agents, fleet.hung_up_at)
 
 
-def _is_more_than_late(review: Review, host: str) -> bool:
+def _is_known_lost(review: Review, host: str) -> bool:
     """An older ring has been judged first, and may know."""
     is_suspected = any(host in each.hosts for found in review.suspicions.values() for each in found)
-    return review.waited("late", host) >= LATE_S or is_suspected or host in review.state.given_up
+    return is_suspected or host in review.state.given_up
 
 
 def _ends_the_way_back(review: Review, ring: LiveRing) -> list[Suspicion]:
@@ -207,8 +216,10 @@ def _needs_its_disk(review: Review, ring: LiveRing, host: str) -> bool:
 def _gateways_cut_off(review: Review, ring: LiveRing) -> list[str]:
     """Those that cannot reach the ring's head, but could reach a host that took its place."""
     fleet = review.fleet
-    deaf = [gateway for gateway in fleet.gateways.values() if ring.id not in gateway.healthy]
-    if not deaf or not fleet.healthy(ring):
+    gateways = fleet.gateways if fleet.healthy(ring) else {}
+    deaf = [gateway for gateway in gateways.values() if ring.id not in gateway.healthy]
+    deaf_s = review.deadlines("health", ring.id).track("deaf", (each.name for each in deaf))
+    if not deaf:
         return []
     head = ring.ring.head
     others = (*(host for host in ring.ring.standby if host not in ring.hosts), *ring.hosts[1:])
@@ -216,7 +227,7 @@ def _gateways_cut_off(review: Review, ring: LiveRing) -> list[str]:
     load = review.state.live[ring.id.generation].load
     cut = []
     for gateway in deaf:
-        if other and review.waited("deaf", ring.id, gateway.name) >= OLD_WORD_S:
+        if other and deaf_s[gateway.name] >= OLD_WORD_S:
             purpose = ("head", gateway.failed_dial(head) is None)  # A change asks again.
             reaches = partial(preflight.can_dial, review, purpose, load, gateway)
             if (reaches(head), reaches(other)) == (False, True):

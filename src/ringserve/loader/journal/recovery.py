@@ -50,7 +50,7 @@ def unload(review: Review, request: operator.Unload) -> operator.Unloaded | oper
 
     fleet = review.fleet
     late = [node.name for node in fleet.joined() if node.known and not has_obeyed(node)]
-    if late and review.waited("unload", generation) < loads.UNLOAD_WAIT_S:
+    if late and not review.request.passed("unload", loads.UNLOAD_WAIT_S):
         return operator.Progress(f"waiting for {listed('node', late)}")
     hosts = _roster(review, "agent") - {
         name for name, node in fleet.agents.items() if has_obeyed(node)

@@ -43,7 +43,7 @@ def verify_folder(review: Review, request: operator.Amend, link: int) -> Progres
     for host in sorted({host for ring in plan.rings for host in ring.standby}):
         if agent := review.fleet.agents.get(host):
             findings.add(agent, preflight.ask_standby(review, (link, "standby"), plan, pin, agent))
-    overdue = review.waited("request", link) >= placement_s(plan, pin)
+    overdue = review.request.passed("verify", placement_s(plan, pin))
     if findings.error or (findings.obstacle and overdue):
         why = findings.error or findings.obstacle
         raise RingserveError(f"the model cannot move to {plan.model}: {why}; nothing was changed")
@@ -51,7 +51,7 @@ def verify_folder(review: Review, request: operator.Amend, link: int) -> Progres
 
 
 def amend(
-    review: Review, request: operator.Amend, link: int, generation: int, begun: bool
+    review: Review, request: operator.Amend, generation: int, begun: bool
 ) -> Saved | Progress:
     live = loads.wanted(review.state, generation)
     if begun:
@@ -59,7 +59,7 @@ def amend(
     else:
         plan, notes = checked(review, request, live)
     # Standbys and lost hosts may change while it waits, but the moves that it began do not.
-    plan, notes = review.first(("amend", link), (plan, notes))
+    plan, notes = review.request.first("plan", (plan, notes))
     running = live.standing()
     kept = [(running[ring.name], ring.stage_hosts) for ring in plan.rings if ring.name in running]
     moving = [(ring, hosts) for ring, hosts in kept if ring.ring.stage_hosts != hosts]

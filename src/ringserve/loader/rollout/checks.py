@@ -98,6 +98,8 @@ class LoadChecks:
         self.swaps = live.load.plan.reload.strategy == "swap"
         self.limit_s = placement_s(live.load.plan, live.load.pin)
         self.can_fail = can_fail(review.state, live)
+        self._deadlines = review.deadlines("load", live.generation)
+        self._obstacles: set[Hashable] = set()
         self.waits: list[str] = []
         self.errors: dict[RingId | None, str] = {}
         """By the ring at fault, if it is one ring."""
@@ -113,17 +115,26 @@ class LoadChecks:
     def ring(self, seen: Seen) -> LiveRing:
         return self.live.rings[seen.id.ring]
 
+    def obstacle_s(self, *name: Hashable) -> float:
+        """Note something that is in the load's way, and return for how long it has been."""
+        self._obstacles.add(name)
+        return self._deadlines.elapsed_s(name)
+
+    def clear_other_obstacles(self) -> None:
+        """Call it once the load has been looked at in full."""
+        self._deadlines.keep_only(self._obstacles)
+
     def wait(self, why: str, step: str, ring: RingId | None = None) -> None:
         """Note what holds the load up, which becomes an error at the placement deadline."""
         self.waits.append(why := f"{ring}: {why}" if ring else why)
-        waited_s = self.review.waited(self.live.generation, step, ring)
+        waited_s = self.obstacle_s(step, ring)
         if min(waited_s, self._tried_s) >= self.limit_s and self._stalled_s >= self.limit_s:
             limit = f"{self.limit_s:g} s (reload.place_s plus twice the load time)"
             self.errors.setdefault(ring, f"gave up after {limit}: {why}")
 
     def _fail(self, error: str, ring: RingId | None, *source: Hashable) -> None:
         """Note a node's failure. One from before the command counts once it has been retried."""
-        failing_s = self.review.waited(self.live.generation, "failing", ring, *source)
+        failing_s = self.obstacle_s("failing", ring, *source)
         if failing_s < self._tried_s or self._tried_s >= min(RETRIED_S, self.limit_s):
             self.errors.setdefault(ring, error)
         else:
@@ -219,7 +230,7 @@ class LoadChecks:
             return not self.state.on_trial(ring) or self._passes_trials(ring)
         if self.fleet.healthy(ring):
             # Its time runs on, or rings that are healthy only by turns would hold a load for ever.
-            self.review.waited(self.live.generation, "start", ring.id)
+            self.obstacle_s("start", ring.id)
             passes = self._passes_trials(ring)
             ready = [self._gateways_ready, self._standbys_ready(ring), self._trials_agree]
             return all([passes, *ready])
@@ -240,7 +251,7 @@ class LoadChecks:
         """As in a drain, only `drain_s` limits the wait for answers."""
         if not any(stage and stage.awaits_answers for stage in self.fleet.stages(ring)):
             return False
-        return self.review.waited("answers", ring.id) < self.live.load.plan.reload.drain_limit_s
+        return self.obstacle_s("answers", ring.id) < self.live.load.plan.reload.drain_limit_s
 
     def unhealthy(self, ring: LiveRing) -> None:
         """All serving rings share one deadline, since they may break by turns."""
@@ -314,7 +325,7 @@ class LoadChecks:
         is_optional = self.can_fail and not self.swaps
         if not gateways or is_optional or any(map(self.fleet.healthy, self._others)):
             return False
-        return self.review.waited(self.live.generation, "last", ring) >= LAST_TRIALS_S
+        return self.obstacle_s("last", ring) >= LAST_TRIALS_S
 
     def _standbys_ready(self, ring: LiveRing) -> bool:
         """A standby that is silent, cut off, slow or unable to fetch holds no load up."""
@@ -328,7 +339,7 @@ class LoadChecks:
         for host in mismatched:
             self._fail(f"{ring.id} on standby {host}: {checks.faults[host]}", ring.id, host)
         verifying = [host for host in ring.ring.standby if host in checks.verifying]
-        if verifying and self.review.waited("standby", ring.id) < self.limit_s / 2:
+        if verifying and self.obstacle_s("standby", ring.id) < self.limit_s / 2:
             self.waits.append(f"verifying the weights on {listed('standby', verifying)}")
             return False
         return not mismatched

@@ -44,14 +44,14 @@ CLOCK_LEAD_S = 2.0
 NO_SWAP_FOR_CANARIES = 'a held load runs beside the old one: use strategy "overlap"'
 
 
-def save(review: Review, request: operator.Save, link: int) -> Saved | Progress:
-    answer = _save(review, request, link)
+def save(review: Review, request: operator.Save) -> Saved | Progress:
+    answer = _save(review, request)
     if isinstance(answer, Saved) and request.private_url:
         review.private_urls[request.plan.model] = request.private_url
     return answer
 
 
-def _save(review: Review, request: operator.Save, link: int) -> Saved | Progress:
+def _save(review: Review, request: operator.Save) -> Saved | Progress:
     state = review.state
     # Safeguard: a repeated save makes one load
     if saved := _saved_as(state, request.load_id):
@@ -65,7 +65,7 @@ def _save(review: Review, request: operator.Save, link: int) -> Saved | Progress
     if not request.force and (undone := undoes(state, lineage, plan, request.share)):
         raise RingserveError(f"this load would {undone}; pass --force to do that")
     intent = state.intents.get(lineage) or ways_back.inherited(state, plan.name)
-    if request.share is not None and (progress := _await_rest(review, lineage, request, link)):
+    if request.share is not None and (progress := _await_rest(review, lineage, request)):
         return progress
     if _is_ahead_of_the_clock(review):
         return Progress("")
@@ -208,7 +208,7 @@ def _join(review: Review, request: operator.Save, live: LiveLoad) -> Saved:
     return Saved(live.generation, joined=True)
 
 
-def _await_rest(review: Review, lineage: int, request: operator.Save, link: int) -> Progress | None:
+def _await_rest(review: Review, lineage: int, request: operator.Save) -> Progress | None:
     """A canary displaces nothing, so it must not take the room of a change that is under way."""
     state = review.state
     intent = state.intents[lineage]
@@ -223,7 +223,7 @@ def _await_rest(review: Review, lineage: int, request: operator.Save, link: int)
         return None
     why = f"the change to generation {intent.want.generation} has not ended, as {late[0].id} shows"
     draining = any(ring.state == RingState.DRAINING for ring in state.rings(lineage))
-    if not draining and review.waited("request", link) >= placement_s(request.plan, request.pin):
+    if review.request.passed("rest", placement_s(request.plan, request.pin), holds=not draining):
         raise RingserveError(f"nothing was saved, since {why}")
     return Progress(why)
 
@@ -403,7 +403,7 @@ def wait(
         return Settled(generation, superseded_by=successor)
     hosts = [host for host, left in state.leftovers.items() if generation in left]
     stopping = any(host in review.fleet.agents for host in hosts)
-    if stopping and review.waited("failed", generation) < UNLOAD_WAIT_S:
+    if stopping and not review.request.passed("stop", UNLOAD_WAIT_S):
         return Progress("stopping its stages")
     return Failure(_ending(state, generation), load.restores if load else 0)
 
@@ -445,7 +445,7 @@ def _set_share(review: Review, change: Change, live: LiveLoad, share: float) -> 
         note(review, change, "share", live.generation, f"{share * 100:g}%")
 
 
-def promote(review: Review, request: operator.Promote, link: int) -> Saved | Progress:
+def promote(review: Review, request: operator.Promote) -> Saved | Progress:
     state = review.state
     live = wanted(state, request.generation)
     models.guard(state, request, live.lineage)
@@ -461,7 +461,7 @@ def promote(review: Review, request: operator.Promote, link: int) -> Saved | Pro
             )
         for ring in filter(review.fleet.healthy, live.within(RingState.SERVING)):
             verdict = trials.judge(review.fleet, ring)
-            overdue = review.waited("request", link) >= placement_s(live.load.plan, live.load.pin)
+            overdue = review.request.passed("trials", placement_s(live.load.plan, live.load.pin))
             if verdict.problem and (verdict.final or overdue):
                 raise RingserveError(f"{ring.id} stays held: {verdict.problem}")
             if verdict.problem:
@@ -537,7 +537,7 @@ def _unloaded(review: Review, generation: int) -> Unloaded | Progress:
         if any(ring.generation == generation for ring, _ in agent.stages):
             unconfirmed.add(host)
     hosts = sorted(unconfirmed)
-    if review.waited("unload", generation) < UNLOAD_WAIT_S:
+    if not review.request.passed("unload", UNLOAD_WAIT_S):
         if stopping := [host for host in hosts if host in fleet.agents]:
             return Progress(f"waiting for {listed('host', stopping)} to stop their stages")
         if waiting := review.routed(state.retired_at):

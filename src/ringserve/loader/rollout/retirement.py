@@ -75,7 +75,7 @@ def _silenced(review: Review, ring: LiveRing) -> bool:
     if not unfenced_gateways(review, ring) or ring.waits >= WAITS:
         return True
     agents = review.fleet.agents
-    if any(host in agents and agents[host].has(ring.sequence) for host in witnesses(ring)):
-        # Safeguard: and then the lease, twice over
-        return review.waited("fenced", ring.id) >= LEASE_SLACK * ring.lease_s
-    return False
+    is_fenced = any(host in agents and agents[host].has(ring.sequence) for host in witnesses(ring))
+    deadlines = review.deadlines("silence", ring.id)
+    # Safeguard: and then the lease, twice over
+    return deadlines.passed("fenced", LEASE_SLACK * ring.lease_s, holds=is_fenced)

@@ -33,6 +33,11 @@ def advance(review: Review) -> dict[int, Outlook]:
                 break
             _take(review, lineage, step, checks)
         outlooks |= {number: outlook(each) for number, each in checks.loads.items()}
+        for each in checks.loads.values():
+            each.clear_other_obstacles()
+    for number in state.live.keys() - outlooks.keys():
+        for purpose in "load", "progress":
+            review.deadlines(purpose, number).keep_only()
     return outlooks
 
 

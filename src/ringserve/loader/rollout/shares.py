@@ -230,7 +230,7 @@ class Sharing:
         lag = fetching.lag(load, nodes)
         if not lag.why:
             return Done()
-        stalled_s = min(review.waited("request", link), fetching.stalled_s(review, load, nodes))
+        stalled_s = min(review.request.elapsed_s("fetch"), fetching.stalled_s(review, load, nodes))
         if lag.final or stalled_s >= placement_s(plan, pin):
             raise RingserveError(f"nothing was changed, since the fetch has failed: {lag.why}")
         return Progress(lag.why)

@@ -55,6 +55,7 @@ def outlook(checks: LoadChecks) -> Outlook:
     under_way = checks.waits and (moving or not (live.complete or live.held))
     if not under_way:
         review.phases.pop(live.generation, None)
+        review.deadlines("progress", live.generation).keep_only()
     missing = tuple(ring.name for ring in dead)
     unconfirmed = tuple(sorted(_hosts_with_leftovers(state, live)))
     notes = _notes(review, live)
@@ -166,7 +167,7 @@ def _await_stops(checks: LoadChecks) -> None:
     review, live = checks.review, checks.live
     hosts = _hosts_with_leftovers(review.state, live)
     stopping = [host for host in hosts if host in review.fleet.agents]
-    if stopping and review.waited(live.generation, "stop") < STOP_S:
+    if stopping and checks.obstacle_s("stop") < STOP_S:
         checks.waits.append(f"waiting for {listed('host', stopping)} to stop the old stages")
 
 

@@ -7,6 +7,7 @@ that is done follows the clock and the model's expected load time.
 import math
 
 from ringserve.host.keeper.staging import READERS
+from ringserve.loader.deadlines import Deadlines
 from ringserve.loader.failover.moves import LOADED
 from ringserve.loader.fleet import Node
 from ringserve.loader.journal.live import LiveLoad, LiveRing
@@ -48,6 +49,7 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
         phase = "fetching"
     elif not has_begun and (going or live.held):
         phase = "staging"
+    review.polls = True
     began = review.phases.setdefault(number, {})
     # The old stages stop after their drain, and a load that serves does not go back to placing.
     if began and all(ring.state == RingState.SERVING for ring in rings) and not going:
@@ -85,6 +87,10 @@ def progress(checks: LoadChecks, going: list[LiveRing]) -> LoadProgress:
     return LoadProgress(phase, elapsed_s, left_s, done, done_bytes, total_bytes, phases_s)
 
 
+def _noted(checks: LoadChecks) -> Deadlines:
+    return checks.review.deadlines("progress", checks.live.generation)
+
+
 def lacks_room(review: Review, live: LiveLoad) -> bool:
     """Whether it has waiting rings, and none of them fits beside the rings on its hosts."""
     waiting = live.within(RingState.WAITING)
@@ -111,7 +117,7 @@ def _fetch_left_s(checks: LoadChecks) -> float | None:
     times = []
     for node in review.fleet.joined():
         if fetch := node.fetching.get(number):
-            at, had = review.first(("fetched", number, node.link), (review.now, fetch.done_bytes))
+            at, had = _noted(checks).first(("fetched", node.link), (review.now, fetch.done_bytes))
             if fetch.done_bytes > had:
                 lacking = fetch.total_bytes - fetch.done_bytes
                 times.append((review.now - at) * lacking / (fetch.done_bytes - had))
@@ -123,7 +129,7 @@ def _reads_left_s(checks: LoadChecks, host: Node) -> float:
     unread = sum(each.total - each.ready for each in host.staged.values() if not each.error)
     rounds = math.ceil(unread / READERS)
     expected_s = rounds * checks.live.load.pin.load_s
-    return expected_s and expected_s - checks.review.waited("reading", host.link, rounds)
+    return expected_s and expected_s - _noted(checks).elapsed_s(("reading", host.link, rounds))
 
 
 def _placing(
@@ -136,7 +142,7 @@ def _placing(
     load_s = checks.live.load.pin.load_s
     if from_disk and load_s and all(ring.state == RingState.PLACING for ring in rings):
         return _by_the_clock(spent_s, load_s - spent_s)
-    gained = loaded - checks.review.first(("loaded", checks.live.generation), loaded)
+    gained = loaded - _noted(checks).first("loaded", loaded)
     return loaded, spent_s * (1 - loaded) / gained if gained > 0 and loaded < 1 else None
 
 
@@ -160,7 +166,7 @@ def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Esti
     review = checks.review
     reports = [(ring, report) for ring in rings if (report := review.fleet.report(ring))]
     sessions = sum(report.running + report.waiting for _, report in reports)
-    at_first = review.first(("sessions", checks.live.generation), sessions)
+    at_first = _noted(checks).first("sessions", sessions)
     if rings and not any(report.healthy for _, report in reports):
         return 0, None  # Their answers wait at the gateways, where no head counts them.
     is_pressed = checks.swaps or checks.live.within(RingState.WAITING)
@@ -168,7 +174,7 @@ def _draining(checks: LoadChecks, rings: list[LiveRing], spent_s: float) -> Esti
     for ring, report in reports:
         drained_s, needed_s = drains.drained_s(review, ring), report.tokens_left * report.lap_s
         begun = report.finished + report.running + report.waiting
-        quiet_s = review.stalled_s(("turns", ring.id), (begun,))
+        quiet_s = _noted(checks).stalled_s(("turns", ring.id), (begun,))
         if quiet_s < min(LAST_TURN_S, spent_s - SETTLING_S) and not is_pressed:
             needed_s = max(needed_s, DRAIN_S - drained_s)
         left_s = max(left_s, min(needed_s, drains.limit_s(review.state, ring) - drained_s))

@@ -15,7 +15,7 @@ class AuditedLoader(Loader):
 
     def _is_review_due(self, now: float) -> bool:
         is_due = super()._is_review_due(now)
-        if not (is_due or self._review.timed):
+        if not is_due:
             self._review_in_vain(now)
         return is_due
 
@@ -23,12 +23,12 @@ class AuditedLoader(Loader):
         review = self._review
         before = self.state.sequence, [*review.messages], self._outlooks, self._recovering
         self._is_auditing = True
-        review.begin(now, keep_timers=True)
+        review.begin(now, keep_deadlines=True)
         self._act()
         self._is_auditing = False
         after = self.state.sequence, review.messages, self._outlooks, self._recovering
         assert after == before, f"a review was skipped, which turns {before} into {after}"
-        assert not review.timed, "a review was skipped, which starts a timer"
+        assert not review.is_timing, "a review was skipped, which sets a deadline"
         self.audits += 1
 
     def _judge_hosts(self) -> None:
