@@ -155,7 +155,7 @@ def spare_in_use():
     world["h3"].up = True
     world.run(90)
     lose(world, "h7", 20)
-    assert "h3" in listed(world)
+    assert in_force(world, 2) == (2, "h1 h2 h3 h4")
     return world
 
 

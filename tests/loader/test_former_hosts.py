@@ -78,7 +78,8 @@ def test_a_plan_loads_though_one_standby_was_the_last_to_relieve_both_its_lost_h
     lose(world, "h2", 20)
     world["h1"].up = True
     world.run(70)
-    world.load(plan("b", {"east": "h7 h8"}, "h7 h8"))
+    today = world.ask(op.GetLoad("today")).load.plan
+    world.load(on_running_hosts(plan("b", rings, "h7 h8"), today))
     pause(world, "h8", 20)
     lose(world, "h1", 20)
     assert in_force(world, 2) == (2, "h7 h8")
@@ -86,12 +87,18 @@ def test_a_plan_loads_though_one_standby_was_the_last_to_relieve_both_its_lost_h
     assert sorted(in_force(world, 3)[1].split()) == ["h7", "h8"]
 
 
-def test_a_returned_host_stands_by_for_every_ring_that_shared_its_stand_in():
+@pytest.mark.parametrize("then", ["nothing", "load", "keep hosts", "load what is shown"])
+def test_a_returned_host_stands_by_for_every_ring_that_shared_its_stand_in(then):
     world = World("h1 h2 h3 h4 h5")
     world.load(plan("a", {"east": "h1 h2", "west": "h3 h4"}, "h5"))
     pause(world, "h2", 20)
     world.run(70)
     assert in_force(world) == (1, "h1 h5") and not world["h2"].running()
+    new = plan("b", {"east": "h1 h2", "west": "h3 h4"}, "h5")
+    today = world.ask(op.GetLoad("today")).load.plan
+    loads = {"load": new, "keep hosts": on_running_hosts(new, today)}
+    if then != "nothing":
+        assert world.load(loads.get(then, today), force=True).generation == 2
     lose(world, "h4", 70)
     assert [each.ring for each in world["h2"].running()] == ["west"]
 

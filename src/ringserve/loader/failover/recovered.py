@@ -34,11 +34,8 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
     state = review.state
     after_s = live.load.plan.limits.spare_after_s
     is_named = any(target.generation == live.generation for target in state.intent(live).targets())
-    unproven = sorted(state.given_up.keys() - state.recovered) if after_s and is_named else ()
-    deadlines, attempts = review.deadlines("spares", live.generation), []
-    for host in unproven:
-        spares = Spares(state)
-        agent = review.fleet.agents.get(host)
+    for host, sound_s in _sound_s(review).items() if after_s and is_named else ():
+        agent, spares = review.fleet.agents[host], Spares(state)
         rings = [
             ring
             for ring in live.planned()
@@ -46,7 +43,7 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
             and (ring.served or ring.id in stranded)
             and host in spares.returning(ring)
         ]
-        if not (agent and rings) or agent.problem or agent.disk_stalled_s:
+        if not rings:
             continue
         attempt = ("spare", agent.link, agent.failed_proofs)
         repeats = max(review.fleet.times_given_up[host] - 1, 0)
@@ -54,8 +51,7 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
         if needy := [ring for ring in rings if ring.id in stranded]:
             rings = needy
             wait_s = min(wait_s, 2 ** min(repeats + agent.failed_proofs, MOST_DOUBLINGS) - 1)
-        attempts.append(attempt)
-        if not deadlines.passed(attempt, wait_s):
+        if sound_s < wait_s:
             continue
         fault = _fault(review, (*attempt, live.generation), live, rings[0], agent)
         if fault:
@@ -67,7 +63,17 @@ def advance(review: Review, live: LiveLoad, stranded: Collection[RingId]) -> Non
             what = f"host {host} has recovered, and is a standby"
             event = Event(review.journal.unix_time, "spare", live.generation, what, BY_LOADER, "")
             review.journal.write(records.Noted(event))
-    deadlines.keep_only(attempts)
+
+
+def _sound_s(review: Review) -> dict[str, float]:
+    """For how long each host that has yet to prove itself has been back with no fault."""
+    state = review.state
+    back = sorted(state.given_up.keys() - state.recovered - state.leftovers.keys())
+    agents = filter(None, map(review.fleet.agents.get, back))
+    sound = (agent for agent in agents if not (agent.problem or agent.disk_stalled_s))
+    attempts = ((agent.name, agent.link, agent.failed_proofs) for agent in sound)
+    sound_s = review.deadlines("spares").track("sound", attempts)
+    return {host: seconds for (host, _, _), seconds in sound_s.items()}
 
 
 def _fault(

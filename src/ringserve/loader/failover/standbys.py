@@ -66,13 +66,14 @@ class Standbys:
         self._checks = StandbyChecks(idle=named.keys() - busy_hosts(review.state, live))
         review.standby_checks[live.generation] = self._checks
         self._deadlines = review.deadlines("standbys", live.generation)
-        self._absent_s = self._deadlines.track("absent", review.fleet.silent(self._checks.idle))
-        reading: list[object] = ["absent"]
+        every = (host for ring in review.state.rings() for host in ring.ring.standby)
+        self._absent_s = review.deadlines("standbys").track("absent", review.fleet.silent(every))
+        reading = []
         for host in named:
             if host in self._checks.idle and host in review.fleet.agents:
                 self._verify(review.fleet.agents[host])
             if host in self._checks.idle and self._lacks_weights(host):
-                reading.append(("reading", host))
+                reading.append(host)
                 if self._makes_progress(host):
                     self._checks.staging.append(host)
         self._deadlines.keep_only(reading)
@@ -153,7 +154,7 @@ class Standbys:
         live, agent = self._live, self._review.fleet.agents.get(host)
         fetched = sum(each.done_bytes for each in agent.fetching.values()) if agent else 0
         read = sum(each.ready for each in agent.staged.values()) if agent else 0
-        stalled_s = self._deadlines.stalled_s(("reading", host), (fetched, read))
+        stalled_s = self._deadlines.stalled_s(host, (fetched, read))
         if stalled_s >= placement_s(live.load.plan, live.load.pin):
             return False
         if agent and (fetch := agent.fetching.get(live.generation)) and fetch.error:

@@ -2,7 +2,7 @@
 
 - A ring's standbys are those that its plan names, in that order.
 - A host that was given up follows them, in the ring whose plan names it, and in every ring that
-  shares the standby which took its stages.
+  shares a standby with that one.
 - A host that was given up counts only once it has proved sound: see `failover.recovered`.
 
 No list is stored, so none can be out of date.
@@ -25,37 +25,40 @@ class Spares:
             wanted = (each for each in state.intent(live).wanted() if each.generation == number)
             for target in (live.target, *wanted):
                 self._written |= {(number, ring.name): ring for ring in target.written.rings}
-        self.named: dict[str, bool] = {}
-        """Each given-up host that a plan names, and whether a standby of its ring took over."""
-        for ring in self._written.values() if state.given_up else ():
-            for host in state.given_up.keys() & {*ring.hosts, *ring.standby}:
-                self.named[host] = self.named.get(host) or state.replaced.get(host) in ring.standby
+        # One that has come back may stand in for another in one generation, and not yet in all.
+        moved = {*state.given_up, *map(state.replaced.get, state.given_up)}
+        self.named: dict[str, set[str]] = {}
+        """Those hosts that a plan names, each with the standbys of the rings that name it."""
+        for ring in self._written.values() if moved else ():
+            for host in filter(moved.__contains__, ring.hosts + ring.standby):
+                shared = ring.standby if host in ring.hosts else ()
+                self.named.setdefault(host, set()).update(shared)
 
     def of(self, ring: LiveRing) -> tuple[str, ...]:
         """Its standbys, with those that are in use."""
         state = self._state
-        hosts = self._all(ring)
+        hosts = self.planned(ring)
         return tuple(h for h in hosts if h not in state.given_up or h in state.recovered)
 
     def unproven(self, ring: LiveRing) -> list[str]:
         """The hosts that are to be its standbys once they are sound."""
         state = self._state
-        return [h for h in self._all(ring) if h in state.given_up and h not in state.recovered]
+        return [h for h in self.planned(ring) if h in state.given_up and h not in state.recovered]
 
     def returning(self, ring: LiveRing) -> list[str]:
         """Those of them that have come back and stopped their stages."""
         away = self._state.leftovers.keys() | self._state.resting_hosts | set(ring.hosts)
         return [host for host in self.unproven(ring) if host not in away]
 
-    def _all(self, ring: LiveRing) -> tuple[str, ...]:
+    def planned(self, ring: LiveRing) -> tuple[str, ...]:
+        """Its standbys, proven or not."""
         written = self._written.get((ring.id.generation, ring.name))
         if written is None:  # An amendment has removed it.
             return ring.ring.standby
         freed = (
             host
-            for host, is_shared in self.named.items()
+            for host, standbys in self.named.items()
             if host not in ring.hosts
-            if host in written.hosts
-            or (is_shared and self._state.replaced[host] in written.standby)
+            if host in written.hosts or not standbys.isdisjoint(written.standby)
         )
         return tuple(dict.fromkeys((*written.standby, *sorted(freed))))

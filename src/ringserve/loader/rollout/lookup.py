@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from ringserve.loader import models
 from ringserve.loader.journal.intent import Intent, Target
+from ringserve.loader.journal.spares import Spares
 from ringserve.loader.journal.state import State
 from ringserve.loader.review import Review
 from ringserve.loader.rollout import amendments, sameness
@@ -57,7 +58,8 @@ def fetch(review: Review, request: operator.GetLoad) -> operator.Fetched:
 
 def _with_freed_hosts(state: State, target: Target) -> Plan:
     """A plan on today's hosts names those that were given up as standbys, or it would lose them."""
-    named = {ring.name: ring.hosts for ring in target.written.rings}
+    live, spares = state.live.get(target.generation), Spares(state)
+    named = {name: spares.planned(ring) for name, ring in live.standing().items()} if live else {}
 
     def extended(ring: Ring) -> Ring:
         freed = (host for host in named.get(ring.name, ()) if host in state.given_up)

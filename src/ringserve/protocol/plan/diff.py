@@ -80,6 +80,7 @@ def on_running_hosts(plan: Plan, running: Plan) -> Plan:
     A host of the plan that stands by for that ring now goes on doing so.
     """
     namesakes = {ring.name: ring for ring in running.rings}
+    written = {host for ring in plan.rings for host in ring.hosts}
     rings = []
     for ring in plan.rings:
         now = namesakes.get(ring.name, ring)
@@ -89,7 +90,7 @@ def on_running_hosts(plan: Plan, running: Plan) -> Plan:
                 f"--keep-hosts: ring {ring.name} has {len(ring.stages)} stages in the plan, "
                 f"but runs with {len(hosts)}; write its hosts in the plan instead"
             )
-        freed = (h for h in now.standby if h in ring.hosts and h not in hosts + ring.standby)
+        freed = (h for h in now.standby if h in written and h not in hosts + ring.standby)
         rings.append(replace(ring.placed_on(hosts), standby=(*ring.standby, *freed)))
     return replace(plan, rings=tuple(rings))
 
