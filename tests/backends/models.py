@@ -127,6 +127,27 @@ FP8 = {
     },
 }
 QWEN3_MOE_FP8 = QWEN3_MOE | {"norm_topk_prob": True, "quantization_config": FP8["blocks"]}
+LLAMA3 = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
+VARIANTS = {
+    "llama 3": {"rope_scaling": LLAMA3 | {"original_max_position_embeddings": 64}, "shards": 3},
+    "linear": {"rope_scaling": {"type": "linear", "factor": 4.0}, "dtype": "float16"},
+    "mistral": {"model_type": "mistral", "head_dim": 80, "num_key_value_heads": 1},
+    "qwen2": {"model_type": "qwen2", "tie_word_embeddings": True, "dtype": "float32"},
+    "qwen3": {
+        "model_type": "qwen3",
+        "head_dim": 32,
+        "rope_scaling": {"type": "yarn", "factor": 2.0},
+    },
+    "mixtral": MIXTRAL,
+    "qwen3 moe": QWEN3_MOE | {"shards": 3},
+    "qwen3 moe in fp8": QWEN3_MOE_FP8,
+}
+TEXTS = [
+    "Hello",
+    "def fibonacci(n):\n    return n if n < 2 else fibonacci(n - 1) + fibonacci(n - 2)\n",
+    "Grüße aus 東京 🙂, ¿qué tal? 12345.678",
+    " ".join(f"Line {n} of a long report says that host {n * 7 % 13} is well." for n in range(40)),
+]
 
 
 def tiny_model(folder, seed=0, dtype="bfloat16", shards=1, **changes):
@@ -217,9 +238,9 @@ def scripted_model(folder, scripts, call_format="hermes", special=()):
     return folder
 
 
-def logits_of(folder, prompts, threads=2):
+def logits_of(folder, prompts, threads=2, precision="auto"):
     backend = backend_for(folder)
-    pin = backend.pin(folder, {})
+    pin = backend.pin(folder, {"precision": precision})
     blocks = blocks_for(max(map(len, prompts)))
     whole = backend.load(
         folder, pin, range(pin.layers), blocks=blocks, device="", settings={"threads": threads}
@@ -238,7 +259,7 @@ def assert_agrees_with_transformers(folder, prompts):
         pytest.importorskip("accelerate")
     torch.set_num_threads(1)
     model = transformers.AutoModelForCausalLM.from_pretrained(folder, dtype=torch.float32)
-    for prompt, ours in zip(prompts, logits_of(folder, prompts), strict=True):
+    for prompt, ours in zip(prompts, logits_of(folder, prompts, precision="float32"), strict=True):
         with torch.no_grad():
             theirs = model(torch.tensor([prompt]), logits_to_keep=200).logits[0].numpy()
         print(len(prompt), "tokens: logits differ by", np.abs(ours - theirs).max())

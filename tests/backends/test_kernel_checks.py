@@ -22,6 +22,7 @@ VARIANTS = {
     "head norms": {"model_type": "qwen3", "head_dim": 32},
     "experts in fp8": models.QWEN3_MOE_FP8 | {"num_experts": 5},  # Each row uses them all.
 }
+VARIANTS |= {f"{name}, bf16": each | {"torch_dtype": "bfloat16"} for name, each in VARIANTS.items()}
 TABLE = sequence_table([0] * 128, Options(1), [4, 2, 5, 6, 0, 7, 8, 9])
 
 
@@ -58,8 +59,8 @@ def test_a_change_to_any_tensor_is_noticed(tmp_path, variant, rows):
     model.run(TABLE[:rows])
 
 
-@pytest.mark.parametrize("variant", ["llama", "wide heads"])
-@pytest.mark.parametrize("rows", [1, 3])
+@pytest.mark.parametrize("variant", ["llama", "wide heads", "llama, bf16", "wide heads, bf16"])
+@pytest.mark.parametrize("rows", [1, 2, 3])
 def test_a_change_to_any_word_of_the_cache_that_is_read_is_noticed(tmp_path, variant, rows):
     model, held = Model(tmp_path, variant), 5 * BLOCK_ROWS + 3
     for plane in model.cache:

@@ -1,11 +1,6 @@
 """The Llama back end, on tiny random models that need no download, and on the real one."""
 
-import platform
-import subprocess
-import sysconfig
 from collections import Counter
-from importlib import util
-from pathlib import Path
 from random import Random
 
 import numpy as np
@@ -14,7 +9,6 @@ import pytest
 pytest.importorskip("tokenizers")
 pytest.importorskip("ml_dtypes")
 
-from ringserve.backends import llama
 from ringserve.backends.answer import Finish, Options
 from ringserve.backends.conformance import Conformance
 from ringserve.backends.interface import ModelError
@@ -23,37 +17,14 @@ from ringserve.backends.reference import Reference
 from ringserve.backends.registry import backend_for
 from ringserve.backends.sampling.draw import pick
 from tests.backends.models import (
-    MIXTRAL,
-    QWEN3_MOE,
-    QWEN3_MOE_FP8,
+    TEXTS,
+    VARIANTS,
     assert_agrees_with_transformers,
     edit_json,
     logits_of,
     real_model,
     tiny_model,
 )
-
-LLAMA3 = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
-VARIANTS = {
-    "llama 3": {"rope_scaling": LLAMA3 | {"original_max_position_embeddings": 64}, "shards": 3},
-    "linear": {"rope_scaling": {"type": "linear", "factor": 4.0}, "dtype": "float16"},
-    "mistral": {"model_type": "mistral", "head_dim": 80, "num_key_value_heads": 1},
-    "qwen2": {"model_type": "qwen2", "tie_word_embeddings": True, "dtype": "float32"},
-    "qwen3": {
-        "model_type": "qwen3",
-        "head_dim": 32,
-        "rope_scaling": {"type": "yarn", "factor": 2.0},
-    },
-    "mixtral": MIXTRAL,
-    "qwen3 moe": QWEN3_MOE | {"shards": 3},
-    "qwen3 moe in fp8": QWEN3_MOE_FP8,
-}
-TEXTS = [
-    "Hello",
-    "def fibonacci(n):\n    return n if n < 2 else fibonacci(n - 1) + fibonacci(n - 2)\n",
-    "Grüße aus 東京 🙂, ¿qué tal? 12345.678",
-    " ".join(f"Line {n} of a long report says that host {n * 7 % 13} is well." for n in range(40)),
-]
 
 
 @pytest.mark.parametrize("variant", VARIANTS)
@@ -93,28 +64,6 @@ def test_the_real_model_agrees_with_transformers(engine):
 def test_threads_change_no_bit(engine):
     one, many = (logits_of(real_model(), [range(500, 540)], threads)[0] for threads in (1, 5))
     assert one.tobytes() == many.tobytes()
-
-
-@pytest.mark.parametrize("flags", [[], ["-mavx2", "-mfma"]])
-def test_the_native_kernel_gives_the_same_bits_with_other_instructions(
-    tmp_path, monkeypatch, flags
-):
-    if flags and (
-        platform.machine() != "x86_64" or " avx2" not in Path("/proc/cpuinfo").read_text()
-    ):
-        pytest.skip("this processor has no AVX2")
-    monkeypatch.setenv(CHOICE, "native")
-    folder, prompts = tiny_model(tmp_path, **VARIANTS["mistral"] | QWEN3_MOE_FP8), [range(100)]
-    [installed] = logits_of(folder, prompts)
-    source, built = Path(llama.__file__).with_name("_kernel.c"), tmp_path / "_kernel.so"
-    options = ["-shared", "-fPIC", "-O1", "-ffp-contract=off", "-fopenmp-simd", "-DONE_PROCESSOR"]
-    options += ["-I", sysconfig.get_path("include"), "-I", source.parents[2] / "system"]
-    subprocess.run(["cc", *options, *flags, source, "-lm", "-o", built], check=True)
-    spec = util.spec_from_file_location("_kernel", built)
-    other = util.module_from_spec(spec)
-    spec.loader.exec_module(other)
-    monkeypatch.setattr(f"{llama.__name__}.native_engine._kernel", other)
-    assert logits_of(folder, prompts)[0].tobytes() == installed.tobytes()
 
 
 def test_a_host_with_other_arithmetic_is_refused_by_name(tmp_path, monkeypatch):

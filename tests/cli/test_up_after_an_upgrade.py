@@ -1,6 +1,7 @@
 """An upgrade changes a model's pin, which must not pass for a change of the plan of `up`."""
 
 import asyncio
+from pathlib import Path
 from types import SimpleNamespace
 
 import pytest
@@ -54,9 +55,12 @@ def resumes(given, first, newest, dropped=False):
             return op.History((op.LoadRow(1, "retired", reason="ringserve up"),), ())
         raise LoadsAnewError
 
+    def new_save(*_):
+        raise LoadsAnewError
+
     stored = next(_digests(given[0], first))
     memory = SimpleNamespace(example=False, plan=stored, write=lambda folder: None)
-    client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None), highest_generation=2)
+    client = SimpleNamespace(ask=ask, cluster=SimpleNamespace(folder=None), new_save=new_save)
     try:
         asyncio.run(load_or_resume(client, memory, given, []))
     except LoadsAnewError:
@@ -80,6 +84,13 @@ def test_nor_does_it_once_the_journal_has_dropped_the_first_load(given, version,
     assert resumes(given, first, newest, dropped=True)
     changed = replace(first, digests=first.digests | {"x": "y"})
     assert not resumes(given, changed, newest, dropped=True)
+
+
+@pytest.mark.parametrize("dropped", [False, True])
+def test_a_float32_generation_resumes_though_a_new_load_would_be_in_bf16(given, dropped):
+    plan, saved = given
+    now = Llama().pin(Path(plan.model), {"precision": "bfloat16"})
+    assert now != saved and resumes((plan, now), saved, saved, dropped)
 
 
 def test_other_weights_are_loaded_and_so_is_what_this_machine_computes_differently(given):

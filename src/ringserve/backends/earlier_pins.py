@@ -1,4 +1,4 @@
-"""The pins of releases before 0.8.0, which wrote the version of their rules into other fields."""
+"""The pins of earlier releases. Before 0.8.0, the version of their rules was in other fields."""
 
 import re
 from collections.abc import Iterator
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from ringserve.backends.features import RULES
 from ringserve.backends.folder import CONFIG
 from ringserve.backends.interface import Pin
+from ringserve.backends.llama import IN_BF16
 
 _MARK = " under the rules of version "
 """It followed the digest of a configuration, or a plug-in's arithmetic."""
@@ -20,6 +21,8 @@ def as_earlier_written(pin: Pin, neighbour: Pin) -> Iterator[Pin]:
     The probe of 0.6.0 and before cannot be made again. `neighbour`, another pin of the same
     cluster, has it if that is as old and its model has the same shape.
     """
+    pin = replace(pin, arithmetic=pin.arithmetic.partition(IN_BF16)[0])
+    yield pin
     plain = replace(pin, rules=UNSET)
     yield plain
     yield replace(plain, arithmetic=neighbour.arithmetic)

@@ -86,7 +86,7 @@ class Sizes(Struct, frozen=True):
 
 
 OUTLINE = "none, since only config.json was read"
-"""The arithmetic of a pin from `Backend.outline`. No host has it, so none would serve that pin."""
+"""Begins the arithmetic of a pin from `Backend.outline`. No host has it, or would serve the pin."""
 
 
 class Pin(Struct, frozen=True):
@@ -121,7 +121,7 @@ class Pin(Struct, frozen=True):
 
     @property
     def is_outline(self) -> bool:
-        return self.arithmetic == OUTLINE
+        return self.arithmetic.startswith(OUTLINE)
 
     sizes: Sizes | UnsetType = UNSET
     """If the plan says how large a device is. See `Backend.sized`."""

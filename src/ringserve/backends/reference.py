@@ -38,15 +38,23 @@ class Reference:
     """A whole model. Answers may be interleaved, and threads may share it."""
 
     def __init__(
-        self, folder: Path, date: str | None = None, pin: Pin | None = None, *, reuses: bool = False
+        self,
+        folder: Path,
+        date: str | None = None,
+        pin: Pin | None = None,
+        *,
+        reuses: bool = False,
+        precision: str | None = None,
     ) -> None:
         """`date` is the day that the chat template takes for today, if it asks.
+
+        `precision` is that setting of the plan, if it has one.
 
         With `reuses`, a prompt goes on from the whole blocks that it shares with the last one. That
         checks a long conversation's turns many times sooner, but is no test of a back end's cache.
         """
         backend = backend_for(folder)
-        pin = pin or backend.pin(folder, {})
+        pin = pin or backend.pin(folder, {"precision": precision} if precision else {})
         if date and pin.date:
             pin = replace(pin, date=date)
         self.pin = pin

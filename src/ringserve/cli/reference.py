@@ -40,6 +40,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="YYYY-MM-DD",
         help="the day of the load, for a chat template that prints it (default: today, in UTC)",
     )
+    parser.add_argument("--precision", help="the plan's llama.precision (default: auto)")
     parser.add_argument(
         "--api",
         choices=APIS,
@@ -54,7 +55,8 @@ def run(args: argparse.Namespace) -> None:
             folder = held.enter_context(temporary_copy(Source(args.model, Reload().place_s)))
         else:
             folder = resolve_model(args.model, Path.cwd())
-        reference = Reference(folder, args.date and args.date.isoformat())
+        date = args.date and args.date.isoformat()
+        reference = Reference(folder, date, precision=args.precision)
     context_tokens = min(args.context_tokens, reference.pin.context_tokens or args.context_tokens)
     refusals = []
     for number, line in enumerate(sys.stdin.buffer, 1):

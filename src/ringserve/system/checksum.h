@@ -20,12 +20,13 @@
 INLINE uint32_t key_of(size_t place) { return (uint32_t)place * KEY_STEP + FIRST_KEY; }
 
 /* A multiplication does not spread a change to the top bit, and some flips of a word leave only
- * that. So there are two, with a shift between them. */
-INLINE uint32_t term(uint32_t word, uint32_t key) {
-    uint32_t product = (word ^ word >> 17 ^ key) * key;
-    product = (product ^ product >> 16) * key;
-    return product ^ product >> 16;
-}
+ * that. So there are two, with a shift between them. The type may be a vector of words. */
+#define RETURN_TERM(Type, word, key)                                                               \
+    Type product = (word ^ word >> 17 ^ key) * key;                                                \
+    product = (product ^ product >> 16) * key;                                                     \
+    return product ^ product >> 16
+
+INLINE uint32_t term(uint32_t word, uint32_t key) { RETURN_TERM(uint32_t, word, key); }
 
 /* The sum of `size` bytes whose first word has this place. Zeros fill up the last word. */
 INLINE uint32_t checksum(const void *memory, size_t size, size_t place) {

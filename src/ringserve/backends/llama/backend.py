@@ -3,7 +3,7 @@
 import os
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 import numpy as np
 from msgspec import UNSET, Meta, Struct
@@ -21,9 +21,11 @@ from ringserve.backends.interface import (
     Pin,
     Plane,
 )
+from ringserve.backends.llama import IN_BF16
 from ringserve.backends.llama.checkpoint import Checkpoint
 from ringserve.backends.llama.config import Config, check_settings, parse_config
 from ringserve.backends.llama.engine import (
+    CHOICE,
     Head,
     cache_planes,
     engine_class,
@@ -44,15 +46,23 @@ LOADED_BYTES_PER_S = 100e6
 class Settings(Struct, frozen=True, forbid_unknown_fields=True):
     threads: Annotated[int, Meta(ge=1, le=256)] | None = None
     device_gb: DeviceGb | None = None
+    precision: Literal["auto", "bfloat16", "float32"] = "auto"
+
+    def applied(self, config: Config) -> Config:
+        has_bf16 = engine_class().has_bf16
+        if self.precision == "bfloat16" and not has_bf16:
+            raise ModelError(f"this engine computes only in float32; unset {CHOICE}")
+        wanted = config.bf16 if self.precision == "auto" else self.precision == "bfloat16"
+        return replace(config, bf16=wanted and has_bf16)
 
 
 class Llama(Backend):
     settings_table = "llama"
 
     def pin(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
-        device_gb = self._settings(settings).device_gb
+        chosen = self._settings(settings)
         checkpoint = Checkpoint(folder, None)
-        config = checkpoint.config
+        config = chosen.applied(checkpoint.config)
         tokenizer = LlamaTokenizer(checkpoint)
         tokenizer.prove(folder)
         size = checkpoint.check(range(config.num_hidden_layers))
@@ -62,15 +72,17 @@ class Llama(Backend):
             load_s=round(size / LOADED_BYTES_PER_S, 1),
             date=tokenizer.template.date if tokenizer.template else UNSET,
         )
-        return self.sized(folder, pin, device_gb)
+        return self.sized(folder, pin, chosen.device_gb)
 
     def outline(self, folder: Path, settings: Mapping[str, Any]) -> Pin:
         path = folder / files.CONFIG
         data = files.read_bytes(path)
         written = files.parse_object(path, data)
         check_settings(path, written)
-        pin = _outline(parse_config(path, written), {files.CONFIG: files.digest(data)})
-        return self.sized(folder, pin, self._settings(settings).device_gb)
+        chosen = self._settings(settings)
+        config = chosen.applied(parse_config(path, written))
+        pin = _outline(config, {files.CONFIG: files.digest(data)})
+        return self.sized(folder, pin, chosen.device_gb)
 
     def parts(self, folder: Path, pin: Pin) -> Parts:
         return Checkpoint(folder, pin).parts()
@@ -108,11 +120,13 @@ class Llama(Backend):
             yield from {"embedding/rows": embedding, "embedding/sums": sums_of(embedding)}.items()
             del embedding
         for layer in layers:
-            for name, array in engine.arrange_layer(checkpoint.layer(layer)).items():
+            for name, array in engine.arrange_layer(
+                checkpoint.config, checkpoint.layer(layer)
+            ).items():
                 yield f"{layer}/{name}", array
         if layers.stop == pin.layers:
             head = Head(tensor(FINAL_NORM), tensor(checkpoint.output_name))
-            for name, array in engine.arrange_head(head).items():
+            for name, array in engine.arrange_head(checkpoint.config, head).items():
                 yield f"head/{name}", array
 
     def open_slice(
@@ -143,7 +157,7 @@ class Llama(Backend):
 def _outline(config: Config, digests: dict[str, str]) -> Pin:
     return Pin(
         backend=config.model_type,
-        arithmetic=OUTLINE,
+        arithmetic=OUTLINE + IN_BF16 if config.bf16 else OUTLINE,
         layers=config.num_hidden_layers,
         row_bytes=4 * config.hidden_size,
         digests=digests,
@@ -160,5 +174,5 @@ def _open(folder: Path, pin: Pin, kept: Mapping[str, Array] = {}) -> Checkpoint:
 
 
 def _cache_bytes(config: Config) -> int:
-    """The size of one row's key and value in one layer."""
+    """The size of one row's key and value in one layer, in float32."""
     return 2 * 4 * config.key_size

@@ -16,10 +16,12 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from ringserve.backends import folder as files
 from ringserve.backends.folder import INDEX, WEIGHTS, is_present
 from ringserve.backends.interface import ModelError, Pin
+from ringserve.backends.llama import IN_BF16
 from ringserve.backends.llama.config import GENERATION_SETTINGS, check_settings, parse_config
 from ringserve.backends.llama.fp8 import ACTIVATION_SCALES, E4M3, SCALE, SCALE_LIMIT
 from ringserve.backends.llama.tensors import (
@@ -89,6 +91,8 @@ class Checkpoint:
         if pin is None:
             check_settings(folder / files.CONFIG, written)
         self.config = parse_config(folder / files.CONFIG, written)
+        if pin:
+            self.config = replace(self.config, bf16=IN_BF16 in pin.arithmetic)
         stored = set(pin.digests) if pin else self._survey()
         tied = self.config.tie_word_embeddings
         self.embedding_name = (

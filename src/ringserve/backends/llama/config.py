@@ -120,6 +120,8 @@ class _Settings(Struct, frozen=True):
 class Config(_Settings, frozen=True):
     experts: Experts | None = None
     fp8: Fp8 | None = None
+    bf16: bool = False
+    """The arithmetic and the cache are BF16. A plan or a pin may overrule the file in this."""
 
     @property
     def family(self) -> Family:
@@ -191,6 +193,7 @@ def parse_config(path: Path, written: dict[str, Any]) -> Config:
     values["experts"] = _experts(path, family, given)
     scheme = values.get("quantization_config")
     values["fp8"] = None if scheme is None else parse_scheme(path, scheme)
+    values["bf16"] = values.get("dtype", values.get("torch_dtype")) == "bfloat16"
     try:
         heads = values["num_attention_heads"]
         values.setdefault("num_key_value_heads", heads)

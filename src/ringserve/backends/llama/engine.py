@@ -6,7 +6,7 @@ Each is batch-invariant, but they differ from each other in the last bits, so a 
 import importlib
 import os
 from collections.abc import Iterable, Sequence
-from typing import Protocol
+from typing import ClassVar, Protocol
 
 import numpy as np
 import numpy.typing as npt
@@ -20,8 +20,8 @@ from ringserve.backends.interface import (
     Numbers,
     Plane,
 )
-from ringserve.backends.llama import _kernel
 from ringserve.backends.llama.config import Config
+from ringserve.backends.llama.kernel import kernel
 from ringserve.backends.llama.tensors import Layer, Tensor
 from ringserve.rows import BLOCK_ROWS, ENTRY, Table, TokenIds
 
@@ -40,7 +40,7 @@ class Head(Struct, frozen=True):
 def sums_of(tensor: Tensor) -> npt.NDArray[np.uint32]:
     """The kernel's checksum of a vector, or of each of a larger tensor's outermost parts."""
     sums = np.empty(len(tensor) if tensor.ndim > 1 else 1, np.uint32)
-    _kernel.sum_parts(tensor.ravel().view(np.uint8), sums)
+    kernel.sum_parts(tensor.ravel().view(np.uint8), sums)
     return sums
 
 
@@ -49,7 +49,7 @@ def cache_planes(config: Config, layers: int) -> tuple[int, ...]:
 
     Each row has a checksum for its token, and one for each key head of each layer.
     """
-    entries = [2 * 4 * BLOCK_ROWS * config.key_size] * layers
+    entries = [2 * (2 if config.bf16 else 4) * BLOCK_ROWS * config.key_size] * layers
     return 4, 4 * BLOCK_ROWS, *entries, 4 * BLOCK_ROWS * (1 + layers * config.num_key_value_heads)
 
 
@@ -58,8 +58,9 @@ class Cache:
 
     def __init__(self, config: Config, planes: Sequence[Plane]) -> None:
         parents, tokens, *layers, sums = planes
-        shape = (-1, 2, config.num_key_value_heads, BLOCK_ROWS * config.head_dim)
+        shape = (len(parents), 2, config.num_key_value_heads, -1)
         self.entries: list[Floats] = [layer.view(np.float32).reshape(shape) for layer in layers]
+        """In BF16, each of these words holds two numbers."""
         self.entry_sums = np.hsplit(sums.view(np.uint32)[:, BLOCK_ROWS:], len(layers))
         """For each layer. Only the native engine keeps them."""
         self.parents: npt.NDArray[np.uint32] = parents.view(np.uint32).ravel()
@@ -68,7 +69,7 @@ class Cache:
 
     def link(self, table: Table) -> None:
         """Note these rows' tokens and the blocks that they open, or raise `IndexError`."""
-        _kernel.link_rows(table, *self._links)
+        kernel.link_rows(table, *self._links)
 
     def relink(self, blocks: Numbers, parents: Numbers) -> None:
         """See `Slice`. A block's first row holds its link."""
@@ -80,7 +81,7 @@ class Cache:
 
     def check_links(self, table: Table) -> None:
         """Raise `DamagedError` unless these rows' sequences are as `link` noted them."""
-        if not _kernel.links_are_sound(table, *self._links):
+        if not kernel.links_are_sound(table, *self._links):
             raise DamagedError(DAMAGED_CACHE)
 
     def chains(self, table: Table) -> set[int]:
@@ -102,6 +103,8 @@ class Cache:
 
 
 class Engine(Protocol):
+    has_bf16: ClassVar[bool]
+    """Whether it can compute in BF16 as well as in float32."""
     stored: list[Floats] | None
     """For each layer of the last `forward`, the keys and then the values that it put in the cache.
 
@@ -127,10 +130,10 @@ class Engine(Protocol):
         """Name all that this engine's bits depend on."""
 
     @staticmethod
-    def arrange_layer(layer: Layer) -> Weights: ...
+    def arrange_layer(config: Config, layer: Layer) -> Weights: ...
 
     @staticmethod
-    def arrange_head(head: Head) -> Weights: ...
+    def arrange_head(config: Config, head: Head) -> Weights: ...
 
     def forward(self, table: Table, x: Floats, layers: slice = ALL_LAYERS) -> Floats:
         """Run at most `MAX_BATCH_ROWS` rows through the layers. The next call reuses the result."""

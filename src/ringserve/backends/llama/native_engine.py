@@ -5,6 +5,7 @@ vectors, which are small, are checked at the end of their layer.
 """
 
 import enum
+import functools
 import itertools
 import time
 from collections.abc import Iterable, Iterator
@@ -14,9 +15,9 @@ import numpy as np
 import numpy.typing as npt
 
 from ringserve.backends.interface import DAMAGED_CACHE, DAMAGED_WEIGHTS, DamagedError, Floats
-from ringserve.backends.llama import _kernel
 from ringserve.backends.llama.config import Config, Experts
 from ringserve.backends.llama.engine import ALL_LAYERS, Cache, Head, Weights, sums_of
+from ringserve.backends.llama.kernel import kernel
 from ringserve.backends.llama.tensors import Layer, Mlp, Tensor
 from ringserve.backends.memory import aligned_copy, aligned_empty
 from ringserve.rows import MAX_BATCH_ROWS, Table
@@ -42,9 +43,11 @@ class Operation(enum.IntEnum):
     ROUTE = 8
     GATHER = 9
     COMBINE = 10
+    NARROW = 11
 
 
 class NativeEngine:
+    has_bf16 = True
     stored: list[Floats] | None = None
     experts_s = 0.0
     processor_clock = time.CLOCK_THREAD_CPUTIME_ID
@@ -75,10 +78,12 @@ class NativeEngine:
         self._gathered_inner = _rows(experts.intermediate_size, experts.per_row)
         choices = MAX_BATCH_ROWS * experts.per_row
         places, shares, tiles = (np.zeros((choices, words), np.uint32) for words in (1, 1, 3))
-        positions, slots, order = np.zeros((3, MAX_BATCH_ROWS), np.uint32)
+        positions, slots, lasts, others = np.zeros((4, 2 * MAX_BATCH_ROWS), np.uint32)
+        sources = self._normed, self._mixed, self._inner, self._gathered, self._gathered_inner
+        self._narrowed = aligned_empty((max(each.size for each in sources) // 2,), np.float32)
         self._model = np.array(
             [
-                *map(self._address, (positions, slots, order, cache.parents, rotary)),
+                *map(self._address, (positions, slots, lasts, others, cache.parents, rotary)),
                 MAX_BATCH_ROWS,
                 len(cache.parents),
                 len(rotary),
@@ -86,6 +91,8 @@ class NativeEngine:
                 config.num_attention_heads,
                 config.num_key_value_heads,
                 config.head_dim,
+                config.bf16,
+                threads,
                 np.float64(config.rms_norm_eps).view(np.int64),
                 *map(self._address, (places, shares, tiles)),
                 experts.count,
@@ -101,30 +108,28 @@ class NativeEngine:
             self._head = np.array(
                 [
                     self._step(Operation.NORM, self._x, self._normed, head["norm"]),
-                    self._step(
-                        Operation.PRODUCT, self._normed, self._logits, *_summed(head, "output")
-                    ),
+                    *self._product(Operation.PRODUCT, self._normed, self._logits, head, "output"),
                     *self._checks(head),
                 ]
             )
 
     @staticmethod
     def describe() -> str:
-        return f"native kernel {_kernel.VERSION}"
+        return f"native kernel {kernel.VERSION}"
 
     @staticmethod
-    def arrange_layer(layer: Layer) -> Weights:
-        mlps = layer.mlps
+    def arrange_layer(config: Config, layer: Layer) -> Weights:
+        mlps, pack = layer.mlps, functools.partial(_pack, config)
         weights = {
             "attention_norm": _floats(layer.attention_norm),
-            "qkv": _pack(layer.qkv),
-            "output": _pack(layer.output),
+            "qkv": pack(layer.qkv),
+            "output": pack(layer.output),
             "mlp_norm": _floats(layer.mlp_norm),
-            "gated": _end_to_end((_pack(_interleaved(mlp)) for mlp in mlps), len(mlps)),
-            "down": _end_to_end((_pack(mlp.down) for mlp in mlps), len(mlps)),
+            "gated": _end_to_end((pack(_interleaved(mlp)) for mlp in mlps), len(mlps)),
+            "down": _end_to_end((pack(mlp.down) for mlp in mlps), len(mlps)),
         }
         if layer.router is not None:
-            weights["router"] = _pack(layer.router)
+            weights["router"] = pack(layer.router)
         if layer.qkv_bias is not None:
             weights["qkv_bias"] = _floats(_pad(layer.qkv_bias))
         if layer.head_norms is not None:
@@ -132,39 +137,38 @@ class NativeEngine:
         return _with_sums(weights)
 
     @staticmethod
-    def arrange_head(head: Head) -> Weights:
-        return _with_sums({"norm": _floats(head.norm), "output": _pack(head.output)})
+    def arrange_head(config: Config, head: Head) -> Weights:
+        return _with_sums({"norm": _floats(head.norm), "output": _pack(config, head.output)})
 
     def forward(self, table: Table, x: Floats, layers: slice = ALL_LAYERS) -> Floats:
-        self._run(np.concatenate(self._layers[layers]), x, _kernel.take(self._model, table))
+        self._run(np.concatenate(self._layers[layers]), x, kernel.take(self._model, table))
         return self._x[: len(x)]
 
     def logits(self, x: Floats) -> Floats:
         self._run(self._head, x)
         return self._logits[: len(x), : self._config.vocab_size]
 
-    def _run(self, steps: Steps, x: Floats, sequences: int = 0) -> None:
+    def _run(self, steps: Steps, x: Floats, runs: tuple[int, int] = (0, 0)) -> None:
         self._x[: len(x)] = x
         # A helper that wakes after the work is done reads these counters, and nothing else changes.
         progress = np.zeros(32, np.int64)
         for _ in range(self._helpers):
-            self._pool.submit(_kernel.work, self._model, steps, len(x), sequences, progress)
-        damage, self.experts_s = _kernel.work(self._model, steps, len(x), sequences, progress)
+            self._pool.submit(kernel.work, self._model, steps, len(x), runs, progress)
+        damage, self.experts_s = kernel.work(self._model, steps, len(x), runs, progress)
         if damage:
-            in_weights = damage == _kernel.DAMAGED_WEIGHTS
+            in_weights = damage == kernel.DAMAGED_WEIGHTS
             raise DamagedError(DAMAGED_WEIGHTS if in_weights else DAMAGED_CACHE)
 
     def _layer(self, layer: Weights, cache: Floats, sums: Tensor) -> Steps:
         x, normed, qkv, mixed = self._x, self._normed, self._qkv, self._mixed
-        bias = layer.get("qkv_bias")
         return np.array(
             [
                 self._step(Operation.NORM, x, normed, layer["attention_norm"]),
-                self._step(Operation.PRODUCT, normed, qkv, *_summed(layer, "qkv"), bias),
+                *self._product(Operation.PRODUCT, normed, qkv, layer, "qkv"),
                 self._step(Operation.STORE, qkv, qkv, cache, sums, layer.get("head_norms")),
                 self._step(Operation.ATTEND, qkv, mixed, cache),
                 self._step(Operation.ATTEND_LAST, qkv, mixed, cache, sums),
-                self._step(Operation.ADD_PRODUCT, mixed, x, *_summed(layer, "output")),
+                *self._product(Operation.ADD_PRODUCT, mixed, x, layer, "output"),
                 self._step(Operation.NORM, x, normed, layer["mlp_norm"]),
                 *(self._experts(layer) if "router" in layer else self._mlp(layer)),
                 *self._checks(layer),
@@ -174,20 +178,38 @@ class NativeEngine:
     def _mlp(self, layer: Weights) -> list[Steps]:
         normed, inner = self._normed, self._inner
         return [
-            self._step(Operation.GATED_PRODUCT, normed, inner, *_summed(layer, "gated")),
-            self._step(Operation.ADD_PRODUCT, inner, self._x, *_summed(layer, "down")),
+            *self._product(Operation.GATED_PRODUCT, normed, inner, layer, "gated"),
+            *self._product(Operation.ADD_PRODUCT, inner, self._x, layer, "down"),
         ]
 
     def _experts(self, layer: Weights) -> list[Steps]:
         rows, inner, router = self._gathered, self._gathered_inner, layer["router"]
         return [
-            self._step(Operation.PRODUCT, self._normed, self._scores, *_summed(layer, "router")),
+            *self._product(Operation.PRODUCT, self._normed, self._scores, layer, "router"),
             self._step(Operation.ROUTE, self._scores, self._scores, router),
             self._step(Operation.GATHER, self._normed, rows, router),
-            self._step(Operation.GATED_PRODUCT, rows, inner, *_summed(layer, "gated"), routed=True),
-            self._step(Operation.PRODUCT, inner, rows, *_summed(layer, "down"), routed=True),
+            *self._product(Operation.GATED_PRODUCT, rows, inner, layer, "gated", routed=True),
+            *self._product(Operation.PRODUCT, inner, rows, layer, "down", routed=True),
             self._step(Operation.COMBINE, rows, self._x, router),
         ]
+
+    def _product(
+        self,
+        operation: Operation,
+        source: Floats,
+        target: Floats,
+        weights: Weights,
+        name: str,
+        routed: bool = False,
+    ) -> Iterator[Steps]:
+        matrix, sums = _summed(weights, name)
+        if self._config.bf16 and matrix.itemsize == 2:
+            pairs = self._narrowed[: source.size // 2].reshape(len(source), -1)
+            yield self._step(Operation.NARROW, source, pairs, matrix, routed=routed)
+            source = pairs
+        yield self._step(
+            operation, source, target, matrix, sums, weights.get(f"{name}_bias"), routed
+        )
 
     def _checks(self, weights: Weights) -> list[Steps]:
         vectors = [name for name in weights if name + _SUMS in weights and weights[name].ndim == 1]
@@ -242,13 +264,17 @@ def _end_to_end(parts: Iterator[Tensor], count: int) -> Tensor:
     return whole.reshape(-1, *first.shape[1:])
 
 
-def _pack(matrix: Tensor) -> Tensor:
+def _pack(config: Config, matrix: Tensor) -> Tensor:
     """Lay a matrix out by (panel, input, output), in the order that the kernel reads it."""
     panels = _pad(matrix).reshape(-1, PANEL, matrix.shape[1])
     if matrix.dtype.names:
         return _pack_scaled(panels)
     if matrix.dtype.name != "bfloat16":
         return aligned_copy(panels.transpose(0, 2, 1), np.float32)
+    if config.bf16:
+        pairs = aligned_copy(panels.view(np.uint32).transpose(0, 2, 1), np.uint32).view(np.uint16)
+        kernel.narrow_all(pairs)
+        return pairs
     packed = aligned_empty((len(panels), matrix.shape[1], PANEL // 2, 2), np.uint16)
     _fill_lanes(packed, panels.view(np.uint16).transpose(0, 2, 1))
     return packed

@@ -36,6 +36,7 @@ Tensors = dict[str, torch.Tensor]
 
 
 class TorchEngine:
+    has_bf16 = False
     experts_s = 0.0
     processor_clock = time.CLOCK_PROCESS_CPUTIME_ID
 
@@ -76,14 +77,14 @@ class TorchEngine:
         return f"torch {torch.__version__} on {platform.machine()} {capability} {' '.join(model)}"
 
     @staticmethod
-    def arrange_layer(layer: Layer) -> Weights:
+    def arrange_layer(config: Config, layer: Layer) -> Weights:
         tensors = asdict(layer)
         for name, *matrices in zip(Mlp._fields, *tensors.pop("mlps"), strict=True):
             tensors[name] = matrices[0] if layer.router is None else np.stack(matrices)
         return _widen(tensors)
 
     @staticmethod
-    def arrange_head(head: Head) -> Weights:
+    def arrange_head(config: Config, head: Head) -> Weights:
         return _widen(asdict(head))
 
     def forward(self, table: Table, x: Floats, layers: slice = ALL_LAYERS) -> Floats:
