@@ -7,6 +7,7 @@ from pathlib import Path
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch.nn.functional import linear, pad
 
 from ringserve.backends.llama.checkpoint import Checkpoint
@@ -44,17 +45,18 @@ def best_ms(work):
 def main(model="HuggingFaceTB/SmolLM2-135M-Instruct"):
     torch.set_num_threads(1)
     checkpoint = Checkpoint(resolve_model(model, Path.cwd()), None)
-    config = checkpoint.config
+    config = replace(checkpoint.config, bf16=False)
     layers = [checkpoint.layer(index) for index in range(config.num_hidden_layers)]
     matrices = [
         torch.tensor(matrix.astype(np.float32))
         for layer in layers
         for matrix in (layer.qkv, layer.output, *layer.mlps[0])
     ]
-    arranged = map(NativeEngine.arrange_layer, layers)
+    arranged = (NativeEngine.arrange_layer(config, layer) for layer in layers)
     cache = Cache(config, empty_cache(cache_planes(config, len(layers)), 1))
     native = NativeEngine(config, arranged, None, cache, rotary_table(config), 1)
-    steps = native._layers[np.isin(native._layers[:, 0], PRODUCTS)]
+    steps = np.concatenate(native._layers)
+    steps = steps[np.isin(steps[:, 0], PRODUCTS)]
     native._normed[:] = native._mixed[:] = 0.1
     x = torch.randn(256, config.intermediate_size)
     alone = plain(x[:1], matrices)[0][0]
